@@ -1,0 +1,3 @@
+//! The `tframe` command.
+
+fn main() {}

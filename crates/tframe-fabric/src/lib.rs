@@ -1,0 +1,1 @@
+//! Models of NICs, switches and middleboxes for testing tframe.

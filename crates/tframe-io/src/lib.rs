@@ -1,0 +1,1 @@
+//! Packet devices, routes and fallback sockets for tframe.

@@ -1,0 +1,1 @@
+//! Emulator, simulator, workloads and baselines for tframe.

@@ -1,0 +1,330 @@
+//! What an application gives to an engine and gets from it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Nanos, SECOND};
+
+/// A peer known to the endpoint. Valid on all its engines until the peer is forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId {
+    pub(crate) index: u32,
+    pub(crate) generation: u32,
+}
+
+/// One incarnation of a peer, as stated in its handshake.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PeerIdentity {
+    /// Stable name. It is text from the peer: escape it on output.
+    pub name: String,
+    /// Changes at each start of the peer.
+    pub incarnation: u64,
+}
+
+/// Where to send a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination<'a> {
+    /// Whichever endpoint answers at this address.
+    Address(SocketAddr),
+    /// A peer that has connected.
+    Peer(PeerId),
+    /// The connected peer with this name.
+    Name(&'a str),
+}
+
+impl From<SocketAddr> for Destination<'_> {
+    fn from(address: SocketAddr) -> Self {
+        Self::Address(address)
+    }
+}
+
+impl From<PeerId> for Destination<'_> {
+    fn from(peer: PeerId) -> Self {
+        Self::Peer(peer)
+    }
+}
+
+/// The bytes of an outgoing message. The caller keeps its buffer, also after a refusal.
+#[derive(Clone, Copy, Debug)]
+pub enum Payload<'a> {
+    /// Copied.
+    Slice(&'a [u8]),
+    /// Copied if the message fits one segment, shared otherwise.
+    Shared(&'a Bytes),
+}
+
+impl<'a> Payload<'a> {
+    /// Returns the message bytes.
+    pub fn as_slice(self) -> &'a [u8] {
+        match self {
+            Self::Slice(bytes) => bytes,
+            Self::Shared(bytes) => bytes,
+        }
+    }
+
+    /// Returns the message as an owned buffer, copying only a slice.
+    pub fn to_bytes(self) -> Bytes {
+        match self {
+            Self::Slice(bytes) => Bytes::copy_from_slice(bytes),
+            Self::Shared(bytes) => bytes.clone(),
+        }
+    }
+}
+
+impl<'a> From<&'a [u8]> for Payload<'a> {
+    fn from(bytes: &'a [u8]) -> Self {
+        Self::Slice(bytes)
+    }
+}
+
+impl<'a, const N: usize> From<&'a [u8; N]> for Payload<'a> {
+    fn from(bytes: &'a [u8; N]) -> Self {
+        Self::Slice(bytes)
+    }
+}
+
+impl<'a> From<&'a Bytes> for Payload<'a> {
+    fn from(bytes: &'a Bytes) -> Self {
+        Self::Shared(bytes)
+    }
+}
+
+/// Options of one send, call or reply.
+#[derive(Clone, Copy, Debug)]
+pub struct SendOptions {
+    /// Returned in the outcome, which is reported by the engine that accepted the send.
+    pub tag: u64,
+    /// Time until the send fails. For a call it covers the reply, and the server is told of it.
+    pub timeout_ns: Nanos,
+}
+
+impl Default for SendOptions {
+    fn default() -> Self {
+        Self {
+            tag: 0,
+            timeout_ns: 5 * SECOND,
+        }
+    }
+}
+
+/// Why a send was refused. Nothing was sent, and there is no later outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// The queue for this peer or for the engine is full.
+    #[error("send queue is full; retry after earlier sends have an outcome")]
+    Backpressure,
+    /// The message is longer than `max_message_bytes`.
+    #[error(
+        "message of {length} bytes exceeds max_message_bytes = {limit}; split it or raise the limit on both endpoints"
+    )]
+    TooLarge {
+        /// Length of the message.
+        length: usize,
+        /// The endpoint's `max_message_bytes`.
+        limit: usize,
+    },
+    /// No such peer is connected, it is shutting down, or the address cannot be used.
+    #[error(
+        "destination is unknown, shutting down, outside allowed_subnets or of another IP version"
+    )]
+    Unreachable,
+    /// The caller that a reply is for has restarted.
+    #[error("the caller has restarted since it sent the request")]
+    PeerRestarted,
+    /// This endpoint is shutting down.
+    #[error("endpoint is shutting down")]
+    Closed,
+}
+
+impl SendError {
+    /// Returns the equivalent failure reason.
+    pub fn get_reason(self) -> FailureReason {
+        match self {
+            Self::Backpressure => FailureReason::Backpressure,
+            Self::TooLarge { .. } => FailureReason::TooLarge,
+            Self::Unreachable => FailureReason::Unreachable,
+            Self::PeerRestarted => FailureReason::PeerRestarted,
+            Self::Closed => FailureReason::Closed,
+        }
+    }
+}
+
+/// Why a send failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FailureReason {
+    /// A queue was full.
+    Backpressure,
+    /// The message exceeds the limit of the sender or of the receiver.
+    TooLarge,
+    /// The timeout passed.
+    Timeout,
+    /// No path to the peer could be opened.
+    Unreachable,
+    /// The peer restarted or forgot the session, or another endpoint answers at its address.
+    PeerRestarted,
+    /// The sender cancelled the message, or the call that it replies to has ended.
+    Cancelled,
+    /// This endpoint shut down.
+    Closed,
+    /// The peer knows another incarnation by this endpoint's name, or shares no protocol version.
+    Rejected,
+}
+
+impl FailureReason {
+    /// Returns the name used in JSON and metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Backpressure => "backpressure",
+            Self::TooLarge => "too_large",
+            Self::Timeout => "timeout",
+            Self::Unreachable => "unreachable",
+            Self::PeerRestarted => "peer_restarted",
+            Self::Cancelled => "cancelled",
+            Self::Closed => "closed",
+            Self::Rejected => "rejected",
+        }
+    }
+}
+
+/// Whether a failed message reached the receiving application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Delivery {
+    /// It did not and never will. Sending it again is safe.
+    No,
+    /// It may have, or still may.
+    Unknown,
+    /// The request of a call did, but no reply arrived.
+    Yes,
+}
+
+impl Delivery {
+    /// Returns the name used in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::No => "no",
+            Self::Unknown => "unknown",
+            Self::Yes => "yes",
+        }
+    }
+}
+
+/// How a session is carried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PathKind {
+    /// A framed flow.
+    Framed,
+    /// A kernel TCP connection.
+    Tcp,
+}
+
+impl PathKind {
+    /// Returns the name used in JSON and metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Framed => "framed",
+            Self::Tcp => "tcp",
+        }
+    }
+}
+
+/// Identifies a received message, to reply to it or to confirm it, on any engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MessageId {
+    pub(crate) peer: PeerId,
+    pub(crate) session: u32,
+    pub(crate) number: u64,
+}
+
+impl MessageId {
+    /// Returns the sender.
+    pub fn get_peer(&self) -> PeerId {
+        self.peer
+    }
+}
+
+/// The role of a received message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    /// From `send`.
+    OneWay,
+    /// From `call`; the sender waits for a reply.
+    Request {
+        /// When the caller stops waiting, on the local clock.
+        deadline: Nanos,
+    },
+    /// The successful outcome of a call.
+    Reply {
+        /// The call's tag.
+        tag: u64,
+    },
+}
+
+/// A complete, checked message.
+#[derive(Debug)]
+pub struct Message {
+    /// Identifies the message.
+    pub id: MessageId,
+    /// The sender's name and incarnation.
+    pub from: Arc<PeerIdentity>,
+    /// The message's role.
+    pub kind: MessageKind,
+    /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
+    pub data: Bytes,
+    /// End of the sender's lease. A layer that queues the message must not hand it to the
+    /// application after this time; it calls [`Engine::requeue`](crate::Engine::requeue) instead.
+    pub valid_until: Nanos,
+}
+
+/// A change in a peer's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    /// The first path of a session is open.
+    Connected(PathKind),
+    /// A new incarnation replaced the previous one.
+    Restarted,
+    /// The session moved to kernel TCP.
+    Fallback,
+    /// The session returned to framing.
+    Recovered,
+    /// The peer is shutting down.
+    Closing,
+}
+
+/// The result of [`Engine::poll_event`](crate::Engine::poll_event).
+///
+/// An accepted send or reply has exactly one `Confirmed` or `Failed`. An accepted call has exactly
+/// one `Message` of kind `Reply`, or one `Failed`.
+#[derive(Debug)]
+pub enum Event {
+    /// A message for the application.
+    Message(Message),
+    /// The receiving application has the message.
+    Confirmed {
+        /// The send's tag.
+        tag: u64,
+        /// The path that carried the receipt.
+        path: PathKind,
+    },
+    /// A send, call or reply failed.
+    Failed {
+        /// Its tag.
+        tag: u64,
+        /// The cause.
+        reason: FailureReason,
+        /// Whether the message was delivered.
+        delivery: Delivery,
+    },
+    /// The caller no longer waits for the reply to a delivered request. Best effort.
+    Cancelled(MessageId),
+    /// A peer's state changed.
+    Peer {
+        /// The peer.
+        peer: PeerId,
+        /// Its current incarnation.
+        identity: Arc<PeerIdentity>,
+        /// The change.
+        event: PeerEvent,
+    },
+}

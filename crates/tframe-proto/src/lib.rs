@@ -1,0 +1,40 @@
+//! The tframe protocol as a state machine without I/O or clock.
+//!
+//! A driver owns one [`Engine`] per core and repeats these steps:
+//!
+//! 1. Pass in what arrived: [`Engine::handle_packet`] and the `handle_stream_*` methods.
+//! 2. Call [`Engine::handle_timers`].
+//! 3. Drain [`Engine::poll_event`]; the application sends, calls and replies.
+//! 4. Call [`Engine::transmit`], then drain [`Engine::poll_action`].
+//! 5. Wait for input, for the engine's [waker](Engine::set_waker), or until
+//!    [`Engine::get_next_deadline`].
+//!
+//! `docs/protocol.md` specifies the wire format.
+#![forbid(unsafe_code)]
+
+mod config;
+mod driver;
+mod engine;
+mod event;
+mod link;
+mod stats;
+pub mod wire;
+
+pub use config::{Config, CongestionControl, LEASE_NS, Limits, SHORT_MESSAGE_BYTES, Tuning};
+pub use driver::{Action, Output, Packet, PacketPayload, StreamId};
+pub use engine::Engine;
+pub use event::{
+    Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,
+    Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
+};
+pub use link::Link;
+pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
+
+/// Nanoseconds: a duration, or a time on a monotonic clock that keeps running during suspend.
+/// All engines of an endpoint, and all endpoints on one [`Link`], use the same clock.
+pub type Nanos = u64;
+
+#[allow(dead_code)]
+pub(crate) const MICROSECOND: Nanos = 1_000;
+pub(crate) const MILLISECOND: Nanos = 1_000_000;
+pub(crate) const SECOND: Nanos = 1_000_000_000;

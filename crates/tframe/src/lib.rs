@@ -1,0 +1,1 @@
+//! Datacenter message transport in TCP-shaped packets.
