@@ -1,3 +1,27 @@
 //! The `tframe` command.
+//!
+//! Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
 
-fn main() {}
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Datacenter message transport in TCP-shaped packets.
+#[derive(Parser)]
+#[command(name = "tframe", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match CommandLine::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The subcommands. Each module has an `Args` struct, whose doc comment is the command's help
+//! text, and a `run` function.
+
+mod pipe;
+
+/// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
+macro_rules! declare_commands {
+    ($($(#[$attribute:meta])* $variant:ident => $module:ident,)*) => {
+        /// A subcommand with its arguments.
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($(#[$attribute])* $variant(Box<$module::Args>),)*
+        }
+
+        impl Command {
+            /// Runs the subcommand to completion.
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(*args),)*
+                }
+            }
+        }
+    };
+}
+
+declare_commands! {
+    Pipe => pipe,
+}
