@@ -1,1 +1,2 @@
 //! Emulator, simulator, workloads and baselines for tframe.
+pub mod transport;
