@@ -3,6 +3,12 @@
 //! A driver owns one [`Transport`] per core and repeats: [`poll`](Transport::poll), handle the
 //! events, send, [`flush`](Transport::flush), and optionally [`wait`](Transport::wait).
 
+mod baseline;
+mod calls;
+mod tcp;
+#[cfg(test)]
+mod tests;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -176,5 +182,9 @@ pub trait Transport: Send {
 /// Binds `config.address` and returns `config.core_count` transports that are ready to send.
 /// `framed` takes about 300 ms.
 pub fn open_transports(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn Transport>>> {
-    anyhow::bail!("transport {} is not built yet", config.kind.as_str())
+    anyhow::ensure!(config.core_count > 0, "core_count must be at least 1");
+    match config.kind {
+        TransportKind::Tcp | TransportKind::TcpTuned => tcp::open(config),
+        _ => anyhow::bail!("transport {} is not built yet", config.kind.as_str()),
+    }
 }
