@@ -1,2 +1,5 @@
 //! Emulator, simulator, workloads and baselines for tframe.
 pub mod transport;
+
+pub mod report;
+pub mod workload;

@@ -1,0 +1,14 @@
+//! Options, recording and output shared by simulated and wall-clock runs.
+
+mod distribution;
+mod options;
+mod recorder;
+mod summary;
+
+pub use distribution::Distribution;
+pub use options::{RunOptions, SwitchKind};
+pub use recorder::{Envelope, Recorder, Window};
+pub use summary::{
+    FirewallSummary, Interval, Measurements, MessageCounts, Mode, Report, ShortLatency, SizeClass,
+    Slowdown,
+};

@@ -1,0 +1,272 @@
+//! One host's side of a measurement, independent of the transport.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use rustc_hash::FxHashMap;
+
+use super::payload::{self, Body, Label};
+use super::{Arrival, Role};
+use crate::report::{Envelope, Recorder, Window};
+
+/// A message to give to the transport. It already counts as offered.
+#[derive(Debug)]
+pub struct Outgoing<'a> {
+    /// Index of the receiving host.
+    pub destination: u32,
+    /// Whether to send, call or reply.
+    pub role: Role,
+    /// The payload.
+    pub body: Body<'a>,
+}
+
+/// An intact message that arrived for the first time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Received {
+    /// Length of the reply to send with [`Application::create_reply`], or 0 for none.
+    pub reply_bytes: u32,
+    /// Scheduled send time on the sender's clock, if the message had room for it.
+    pub scheduled_ns: Option<u64>,
+}
+
+/// The sequence numbers received from one source.
+#[derive(Clone, Debug, Default)]
+struct SequenceSet {
+    /// All numbers below `64 * complete_word_count` are in the set.
+    complete_word_count: u32,
+    words: VecDeque<u64>,
+}
+
+impl SequenceSet {
+    /// Returns whether `sequence` is new.
+    fn insert(&mut self, sequence: u32) -> bool {
+        let Some(index) = (sequence / 64).checked_sub(self.complete_word_count) else {
+            return false;
+        };
+        let (index, bit) = (index as usize, 1 << (sequence % 64));
+        if index >= self.words.len() {
+            self.words.resize(index + 1, 0);
+        }
+        let is_new = self.words[index] & bit == 0;
+        self.words[index] |= bit;
+        while self.words.pop_front_if(|word| *word == u64::MAX).is_some() {
+            self.complete_word_count += 1;
+        }
+        is_new
+    }
+}
+
+/// Builds one host's payloads, verifies its deliveries, detects duplicates and records both.
+#[derive(Debug)]
+pub struct Application {
+    host: u32,
+    recorder: Recorder,
+    buffer: Vec<u8>,
+    next_sequences: Vec<u32>,
+    reply_count: u64,
+    received: Vec<SequenceSet>,
+    /// Reply lengths of a trace's unlabelled requests, by envelope and fingerprint.
+    expected_requests: FxHashMap<(Envelope, u16), VecDeque<u32>>,
+    /// The unverified rest of each long message, with the bytes that it must equal.
+    unverified: VecDeque<(Bytes, &'static [u8])>,
+}
+
+impl Application {
+    pub(super) fn new(host: u32, host_count: u32, window: Window) -> Self {
+        // Builds the pattern now, not at the first send.
+        payload::get_expected_content(0, 0);
+        Self {
+            host,
+            recorder: Recorder::new(host_count, window),
+            buffer: Vec::new(),
+            next_sequences: vec![0; host_count as usize],
+            reply_count: 0,
+            received: vec![SequenceSet::default(); host_count as usize],
+            expected_requests: FxHashMap::default(),
+            unverified: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn expect_request(&mut self, source: u32, arrival: &Arrival) {
+        let envelope = get_envelope(source, arrival);
+        let content = payload::get_unlabelled_content(&envelope, arrival.index);
+        self.expected_requests
+            .entry((envelope, payload::read_fingerprint(content)))
+            .or_default()
+            .push_back(arrival.reply_bytes);
+    }
+
+    /// Returns the message of an arrival from this host's schedule.
+    pub fn create_message(&mut self, arrival: &Arrival) -> Outgoing<'_> {
+        self.create_outgoing(get_envelope(self.host, arrival), arrival)
+    }
+
+    /// Returns the reply to a request from `destination` that was delivered at `now_ns`.
+    pub fn create_reply(&mut self, now_ns: u64, destination: u32, length: u32) -> Outgoing<'_> {
+        self.reply_count += 1;
+        let arrival = Arrival {
+            time_ns: now_ns,
+            destination,
+            request_bytes: length,
+            reply_bytes: 0,
+            index: self.reply_count,
+        };
+        let envelope = Envelope {
+            role: Role::Reply,
+            ..get_envelope(self.host, &arrival)
+        };
+        self.create_outgoing(envelope, &arrival)
+    }
+
+    fn create_outgoing(&mut self, envelope: Envelope, arrival: &Arrival) -> Outgoing<'_> {
+        self.recorder.record_offer(&envelope, arrival.time_ns);
+        let body = if payload::has_label(envelope.length) {
+            let next_sequence = &mut self.next_sequences[envelope.destination as usize];
+            let label = Label {
+                scheduled_ns: arrival.time_ns,
+                sequence: *next_sequence,
+                reply_bytes: arrival.reply_bytes,
+            };
+            *next_sequence += 1;
+            label.write_message(&envelope, &mut self.buffer)
+        } else {
+            let content = payload::get_unlabelled_content(&envelope, arrival.index);
+            let fingerprint = payload::read_fingerprint(content);
+            self.recorder
+                .record_unlabelled_offer(envelope, fingerprint, arrival.time_ns);
+            Body::Shared(Bytes::from_static(content))
+        };
+        Outgoing {
+            destination: envelope.destination,
+            role: envelope.role,
+            body,
+        }
+    }
+
+    /// Counts a message that the transport refused.
+    pub fn record_refusal(&mut self) {
+        self.recorder.counts.refused += 1;
+    }
+
+    /// Counts a message that the transport accepted and then reported as failed.
+    pub fn record_failure(&mut self) {
+        self.recorder.counts.failed += 1;
+    }
+
+    /// Verifies and records a delivery. Returns `None` for a corrupt or duplicate message.
+    pub fn receive(
+        &mut self,
+        now_ns: u64,
+        source: u32,
+        role: Role,
+        data: &[u8],
+    ) -> Option<Received> {
+        let envelope = self.get_incoming_envelope(source, role, data);
+        if payload::has_label(envelope.length) {
+            if let Some(label) = Label::verify_message(&envelope, data) {
+                return self.accept_labelled(now_ns, envelope, label);
+            }
+        } else {
+            let fingerprint = payload::read_fingerprint(data);
+            if data == payload::get_expected_content(fingerprint, envelope.length) {
+                return Some(self.accept_unlabelled(now_ns, envelope, fingerprint));
+            }
+        }
+        self.recorder.counts.corrupted += 1;
+        None
+    }
+
+    /// Like [`receive`](Self::receive), but leaves the comparison of a message over 64 KiB to
+    /// [`verify_pending`](Self::verify_pending), so that it does not stall short messages.
+    pub fn receive_shared(
+        &mut self,
+        now_ns: u64,
+        source: u32,
+        role: Role,
+        data: Bytes,
+    ) -> Option<Received> {
+        if !(64 << 10..=super::MAX_MESSAGE_BYTES as usize).contains(&data.len()) {
+            return self.receive(now_ns, source, role, &data);
+        }
+        let envelope = self.get_incoming_envelope(source, role, &data);
+        let fingerprint = payload::read_fingerprint(&data);
+        let expected = payload::get_expected_content(fingerprint, envelope.length);
+        self.unverified.push_back((data, expected));
+        Some(self.accept_unlabelled(now_ns, envelope, fingerprint))
+    }
+
+    /// Compares up to `max_bytes` of one message from `receive_shared`. Returns whether more remain.
+    pub fn verify_pending(&mut self, max_bytes: usize) -> bool {
+        if let Some((data, expected)) = self.unverified.front_mut() {
+            let length = max_bytes.min(data.len());
+            let is_intact = data[..length] == expected[..length];
+            data.advance(length);
+            expected.advance(length);
+            self.recorder.counts.corrupted += u64::from(!is_intact);
+            if !is_intact || data.is_empty() {
+                self.unverified.pop_front();
+            }
+        }
+        !self.unverified.is_empty()
+    }
+
+    fn get_incoming_envelope(&self, source: u32, role: Role, data: &[u8]) -> Envelope {
+        Envelope {
+            source,
+            destination: self.host,
+            length: data.len() as u32,
+            role,
+        }
+    }
+
+    fn accept_labelled(
+        &mut self,
+        now_ns: u64,
+        envelope: Envelope,
+        label: Label,
+    ) -> Option<Received> {
+        if !self.received[envelope.source as usize].insert(label.sequence) {
+            self.recorder.counts.duplicated += 1;
+            return None;
+        }
+        self.recorder
+            .record_delivery(&envelope, label.scheduled_ns, now_ns);
+        Some(Received {
+            reply_bytes: label.reply_bytes,
+            scheduled_ns: Some(label.scheduled_ns),
+        })
+    }
+
+    fn accept_unlabelled(&mut self, now_ns: u64, envelope: Envelope, fingerprint: u16) -> Received {
+        self.recorder
+            .record_unlabelled_delivery(envelope, fingerprint, now_ns);
+        let reply_lengths = self.expected_requests.get_mut(&(envelope, fingerprint));
+        Received {
+            reply_bytes: reply_lengths.and_then(VecDeque::pop_front).unwrap_or(0),
+            scheduled_ns: None,
+        }
+    }
+
+    /// Returns the recorder.
+    pub fn get_recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    /// Verifies what is pending and returns the recorder, to be merged with the other hosts'.
+    pub fn into_recorder(mut self) -> Recorder {
+        while self.verify_pending(usize::MAX) {}
+        self.recorder
+    }
+}
+
+fn get_envelope(source: u32, arrival: &Arrival) -> Envelope {
+    Envelope {
+        source,
+        destination: arrival.destination,
+        length: arrival.request_bytes,
+        role: match arrival.reply_bytes {
+            0 => Role::OneWay,
+            _ => Role::Request,
+        },
+    }
+}

@@ -1,0 +1,167 @@
+//! Random arrivals from a profile.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use super::profile::Profile;
+use super::{Arrival, Parameters, derive_seed};
+
+/// Gap between the queries of a burst, as a fraction of the mean gap.
+const BURST_GAP_RATIO: f64 = 0.25;
+
+/// What the generators of all hosts share.
+#[derive(Debug)]
+pub(super) struct Mix {
+    profile: Profile,
+    parameters: Parameters,
+    /// The load that results, which is below the requested load without long messages.
+    pub load: f64,
+    fan_out: usize,
+    mean_query_gap_ns: f64,
+    mean_long_gap_ns: f64,
+    /// Cumulative probability of each rank.
+    rank_distribution: Vec<f64>,
+    /// Host offset of each rank.
+    offsets: Vec<u32>,
+}
+
+impl Mix {
+    pub fn new(profile: Profile, parameters: Parameters) -> Self {
+        let sharing = f64::from(parameters.hosts_per_link);
+        let capacity = parameters.link_gbps * 1e9 / sharing;
+        let call_bits =
+            profile.request_sizes.get_mean_load_bits() + profile.reply_sizes.get_mean_load_bits();
+        let request_rate = (profile.request_rate * (parameters.link_gbps / 25.0).min(1.0)
+            / sharing)
+            .min(capacity * parameters.load / call_bits);
+        let long_bit_rate = (capacity * parameters.load - request_rate * call_bits).max(0.0);
+        let (load, mean_long_gap_ns) = match profile.long_sizes {
+            Some(sizes) => (
+                parameters.load,
+                1e9 * sizes.get_mean_load_bits() / long_bit_rate,
+            ),
+            None => (request_rate * call_bits / capacity, f64::INFINITY),
+        };
+
+        let mut offsets: Vec<u32> = (1..parameters.host_count).collect();
+        Rng::with_seed(derive_seed(parameters.seed, u64::MAX)).shuffle(&mut offsets);
+        let mut total = 0.0;
+        let mut rank_distribution: Vec<f64> = (1..parameters.host_count)
+            .map(|rank| {
+                total += f64::from(rank).powf(-profile.zipf_exponent);
+                total
+            })
+            .collect();
+        rank_distribution.iter_mut().for_each(|sum| *sum /= total);
+
+        let fan_out = offsets.len().min(profile.fan_out as usize);
+        Self {
+            profile,
+            parameters,
+            load,
+            fan_out,
+            mean_query_gap_ns: 1e9 * fan_out as f64 / request_rate,
+            mean_long_gap_ns,
+            rank_distribution,
+            offsets,
+        }
+    }
+
+    fn sample_destination(&self, host: u32, rng: &mut Rng) -> u32 {
+        let quantile = rng.f64();
+        let rank = self
+            .rank_distribution
+            .partition_point(|&sum| sum < quantile);
+        (host + self.offsets[rank]) % self.parameters.host_count
+    }
+
+    fn sample_query_gap(&self, rng: &mut Rng) -> f64 {
+        let length = self.profile.mean_burst_length;
+        if rng.f64() * length >= 1.0 {
+            return self.mean_query_gap_ns * BURST_GAP_RATIO;
+        }
+        let idle_ratio = length - (length - 1.0) * BURST_GAP_RATIO;
+        sample_exponential(rng, self.mean_query_gap_ns * idle_ratio)
+    }
+}
+
+fn sample_exponential(rng: &mut Rng, mean: f64) -> f64 {
+    -(1.0 - rng.f64()).ln() * mean
+}
+
+/// One host's arrivals. Calls and long messages have separate random streams, so that removing
+/// the long messages leaves the calls unchanged.
+#[derive(Debug)]
+pub(super) struct Generator {
+    mix: Arc<Mix>,
+    host: u32,
+    query_rng: Rng,
+    query_time_ns: f64,
+    /// Destinations of the requests already generated for the current query.
+    query_destinations: Vec<u32>,
+    long_rng: Rng,
+    long_time_ns: f64,
+}
+
+impl Generator {
+    pub fn new(mix: Arc<Mix>, host: u32) -> Self {
+        let create_rng = |stream| {
+            Rng::with_seed(derive_seed(
+                mix.parameters.seed,
+                u64::from(host) * 2 + stream,
+            ))
+        };
+        let (mut query_rng, mut long_rng) = (create_rng(0), create_rng(1));
+        let mean_burst_gap_ns = mix.mean_query_gap_ns * mix.profile.mean_burst_length;
+        Self {
+            host,
+            query_time_ns: sample_exponential(&mut query_rng, mean_burst_gap_ns),
+            query_rng,
+            query_destinations: Vec::new(),
+            long_time_ns: sample_exponential(&mut long_rng, mix.mean_long_gap_ns),
+            long_rng,
+            mix,
+        }
+    }
+
+    pub fn generate_arrival(&mut self, index: u64) -> Option<Arrival> {
+        let mix = &*self.mix;
+        let time_ns = self.query_time_ns.min(self.long_time_ns) as u64;
+        if time_ns >= mix.parameters.duration_ns {
+            return None;
+        }
+        if let Some(sizes) = mix.profile.long_sizes
+            && self.long_time_ns < self.query_time_ns
+        {
+            let rng = &mut self.long_rng;
+            self.long_time_ns += sample_exponential(rng, mix.mean_long_gap_ns);
+            return Some(Arrival {
+                time_ns,
+                destination: mix.sample_destination(self.host, rng),
+                request_bytes: sizes.get_length(rng.f64()),
+                reply_bytes: 0,
+                index,
+            });
+        }
+        let rng = &mut self.query_rng;
+        let destination = loop {
+            let destination = mix.sample_destination(self.host, rng);
+            if !self.query_destinations.contains(&destination) {
+                break destination;
+            }
+        };
+        self.query_destinations.push(destination);
+        if self.query_destinations.len() == mix.fan_out {
+            self.query_destinations.clear();
+            self.query_time_ns += mix.sample_query_gap(rng);
+        }
+        Some(Arrival {
+            time_ns,
+            destination,
+            request_bytes: mix.profile.request_sizes.get_length(rng.f64()),
+            reply_bytes: mix.profile.reply_sizes.get_length(rng.f64()),
+            index,
+        })
+    }
+}

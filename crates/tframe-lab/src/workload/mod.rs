@@ -1,0 +1,234 @@
+//! Open-loop traffic: what each host sends and when, and the check of what arrives.
+//!
+//! A [`Workload`] gives each host a [`Schedule`] of [`Arrival`]s and an [`Application`] that
+//! builds payloads, verifies deliveries and records latencies. Times are nanoseconds since the
+//! start of the run.
+
+mod application;
+mod generator;
+mod payload;
+mod profile;
+mod trace;
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use application::{Application, Outgoing, Received};
+pub use payload::Body;
+pub use profile::WorkloadName;
+pub use trace::{Trace, TraceRow};
+
+use crate::report::Window;
+use generator::{Generator, Mix};
+
+/// Largest message of any workload or trace.
+pub const MAX_MESSAGE_BYTES: u32 = 4 << 20;
+
+/// Returns the bytes that a message adds to the load: its payload and 78 bytes per segment.
+pub fn get_load_bytes(length: u32) -> u64 {
+    u64::from(length) + 78 * u64::from(length.div_ceil(1460).max(1))
+}
+
+/// The role of a message, which every transport carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// Has no reply.
+    OneWay,
+    /// The destination replies on delivery.
+    Request,
+    /// Answers a request.
+    Reply,
+}
+
+/// A message that a host is scheduled to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// Scheduled send time.
+    pub time_ns: u64,
+    /// Index of the receiving host.
+    pub destination: u32,
+    /// Payload length.
+    pub request_bytes: u32,
+    /// Length of the reply, or 0 for a one-way message.
+    pub reply_bytes: u32,
+    /// Index in the sender's schedule.
+    pub index: u64,
+}
+
+/// Parameters of a generated workload.
+#[derive(Clone, Copy, Debug)]
+pub struct Parameters {
+    /// Number of traffic sources, at least 2.
+    pub host_count: u32,
+    /// Number of sources that share one link and divide its traffic.
+    pub hosts_per_link: u32,
+    /// Rate of each link.
+    pub link_gbps: f64,
+    /// Offered load as a fraction of the link rate.
+    pub load: f64,
+    /// Messages are scheduled before this time.
+    pub duration_ns: u64,
+    /// Seed of all random choices.
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+enum Source {
+    Generated(Arc<Mix>),
+    Replayed(Arc<Trace>),
+}
+
+/// The traffic of all hosts. Equal inputs give equal traffic in every process.
+#[derive(Debug)]
+pub struct Workload {
+    parameters: Parameters,
+    source: Source,
+}
+
+impl Workload {
+    /// Returns a named workload. [`WorkloadName::Incast`] is 1,000 bytes from every other host.
+    pub fn generate(name: WorkloadName, parameters: Parameters) -> Result<Self> {
+        let host_count = parameters.host_count;
+        ensure!(
+            host_count >= 2,
+            "a workload needs at least 2 hosts, not {host_count}; raise --hosts"
+        );
+        Ok(match name.get_profile() {
+            Some(profile) => Self {
+                parameters,
+                source: Source::Generated(Arc::new(Mix::new(profile, parameters))),
+            },
+            None => Self::replay(
+                Trace::create_incast(host_count, host_count - 1, 1000)?,
+                parameters,
+            ),
+        })
+    }
+
+    /// Returns the workload that replays `trace`, which determines the duration and the load.
+    pub fn replay(trace: Trace, mut parameters: Parameters) -> Self {
+        parameters.duration_ns = trace.get_duration_ns();
+        let link_count = f64::from(parameters.host_count / parameters.hosts_per_link);
+        parameters.load = trace.get_load_bytes() as f64 * 8.0
+            / (parameters.duration_ns as f64 * parameters.link_gbps * link_count);
+        Self {
+            parameters,
+            source: Source::Replayed(Arc::new(trace)),
+        }
+    }
+
+    /// Returns the parameters.
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// Returns the load that the schedules offer on average.
+    pub fn get_offered_load(&self) -> f64 {
+        match &self.source {
+            Source::Generated(mix) => mix.load,
+            Source::Replayed(_) => self.parameters.load,
+        }
+    }
+
+    /// Returns the measured interval. The default warm-up is a fifth of a generated workload and
+    /// none of a trace.
+    pub fn get_window(&self, warmup_ns: Option<u64>) -> Window {
+        let end_ns = self.parameters.duration_ns;
+        let start_ns = warmup_ns.unwrap_or(match self.source {
+            Source::Generated(_) => end_ns / 5,
+            Source::Replayed(_) => 0,
+        });
+        Window { start_ns, end_ns }
+    }
+
+    /// Returns whether the two hosts exchange messages in either direction.
+    pub fn has_pair(&self, first: u32, second: u32) -> bool {
+        match &self.source {
+            Source::Generated(_) => first != second,
+            Source::Replayed(trace) => trace.has_pair(first, second),
+        }
+    }
+
+    /// Returns the messages that `host` sends, except replies.
+    pub fn create_schedule(&self, host: u32) -> Schedule {
+        let mut schedule = Schedule {
+            cursor: match &self.source {
+                Source::Generated(mix) => Cursor::Generated(Generator::new(mix.clone(), host)),
+                Source::Replayed(trace) => Cursor::Replayed(trace.clone(), host),
+            },
+            next: None,
+        };
+        schedule.load_arrival(0);
+        schedule
+    }
+
+    /// Returns the payload source, checker and recorder of `host`.
+    pub fn create_application(&self, host: u32, window: Window) -> Application {
+        let mut application = Application::new(host, self.parameters.host_count, window);
+        if let Source::Replayed(trace) = &self.source {
+            for (source, arrival) in trace.list_unlabelled_requests(host) {
+                application.expect_request(*source, arrival);
+            }
+        }
+        application
+    }
+}
+
+#[derive(Debug)]
+enum Cursor {
+    Generated(Generator),
+    Replayed(Arc<Trace>, u32),
+}
+
+/// One host's arrivals in time order.
+#[derive(Debug)]
+pub struct Schedule {
+    cursor: Cursor,
+    next: Option<Arrival>,
+}
+
+impl Schedule {
+    fn load_arrival(&mut self, index: u64) {
+        self.next = match &mut self.cursor {
+            Cursor::Generated(generator) => generator.generate_arrival(index),
+            Cursor::Replayed(trace, host) => trace.get_arrival(*host, index),
+        };
+    }
+
+    /// Returns the time of the next arrival, or `None` after the last.
+    pub fn get_next_time(&self) -> Option<u64> {
+        self.next.map(|arrival| arrival.time_ns)
+    }
+
+    /// Removes and returns the next arrival if it is scheduled at or before `now_ns`.
+    pub fn pop_due(&mut self, now_ns: u64) -> Option<Arrival> {
+        let arrival = self.next.filter(|arrival| arrival.time_ns <= now_ns)?;
+        self.load_arrival(arrival.index + 1);
+        Some(arrival)
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        self.pop_due(u64::MAX)
+    }
+}
+
+/// The SplitMix64 finalizer: a bijection that spreads every input bit over the output.
+pub(crate) fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// Returns the seed of the random stream with this index.
+pub(crate) fn derive_seed(seed: u64, index: u64) -> u64 {
+    mix_bits(mix_bits(seed ^ 0x9e37_79b9_7f4a_7c15).wrapping_add(index))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,236 @@
+//! Recorded traffic in CSV.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustc_hash::FxHashSet;
+
+use super::{Arrival, MAX_MESSAGE_BYTES, get_load_bytes, payload};
+
+const COLUMNS: [&str; 5] = [
+    "time_ns",
+    "source",
+    "destination",
+    "request_bytes",
+    "reply_bytes",
+];
+const MAX_TIME_NS: u64 = 24 * 3600 * 1_000_000_000;
+
+/// One message of a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TraceRow {
+    /// Scheduled send time.
+    pub time_ns: u64,
+    /// Index of the sending host.
+    pub source: u32,
+    /// Index of the receiving host.
+    pub destination: u32,
+    /// Payload length.
+    pub request_bytes: u32,
+    /// Length of the reply, or 0 for a one-way message.
+    pub reply_bytes: u32,
+}
+
+/// A fixed list of messages.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// Indexed by source.
+    arrivals: Vec<Vec<Arrival>>,
+    /// Indexed by destination: each request without a label, with its source.
+    unlabelled_requests: Vec<Vec<(u32, Arrival)>>,
+    pairs: FxHashSet<(u32, u32)>,
+}
+
+impl Trace {
+    /// Returns the trace of `rows`, in any order. Their hosts must be below `host_count`.
+    pub fn from_rows(host_count: u32, mut rows: Vec<TraceRow>) -> Self {
+        let mut trace = Self {
+            arrivals: vec![Vec::new(); host_count as usize],
+            unlabelled_requests: vec![Vec::new(); host_count as usize],
+            pairs: FxHashSet::default(),
+        };
+        rows.sort_by_key(|row| row.time_ns);
+        for row in rows {
+            let arrivals = &mut trace.arrivals[row.source as usize];
+            let arrival = Arrival {
+                time_ns: row.time_ns,
+                destination: row.destination,
+                request_bytes: row.request_bytes,
+                reply_bytes: row.reply_bytes,
+                index: arrivals.len() as u64,
+            };
+            arrivals.push(arrival);
+            if row.reply_bytes > 0 && !payload::has_label(row.request_bytes) {
+                trace.unlabelled_requests[row.destination as usize].push((row.source, arrival));
+            }
+            trace.pairs.insert((row.source, row.destination));
+        }
+        trace
+    }
+
+    /// Returns the trace in which the first `sender_count` hosts send to the last at time 0.
+    pub fn create_incast(host_count: u32, sender_count: u32, message_bytes: u32) -> Result<Self> {
+        ensure!(
+            (1..host_count).contains(&sender_count),
+            "--senders {sender_count} must be at least 1 and below --hosts {host_count}"
+        );
+        ensure!(
+            message_bytes <= MAX_MESSAGE_BYTES,
+            "--message-bytes {message_bytes} exceeds the limit of {MAX_MESSAGE_BYTES}"
+        );
+        let rows = (0..sender_count).map(|source| TraceRow {
+            time_ns: 0,
+            source,
+            destination: host_count - 1,
+            request_bytes: message_bytes,
+            reply_bytes: 0,
+        });
+        Ok(Self::from_rows(host_count, rows.collect()))
+    }
+
+    /// Reads a CSV file with the columns `time_ns,source,destination,request_bytes,reply_bytes`.
+    pub fn read_file(path: &Path, host_count: u32) -> Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read trace {path:?}"))?;
+        Self::parse_csv(&encoding_rs::UTF_8.decode(&bytes).0, host_count)
+            .with_context(|| format!("invalid trace {path:?}"))
+    }
+
+    /// Parses CSV text. Columns may be in any order, among others, and separated by commas,
+    /// semicolons, tabs or bars. Lines above the header, empty rows and `#` comments are skipped.
+    pub fn parse_csv(text: &str, host_count: u32) -> Result<Self> {
+        let (mut reader, indexes) = [b',', b';', b'\t', b'|']
+            .into_iter()
+            .find_map(|delimiter| find_header(text, delimiter))
+            .ok_or_else(|| {
+                anyhow!(
+                    "no header in the first {MAX_HEADER_ROW} rows; add the line {}",
+                    COLUMNS.join(",")
+                )
+            })?;
+        let mut rows = Vec::new();
+        let mut record = csv::StringRecord::new();
+        let mut header = csv::StringRecord::new();
+        reader.read_record(&mut header)?;
+        while reader.read_record(&mut record)? {
+            if record.iter().all(str::is_empty) || record[0].starts_with('#') || record == header {
+                continue;
+            }
+            let row = parse_row(&record, header.len(), indexes, host_count).with_context(|| {
+                // A record's position precedes the line terminators that the reader skipped.
+                let start = record.position().map_or(0, |position| position.byte()) as usize;
+                let end = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
+                let before = text[..end].replace("\r\n", "\n");
+                format!("line {}", before.matches(['\r', '\n']).count() + 1)
+            })?;
+            rows.push(row);
+        }
+        ensure!(!rows.is_empty(), "no rows below the header; add a message");
+        Ok(Self::from_rows(host_count, rows))
+    }
+
+    pub(super) fn get_arrival(&self, host: u32, index: u64) -> Option<Arrival> {
+        self.arrivals[host as usize].get(index as usize).copied()
+    }
+
+    pub(super) fn list_unlabelled_requests(&self, destination: u32) -> &[(u32, Arrival)] {
+        &self.unlabelled_requests[destination as usize]
+    }
+
+    pub(super) fn has_pair(&self, first: u32, second: u32) -> bool {
+        self.pairs.contains(&(first, second)) || self.pairs.contains(&(second, first))
+    }
+
+    pub(super) fn get_duration_ns(&self) -> u64 {
+        let last_arrivals = self.arrivals.iter().filter_map(|arrivals| arrivals.last());
+        last_arrivals.map(|last| last.time_ns).max().unwrap_or(0) + 1
+    }
+
+    pub(super) fn get_load_bytes(&self) -> u64 {
+        let get_row_bytes = |arrival: &Arrival| match arrival.reply_bytes {
+            0 => get_load_bytes(arrival.request_bytes),
+            reply_bytes => get_load_bytes(arrival.request_bytes) + get_load_bytes(reply_bytes),
+        };
+        self.arrivals.iter().flatten().map(get_row_bytes).sum()
+    }
+}
+
+const MAX_HEADER_ROW: usize = 100;
+
+/// Returns a reader whose next record is the header, and the index of each of [`COLUMNS`].
+fn find_header(text: &str, delimiter: u8) -> Option<(csv::Reader<&[u8]>, [usize; 5])> {
+    let create_reader = || {
+        csv::ReaderBuilder::new()
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true)
+            .trim(csv::Trim::All)
+            .from_reader(text.as_bytes())
+    };
+    let records = create_reader().into_records().take(MAX_HEADER_ROW);
+    let (row_index, indexes) = records.enumerate().find_map(|(row_index, record)| {
+        let names: Vec<String> = (record.ok()?.iter())
+            .map(|name| name.trim_matches(['#', '"', ' ']))
+            .map(|name| name.to_lowercase().replace([' ', '-'], "_"))
+            .collect();
+        let mut indexes = [0; 5];
+        for (index, column) in indexes.iter_mut().zip(COLUMNS) {
+            *index = names.iter().position(|name| name == column)?;
+        }
+        Some((row_index, indexes))
+    })?;
+    let mut reader = create_reader();
+    reader.records().take(row_index).for_each(drop);
+    Some((reader, indexes))
+}
+
+fn parse_row(
+    record: &csv::StringRecord,
+    column_count: usize,
+    indexes: [usize; 5],
+    host_count: u32,
+) -> Result<TraceRow> {
+    ensure!(
+        record.iter().skip(column_count).all(str::is_empty),
+        "the row has {} fields and the header {column_count}; write numbers without separators",
+        record.len()
+    );
+    let parse_field = |column: usize, limit: u64, fix: &str| {
+        let (name, text) = (COLUMNS[column], record.get(indexes[column]).unwrap_or(""));
+        let Some(value) = parse_integer(text) else {
+            let text: String = text.chars().take(40).collect();
+            bail!("{name} is {text:?}; write a non-negative integer without separators");
+        };
+        ensure!(value <= limit, "{name} is {value}, above {limit}; {fix}");
+        Ok(value)
+    };
+    let parse_host = |column| {
+        let fix = "number the hosts from 0, or raise --hosts";
+        parse_field(column, u64::from(host_count) - 1, fix).map(|host| host as u32)
+    };
+    let parse_length = |column| {
+        parse_field(column, MAX_MESSAGE_BYTES.into(), "split the message").map(|bytes| bytes as u32)
+    };
+    let row = TraceRow {
+        time_ns: parse_field(0, MAX_TIME_NS, "count time from the start of the trace")?,
+        source: parse_host(1)?,
+        destination: parse_host(2)?,
+        request_bytes: parse_length(3)?,
+        reply_bytes: parse_length(4)?,
+    };
+    ensure!(
+        row.source != row.destination,
+        "source and destination are both {}; remove the row, which crosses no network",
+        row.source
+    );
+    Ok(row)
+}
+
+/// Accepts `1000`, `1000.0` and `1e3`, but not `1.000`, which may mean 1 or 1000.
+fn parse_integer(text: &str) -> Option<u64> {
+    text.parse().ok().or_else(|| {
+        let is_ambiguous = (text.split_once('.'))
+            .is_some_and(|(whole, fraction)| whole != "0" && whole.len() <= 3 && fraction == "000");
+        let value: f64 = text.parse().ok()?;
+        (!is_ambiguous && value >= 0.0 && value.fract() == 0.0).then_some(value as u64)
+    })
+}
