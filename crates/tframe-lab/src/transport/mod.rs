@@ -5,6 +5,7 @@
 
 mod baseline;
 mod calls;
+mod quic;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -131,7 +132,7 @@ pub enum Event {
     },
 }
 
-/// Totals of one [`Transport`] since it was opened.
+/// Totals of one [`Transport`]. The baselines count only connections that are still open.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TransportStats {
     /// Peers that can be sent to without a handshake.
@@ -185,6 +186,7 @@ pub fn open_transports(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn T
     anyhow::ensure!(config.core_count > 0, "core_count must be at least 1");
     match config.kind {
         TransportKind::Tcp | TransportKind::TcpTuned => tcp::open(config),
+        TransportKind::Quic => quic::open(config),
         _ => anyhow::bail!("transport {} is not built yet", config.kind.as_str()),
     }
 }

@@ -5,7 +5,11 @@ use std::time::Instant;
 
 use super::*;
 
-const BASELINES: [TransportKind; 2] = [TransportKind::Tcp, TransportKind::TcpTuned];
+const BASELINES: [TransportKind; 3] = [
+    TransportKind::Quic,
+    TransportKind::Tcp,
+    TransportKind::TcpTuned,
+];
 
 fn build_config(kind: TransportKind) -> TransportConfig {
     // A loopback address of its own keeps concurrent tests from taking the port after it is released.
