@@ -1,1 +1,57 @@
-//! Datacenter message transport in TCP-shaped packets.
+//! A datacenter message transport whose packets look like TCP.
+//!
+//! Each message reaches the receiving application whole and exactly once, or its sender gets an
+//! explicit failure. Messages are unordered, and a long one never delays a short one.
+//!
+//! | Interface | Who runs the engines | Use |
+//! |---|---|---|
+//! | [`Endpoint`] | Background threads | Blocking code, tokio or any other executor |
+//! | [`Poller`] | The application | The lowest latency and the highest rate |
+//!
+//! ```
+//! use tframe::{Config, Endpoint};
+//!
+//! // Framing needs CAP_NET_RAW. Kernel TCP alone needs no privileges.
+//! let config = Config { tcp_only: true, ..Config::default() };
+//! let server = Endpoint::bind("127.0.0.1:0", &config)?;
+//! let client = Endpoint::bind("127.0.0.1:0", &config)?;
+//!
+//! let call = client.call(server.get_info().address, b"ping")?;
+//! let request = server.recv_blocking().unwrap();
+//! assert_eq!(request.data, "ping");
+//! server.reply(&request, b"pong")?;
+//! assert_eq!(call.wait()?, "pong");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! In asynchronous code, await [`Endpoint::recv`], [`Call`] and [`Receipt`] instead.
+//! [`MemoryNetwork`] connects endpoints inside one process, for tests.
+#![forbid(unsafe_code)]
+
+mod bind;
+mod blocking;
+mod clock;
+mod config;
+mod endpoint;
+mod memory;
+mod metrics;
+mod monitor;
+mod poller;
+mod status;
+
+pub use bind::{BindError, resolve};
+pub use blocking::block_on;
+pub use bytes::Bytes;
+pub use clock::read_clock;
+pub use config::{Config, ConfigError, DeviceChoice};
+pub use endpoint::{Call, Client, Endpoint, Failure, PeerChange, PeerChanges, Receipt, Received};
+pub use ipnet::IpNet;
+pub use memory::MemoryNetwork;
+pub use monitor::{EndpointInfo, Monitor};
+pub use poller::Poller;
+pub use status::{EndpointStatus, EngineStatus, Histogram, PeerStatus, SlowMessage};
+pub use tframe_proto::{
+    CongestionControl, Counters, Delivery, Destination, Event, FailureReason, LEASE_NS, Limits,
+    Message, MessageId, MessageKind, Nanos, PathKind, Payload, PeerEvent, PeerId, PeerIdentity,
+    SHORT_MESSAGE_BYTES, SendError, SendOptions, Tuning,
+};

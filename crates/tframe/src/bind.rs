@@ -1,0 +1,333 @@
+//! Creates the pollers of an endpoint: address, name, device and engines.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tframe_io::ring::Side;
+use tframe_io::{DeviceInfo, DeviceKind, Ports};
+use tframe_proto::{Engine, Link};
+
+use crate::metrics::MetricsServer;
+use crate::poller::backend::{Backend, PacketDevice};
+use crate::poller::signal::Signal;
+use crate::poller::streams::{Mailbox, Streams};
+use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
+
+pub(crate) const DIAL_PORT_COUNT: usize = 4;
+
+/// Why an endpoint could not be bound.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum BindError {
+    /// A setting is invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The address could not be parsed or resolved.
+    #[error("cannot resolve the address to bind: {0}; give IP:PORT or HOST:PORT")]
+    Resolve(io::Error),
+    /// The address is a wildcard or a multicast address.
+    #[error(
+        "cannot bind {0}: an endpoint listens on one unicast address; give the IP address of an interface"
+    )]
+    NotUnicast(SocketAddr),
+    /// Framing needs a capability that the process lacks.
+    #[error(
+        "framing needs the CAP_NET_RAW capability; grant it with `sudo setcap cap_net_raw+ep PROGRAM` \
+         or `AmbientCapabilities=CAP_NET_RAW`, or set tcp_only = true to use kernel TCP without privileges"
+    )]
+    MissingCapability,
+    /// Another socket or endpoint holds the address.
+    #[error("address {0} is in use; stop the program that holds it or choose another port")]
+    AddressInUse(SocketAddr),
+    /// The address or the device could not be opened.
+    #[error(transparent)]
+    Device(tframe_io::Error),
+    /// The metrics listener could not be bound.
+    #[error(
+        "cannot listen on metrics_address = {address}: {error}; choose a free port on a local address"
+    )]
+    Metrics {
+        /// The configured address.
+        address: SocketAddr,
+        /// The cause.
+        error: io::Error,
+    },
+    /// An engine thread could not be pinned.
+    #[error(
+        "cannot run an engine on core {core}: {error}; list in cores only those that this process may use"
+    )]
+    Core {
+        /// The configured core.
+        core: usize,
+        /// The cause.
+        error: io::Error,
+    },
+    /// A descriptor or a thread could not be created.
+    #[error(
+        "cannot create a descriptor or a thread: {0}; check the process's limits with `ulimit -a`"
+    )]
+    System(io::Error),
+}
+
+impl From<tframe_io::Error> for BindError {
+    fn from(error: tframe_io::Error) -> Self {
+        match error {
+            tframe_io::Error::MissingCapability => Self::MissingCapability,
+            tframe_io::Error::PortInUse(address) => Self::AddressInUse(address),
+            error => Self::Device(error),
+        }
+    }
+}
+
+/// What the pollers of an endpoint share. It is released with the last of them.
+pub(crate) struct Resources {
+    pub(crate) config: Config,
+    pub(crate) monitor: Monitor,
+    _metrics_server: Option<MetricsServer>,
+    _link: Arc<Link>,
+}
+
+/// An endpoint's attachment to a network.
+pub(crate) struct Attachment {
+    pub(crate) address: SocketAddr,
+    pub(crate) dial_ports: Vec<u16>,
+    pub(crate) mtu: usize,
+    pub(crate) max_burst_bytes: usize,
+    pub(crate) link: Arc<Link>,
+    pub(crate) device_name: String,
+    pub(crate) device_description: String,
+    /// One per engine.
+    pub(crate) devices: Vec<PacketDevice>,
+    /// `None` on a memory network.
+    pub(crate) ports: Option<Arc<Ports>>,
+}
+
+/// Resolves `HOST:PORT` or `IP:PORT` to its first address, with the blocking system resolver.
+pub fn resolve(address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
+    address
+        .to_socket_addrs()?
+        .next()
+        .ok_or_else(|| io::Error::other("the name has no address"))
+}
+
+impl EndpointInfo {
+    /// Resolves `HOST:PORT` to an address of this endpoint's IP version, with the blocking system
+    /// resolver.
+    pub fn resolve_peer(&self, address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
+        let has_same_version =
+            |candidate: &SocketAddr| candidate.is_ipv4() == self.address.is_ipv4();
+        address
+            .to_socket_addrs()?
+            .find(has_same_version)
+            .ok_or_else(|| {
+                io::Error::other(format!(
+                    "the name has no address of the same IP version as {}",
+                    self.address
+                ))
+            })
+    }
+}
+
+impl Poller {
+    /// Binds `address` and returns `config.engines` pollers. Port 0 picks a free port.
+    ///
+    /// It returns at once. The endpoint is then silent for about 300 ms, until the lease of any
+    /// previous incarnation has ended, and queues what is sent meanwhile.
+    pub fn bind(address: impl ToSocketAddrs, config: &Config) -> Result<Vec<Self>, BindError> {
+        let choice = match config.device {
+            DeviceChoice::Auto => tframe_io::DeviceChoice::Auto,
+            DeviceChoice::Packet => tframe_io::DeviceChoice::Packet,
+            DeviceChoice::Xdp => tframe_io::DeviceChoice::Xdp,
+        };
+        create_pollers(attach_to_host(address, config, &choice)?, config)
+    }
+
+    /// Like [`bind`](Self::bind), but framed packets use one side of the shared-memory link at
+    /// `path`, a [`tframe_io::ring::RingLink`] with one queue per engine on that side. Fallback
+    /// uses the kernel.
+    pub fn bind_ring(
+        address: impl ToSocketAddrs,
+        config: &Config,
+        path: &Path,
+        side: Side,
+    ) -> Result<Vec<Self>, BindError> {
+        let choice = tframe_io::DeviceChoice::Ring {
+            path: path.into(),
+            side,
+        };
+        create_pollers(attach_to_host(address, config, &choice)?, config)
+    }
+}
+
+/// Validates the arguments of a bind and returns the address.
+pub(crate) fn check_arguments(
+    address: impl ToSocketAddrs,
+    config: &Config,
+) -> Result<SocketAddr, BindError> {
+    config.validate()?;
+    let address = resolve(address).map_err(BindError::Resolve)?;
+    if address.ip().is_unspecified() || address.ip().is_multicast() {
+        return Err(BindError::NotUnicast(address));
+    }
+    Ok(address)
+}
+
+fn attach_to_host(
+    address: impl ToSocketAddrs,
+    config: &Config,
+    choice: &tframe_io::DeviceChoice,
+) -> Result<Attachment, BindError> {
+    let dial_port_count = if config.tcp_only { 0 } else { DIAL_PORT_COUNT };
+    let ports = Arc::new(Ports::reserve(
+        check_arguments(address, config)?,
+        dial_port_count,
+    )?);
+    let tcp_only = Attachment {
+        address: ports.get_address(),
+        dial_ports: ports.get_dial_ports(),
+        mtu: 1500,
+        max_burst_bytes: 0,
+        link: Arc::new(Link::new(config.get_link_rate())),
+        device_name: "tcp".into(),
+        device_description: "kernel TCP only".into(),
+        devices: (0..config.engines).map(|_| PacketDevice::Absent).collect(),
+        ports: Some(ports.clone()),
+    };
+    if config.tcp_only {
+        return Ok(tcp_only);
+    }
+    let (devices, info) = tframe_io::open_devices(&ports, choice, config.engines)?;
+    Ok(Attachment {
+        mtu: info.mtu,
+        max_burst_bytes: info.max_burst_bytes,
+        link: get_shared_link(&info, config.get_link_rate().or(info.link_bits_per_second)),
+        device_name: info.kind.to_string(),
+        device_description: info.description,
+        devices: devices
+            .into_iter()
+            .map(|device| PacketDevice::Real(device.into()))
+            .collect(),
+        ..tcp_only
+    })
+}
+
+/// Returns the link that this process's endpoints on the interface share.
+fn get_shared_link(device: &DeviceInfo, bits_per_second: Option<u64>) -> Arc<Link> {
+    /// Network namespace, interface name and rate.
+    type Key = (PathBuf, String, Option<u64>);
+    static LINKS: Mutex<Vec<(Key, Weak<Link>)>> = Mutex::new(Vec::new());
+
+    let new_link = Arc::new(Link::new(bits_per_second));
+    let namespace = std::fs::read_link("/proc/thread-self/ns/net");
+    let (Ok(namespace), false) = (namespace, device.kind == DeviceKind::Ring) else {
+        return new_link;
+    };
+    let key = (namespace, device.interface.clone(), bits_per_second);
+    let mut links = LINKS.lock();
+    links.retain(|(_, link)| link.strong_count() > 0);
+    links
+        .iter()
+        .filter(|(other, _)| *other == key)
+        .find_map(|(_, link)| link.upgrade())
+        .unwrap_or_else(|| {
+            links.push((key, Arc::downgrade(&new_link)));
+            new_link
+        })
+}
+
+pub(crate) fn create_pollers(
+    attachment: Attachment,
+    config: &Config,
+) -> Result<Vec<Poller>, BindError> {
+    let address = attachment.address;
+    let metrics_listener = config
+        .metrics_address
+        .map(MetricsServer::bind_listener)
+        .transpose()?;
+    if config.drop_capabilities {
+        tframe_io::drop_capabilities()?;
+    }
+    let info = EndpointInfo {
+        name: config
+            .name
+            .clone()
+            .unwrap_or_else(|| derive_name(config.advertised_address.unwrap_or(address))),
+        incarnation: draw_random()?,
+        address,
+        device: attachment.device_name,
+        device_description: attachment.device_description,
+        metrics_address: metrics_listener.as_ref().map(|(_, address)| *address),
+    };
+    let engine_config = tframe_proto::Config {
+        advertised_address: config.advertised_address,
+        dial_ports: attachment.dial_ports,
+        mtu: attachment.mtu,
+        max_burst_bytes: attachment.max_burst_bytes,
+        link: Link::clone(&attachment.link),
+        engine_count: config.engines,
+        short_dscp: config.short_dscp,
+        allowed_subnets: config.allowed_subnets.clone(),
+        limits: config.limits.clone(),
+        tuning: config.tuning.clone(),
+        ..tframe_proto::Config::new(info.name.clone(), address, info.incarnation, draw_random()?)
+    };
+    let signals = (0..config.engines)
+        .map(|_| Signal::new().map(Arc::new))
+        .collect::<io::Result<Vec<_>>>()
+        .map_err(BindError::System)?;
+    let mailboxes: Arc<[Mailbox]> = signals.iter().cloned().map(Mailbox::new).collect();
+    let monitor = Monitor::new(info, signals.clone());
+    let metrics_server =
+        metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
+    let resources = Arc::new(Resources {
+        config: config.clone(),
+        monitor,
+        _metrics_server: metrics_server.transpose().map_err(BindError::System)?,
+        _link: attachment.link,
+    });
+    let engines = Engine::create_group(engine_config, read_clock());
+    let create_poller = |(index, (engine, device))| {
+        let streams = attachment
+            .ports
+            .clone()
+            .map(|ports| Streams::new(ports, mailboxes.clone(), index));
+        let backend = Backend::new(device, streams.transpose()?)?;
+        Ok(Poller::new(
+            engine,
+            backend,
+            Arc::clone(&signals[index]),
+            resources.clone(),
+            index,
+        ))
+    };
+    let pollers = engines
+        .into_iter()
+        .zip(attachment.devices)
+        .enumerate()
+        .map(create_poller);
+    pollers
+        .collect::<io::Result<_>>()
+        .map_err(BindError::System)
+}
+
+/// Returns `ADDRESS@MACHINE`. `MACHINE` is a hash, because the machine ID is confidential.
+fn derive_name(address: SocketAddr) -> String {
+    let machine_id = std::fs::read("/etc/machine-id").unwrap_or_default();
+    let system = rustix::system::uname();
+    let identity = match machine_id.trim_ascii() {
+        [] => system.nodename().to_bytes(),
+        machine_id => machine_id,
+    };
+    let hash = twox_hash::XxHash3_64::oneshot(&[b"tframe", identity].concat());
+    format!("{address}@{:08x}", hash as u32)
+}
+
+fn draw_random() -> Result<u64, BindError> {
+    let mut bytes = [0; 8];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+        .map_err(|error| BindError::System(error.into()))?;
+    Ok(u64::from_ne_bytes(bytes))
+}

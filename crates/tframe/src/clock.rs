@@ -1,0 +1,59 @@
+//! The engines' clock.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, Timespec, clock_gettime};
+use tframe_proto::Nanos;
+
+/// How many consecutive sends share one reading of the clock.
+const REUSE_LIMIT: u32 = 32;
+
+/// Returns the time on the clock of [`Message::valid_until`](crate::Message::valid_until) and of
+/// request deadlines. It is monotonic and keeps running during suspend.
+#[inline]
+pub fn read_clock() -> Nanos {
+    tframe_io::get_time()
+}
+
+/// Converts a duration, limited to about 146 years so that adding a time cannot overflow.
+pub(crate) fn convert_to_nanos(duration: Duration) -> Nanos {
+    duration.as_nanos().min(1 << 62) as Nanos
+}
+
+pub(crate) fn get_deadline(timeout: Duration) -> Nanos {
+    read_clock() + convert_to_nanos(timeout)
+}
+
+/// The time for a run of consecutive sends. It is never used for a lease.
+///
+/// The coarse clock is several times cheaper than the precise one, and changes at each timer tick
+/// and after a suspend. So a reused reading is at most one tick old, even after a pause.
+#[derive(Default)]
+pub(crate) struct SendClock {
+    now: Nanos,
+    tick: Timespec,
+    remaining_uses: u32,
+}
+
+impl SendClock {
+    #[inline]
+    pub(crate) fn read(&mut self) -> Nanos {
+        let tick = clock_gettime(ClockId::RealtimeCoarse);
+        if self.remaining_uses == 0 || tick != self.tick {
+            *self = Self {
+                now: read_clock(),
+                tick,
+                remaining_uses: REUSE_LIMIT,
+            };
+        }
+        self.remaining_uses -= 1;
+        self.now
+    }
+
+    /// Ends the run and returns the precise time, so that the engine's time never decreases.
+    #[inline]
+    pub(crate) fn read_precisely(&mut self) -> Nanos {
+        self.remaining_uses = 0;
+        read_clock()
+    }
+}

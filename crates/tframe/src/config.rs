@@ -1,0 +1,282 @@
+//! Endpoint settings and the TOML file that holds them.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use ipnet::IpNet;
+use serde::Deserialize;
+use tframe_proto::{Limits, Tuning};
+
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const MAX_ENGINES: usize = 64;
+
+/// The device that carries framed packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DeviceChoice {
+    /// The fastest device that works on the interface.
+    #[default]
+    Auto,
+    /// `AF_PACKET`.
+    Packet,
+    /// `AF_XDP` for short messages, `AF_PACKET` for long ones.
+    Xdp,
+}
+
+/// Settings of an endpoint. The field names are the keys of the configuration file.
+///
+/// ```
+/// let from_code = tframe::Config { engines: 2, ..Default::default() };
+/// let from_text = tframe::Config::parse("engines = 2")?;
+/// assert_eq!(from_code.engines, from_text.engines);
+/// # Ok::<(), tframe::ConfigError>(())
+/// ```
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Stable identity, 1 to 255 bytes, unique in the fleet. By default it is derived from the
+    /// machine's identity and the bound address.
+    pub name: Option<String>,
+    /// The forwarded address at which peers reach an endpoint behind NAT.
+    pub advertised_address: Option<SocketAddr>,
+    /// The device that carries framed packets.
+    pub device: DeviceChoice,
+    /// Use kernel TCP alone. It needs no privileges, and gives up the latency target: turn it on
+    /// where `CAP_NET_RAW` is unavailable. See `journal/library-polling.md`.
+    pub tcp_only: bool,
+    /// Number of engines, one for each core that the transport may use.
+    pub engines: usize,
+    /// The core of each engine thread of an [`Endpoint`](crate::Endpoint). Empty leaves the
+    /// threads unpinned.
+    pub cores: Vec<usize>,
+    /// Link rate in Gb/s. By default it is read from the interface.
+    pub link_gbps: Option<f64>,
+    /// Never sleep. It saves the wake-up latency after an idle period, and is off because it
+    /// occupies a core per engine: turn it on where engines have dedicated cores. See
+    /// `journal/library-polling.md`.
+    pub busy_poll: bool,
+    /// How long an engine polls without work before it sleeps, in microseconds.
+    pub spin_us: u64,
+    /// DSCP of short messages and control traffic.
+    pub short_dscp: u8,
+    /// Subnets that peers may be in. Empty allows all.
+    pub allowed_subnets: Vec<IpNet>,
+    /// Where to serve `/metrics` and `/status` over HTTP. By default nothing is served.
+    pub metrics_address: Option<SocketAddr>,
+    /// Drop all capabilities of the binding thread, and so of the threads that it starts later,
+    /// once the device is open. It limits the damage of a compromise, and is off because the
+    /// application may need its capabilities: turn it on if it does not. See
+    /// `journal/library-polling.md`.
+    pub drop_capabilities: bool,
+    /// Bounds on queues and tables.
+    #[serde(with = "LimitsTable")]
+    pub limits: Limits,
+    /// Congestion-control parameters, for experiments. The file cannot set them.
+    #[serde(skip)]
+    pub tuning: Tuning,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Limits", default = "Limits::default", deny_unknown_fields)]
+struct LimitsTable {
+    max_message_bytes: usize,
+    short_messages_per_peer: usize,
+    short_messages: usize,
+    long_bytes_per_peer: usize,
+    long_bytes: usize,
+    receive_short_messages: usize,
+    receive_long_bytes: usize,
+    flow_budget: usize,
+    max_peers: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            name: None,
+            advertised_address: None,
+            device: DeviceChoice::Auto,
+            tcp_only: false,
+            engines: 1,
+            cores: Vec::new(),
+            link_gbps: None,
+            busy_poll: false,
+            spin_us: 200,
+            short_dscp: 46,
+            allowed_subnets: Vec::new(),
+            metrics_address: None,
+            drop_capabilities: false,
+            limits: Limits::default(),
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// Why a configuration was rejected.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The file could not be read.
+    #[error("cannot read the configuration file: {0}")]
+    Read(std::io::Error),
+    /// The text is not TOML, or has an unknown key or a value of the wrong type.
+    #[error("{0}")]
+    Syntax(String),
+    /// A value is out of range or contradicts another. The text names the key.
+    #[error("{0}")]
+    Value(String),
+    /// One of the other errors, in a file.
+    #[error("{}: {error}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        error: Box<ConfigError>,
+    },
+}
+
+impl Config {
+    /// Reads and validates a TOML file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        read_text(path)
+            .and_then(|text| Self::parse(&text))
+            .map_err(|error| ConfigError::File {
+                path: path.into(),
+                error: error.into(),
+            })
+    }
+
+    /// Parses and validates TOML text.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let config: Self = toml::from_str(text)
+            .map_err(|error| ConfigError::Syntax(escape_controls(error.to_string().trim_end())))?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Returns `link_gbps` in bits per second.
+    pub(crate) fn get_link_rate(&self) -> Option<u64> {
+        self.link_gbps.map(|link_gbps| (link_gbps * 1e9) as u64)
+    }
+
+    /// Checks every value. Binding does this too.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if let Some(name) = &self.name {
+            check_range("the length of name in bytes", name.len(), 1..=255)?;
+        }
+        check_range("engines", self.engines, 1..=MAX_ENGINES)?;
+        check_range("spin_us", self.spin_us, 0..=1_000_000)?;
+        check_range("short_dscp", self.short_dscp, 0..=63)?;
+        if let Some(link_gbps) = self.link_gbps {
+            check_range("link_gbps", link_gbps, 0.001..=3200.0)?;
+        }
+        for &core in &self.cores {
+            check_range(
+                "an entry of cores",
+                core,
+                0..=rustix::thread::CpuSet::MAX_CPU - 1,
+            )?;
+        }
+        if !self.cores.is_empty() && self.cores.len() != self.engines {
+            return Err(ConfigError::Value(format!(
+                "cores has {} entries and engines = {}; list one core per engine",
+                self.cores.len(),
+                self.engines
+            )));
+        }
+        if self.tcp_only && self.device != DeviceChoice::Auto {
+            return Err(ConfigError::Value(
+                "tcp_only = true uses no device; remove either tcp_only or device".into(),
+            ));
+        }
+        if let Some(address) = self.advertised_address
+            && (address.ip().is_unspecified() || address.port() == 0)
+        {
+            return Err(ConfigError::Value(format!(
+                "advertised_address is {address}; give the IP address and port that peers dial"
+            )));
+        }
+        validate_limits(&self.limits)
+    }
+}
+
+fn validate_limits(limits: &Limits) -> Result<(), ConfigError> {
+    check_range(
+        "limits.max_message_bytes",
+        limits.max_message_bytes,
+        0..=1 << 30,
+    )?;
+    for (key, count) in [
+        (
+            "limits.short_messages_per_peer",
+            limits.short_messages_per_peer,
+        ),
+        ("limits.short_messages", limits.short_messages),
+        (
+            "limits.receive_short_messages",
+            limits.receive_short_messages,
+        ),
+        ("limits.flow_budget", limits.flow_budget),
+        ("limits.max_peers", limits.max_peers),
+    ] {
+        check_range(key, count, 1..=1 << 24)?;
+    }
+    for (key, byte_count) in [
+        ("limits.long_bytes_per_peer", limits.long_bytes_per_peer),
+        ("limits.long_bytes", limits.long_bytes),
+        ("limits.receive_long_bytes", limits.receive_long_bytes),
+    ] {
+        if byte_count < limits.max_message_bytes {
+            return Err(ConfigError::Value(format!(
+                "{key} is {byte_count}; it must be at least limits.max_message_bytes = {}",
+                limits.max_message_bytes
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn check_range<T: PartialOrd + std::fmt::Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ConfigError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (start, end) = range.into_inner();
+    Err(ConfigError::Value(format!(
+        "{key} is {value}; it must be from {start} to {end}"
+    )))
+}
+
+fn read_text(path: &Path) -> Result<String, ConfigError> {
+    use std::io::Read;
+    let mut bytes = Vec::new();
+    std::fs::File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(ConfigError::Read)?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(ConfigError::Syntax(format!(
+            "the file exceeds the limit of {MAX_FILE_BYTES} bytes; check the path"
+        )));
+    }
+    String::from_utf8(bytes)
+        .ok()
+        .filter(|text| !text.contains('\0'))
+        .ok_or_else(|| ConfigError::Syntax("the file is not UTF-8 text; save it as UTF-8".into()))
+}
+
+/// Escapes control characters other than line feeds, because parse errors quote the file.
+fn escape_controls(text: &str) -> String {
+    let mut escaped = String::new();
+    for character in text.replace("\r\n", "\n").chars() {
+        if character.is_control() && character != '\n' {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}

@@ -1,0 +1,136 @@
+//! The send limits, applied on the application's thread so that a refusal is immediate.
+
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tframe_proto::{Destination, Limits, PeerId, SHORT_MESSAGE_BYTES, SendError};
+
+/// An owned [`Destination`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Target {
+    Address(SocketAddr),
+    Peer(PeerId),
+    Name(Arc<str>),
+}
+
+impl From<Destination<'_>> for Target {
+    fn from(destination: Destination<'_>) -> Self {
+        match destination {
+            Destination::Address(address) => Self::Address(address),
+            Destination::Peer(peer) => Self::Peer(peer),
+            Destination::Name(name) => Self::Name(name.into()),
+        }
+    }
+}
+
+impl Target {
+    pub(crate) fn as_destination(&self) -> Destination<'_> {
+        match self {
+            Self::Address(address) => Destination::Address(*address),
+            Self::Peer(peer) => Destination::Peer(*peer),
+            Self::Name(name) => Destination::Name(name),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Usage {
+    short_messages: usize,
+    long_bytes: usize,
+}
+
+impl Usage {
+    fn of_message(length: usize) -> Self {
+        let is_short = length <= SHORT_MESSAGE_BYTES;
+        Self {
+            short_messages: usize::from(is_short),
+            long_bytes: if is_short { 0 } else { length },
+        }
+    }
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            short_messages: self.short_messages + other.short_messages,
+            long_bytes: self.long_bytes + other.long_bytes,
+        }
+    }
+
+    fn subtract(self, other: Self) -> Self {
+        Self {
+            short_messages: self.short_messages - other.short_messages,
+            long_bytes: self.long_bytes - other.long_bytes,
+        }
+    }
+
+    fn is_within(self, limit: Self) -> bool {
+        self.short_messages <= limit.short_messages && self.long_bytes <= limit.long_bytes
+    }
+}
+
+/// Counts the messages without an outcome, per target and in total.
+pub(super) struct Budget {
+    max_message_bytes: usize,
+    target_limit: Usage,
+    total_limit: Usage,
+    targets: FxHashMap<Target, Usage>,
+    total: Usage,
+}
+
+impl Budget {
+    pub(super) fn new(limits: &Limits) -> Self {
+        Self {
+            max_message_bytes: limits.max_message_bytes,
+            target_limit: Usage {
+                short_messages: limits.short_messages_per_peer,
+                long_bytes: limits.long_bytes_per_peer,
+            },
+            total_limit: Usage {
+                short_messages: limits.short_messages,
+                long_bytes: limits.long_bytes,
+            },
+            targets: FxHashMap::default(),
+            total: Usage::default(),
+        }
+    }
+
+    /// Returns the refusal that a message of `length` bytes to `target` would get.
+    pub(super) fn check(&self, target: &Target, length: usize) -> Result<(), SendError> {
+        let limit = self.max_message_bytes;
+        if length > limit {
+            return Err(SendError::TooLarge { length, limit });
+        }
+        let cost = Usage::of_message(length);
+        let total = self.total.add(cost);
+        let is_within_target_limit = || {
+            let usage = self.targets.get(target).copied().unwrap_or_default();
+            usage.add(cost).is_within(self.target_limit)
+        };
+        if total.is_within(self.total_limit)
+            && (total.is_within(self.target_limit) || is_within_target_limit())
+        {
+            Ok(())
+        } else {
+            Err(SendError::Backpressure)
+        }
+    }
+
+    pub(super) fn charge(&mut self, target: Target, length: usize) {
+        let cost = Usage::of_message(length);
+        self.total = self.total.add(cost);
+        let usage = self.targets.entry(target).or_default();
+        *usage = usage.add(cost);
+    }
+
+    pub(super) fn release(&mut self, target: Target, length: usize) {
+        let cost = Usage::of_message(length);
+        self.total = self.total.subtract(cost);
+        if let Entry::Occupied(mut entry) = self.targets.entry(target) {
+            *entry.get_mut() = entry.get().subtract(cost);
+            if *entry.get() == Usage::default() {
+                entry.remove();
+            }
+        }
+    }
+}

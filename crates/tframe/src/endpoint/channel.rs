@@ -1,0 +1,353 @@
+//! The hand-off between application threads and one engine thread: commands go in, outcomes come
+//! out. The engine thread takes the lock once per batch.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use slab::Slab;
+use tframe_proto::{
+    Delivery, FailureReason, Limits, Message, MessageId, Nanos, PathKind, Payload,
+    SHORT_MESSAGE_BYTES, SendError, SendOptions,
+};
+
+use super::budget::{Budget, Target};
+use super::outcome::Failure;
+use crate::read_clock;
+
+#[derive(Clone, Copy)]
+pub(super) enum Operation {
+    Send,
+    Call,
+    Reply(MessageId),
+}
+
+pub(super) enum Body {
+    /// A range of [`Batch::bytes`].
+    Inline(Range<usize>),
+    Shared(Bytes),
+}
+
+pub(super) enum Command {
+    Submit {
+        operation: Operation,
+        target: Target,
+        body: Body,
+        options: SendOptions,
+    },
+    Confirm(MessageId),
+    Requeue(Message),
+    Cancel(Target, u64),
+    Connect(SocketAddr),
+    SetForcedTcp(Option<Target>, bool),
+    ShutDown {
+        deadline: Nanos,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub(super) commands: Vec<Command>,
+    /// The payloads of short messages.
+    pub(super) bytes: Vec<u8>,
+}
+
+pub(super) enum Outcome {
+    Confirmed(PathKind),
+    /// A reply whose receipt has not been sent.
+    Replied(Message),
+    Failed(Failure),
+}
+
+enum Progress {
+    Pending(Option<Waker>),
+    /// The future has been dropped.
+    Abandoned,
+    Complete(Outcome),
+}
+
+/// An accepted send. Its index in the slab is its tag.
+struct Slot {
+    target: Target,
+    /// The length that is charged to the budget, until the first outcome.
+    charged_length: Option<usize>,
+    progress: Progress,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Open,
+    Draining,
+    Closed,
+}
+
+struct State {
+    batch: Batch,
+    slots: Slab<Slot>,
+    budget: Budget,
+    phase: Phase,
+}
+
+/// Wakers are never called or dropped under the lock, because either may drop a future.
+#[repr(align(128))]
+pub(super) struct Channel {
+    state: Mutex<State>,
+    engine_waker: Waker,
+    /// Notified when the budget has been released or the phase has changed.
+    pub(super) capacity: event_listener::Event,
+}
+
+impl Channel {
+    pub(super) fn new(limits: &Limits, engine_waker: Waker) -> Self {
+        Self {
+            state: Mutex::new(State {
+                batch: Batch::default(),
+                slots: Slab::new(),
+                budget: Budget::new(limits),
+                phase: Phase::Open,
+            }),
+            engine_waker,
+            capacity: event_listener::Event::new(),
+        }
+    }
+
+    pub(super) fn wake_engine(&self) {
+        self.engine_waker.wake_by_ref();
+    }
+
+    pub(super) fn push(&self, command: Command) {
+        self.push_and_unlock(self.state.lock(), command);
+    }
+
+    fn push_and_unlock(&self, mut state: MutexGuard<'_, State>, command: Command) {
+        if state.phase == Phase::Closed {
+            return;
+        }
+        state.batch.commands.push(command);
+        let is_first = state.batch.commands.len() == 1;
+        drop(state);
+        if is_first {
+            self.wake_engine();
+        }
+    }
+
+    /// Returns the refusal that `submit` would return.
+    pub(super) fn check(
+        &self,
+        operation: Operation,
+        target: &Target,
+        length: usize,
+    ) -> Result<(), SendError> {
+        self.state.lock().check(operation, target, length)
+    }
+
+    /// Accepts a message and returns its slot index.
+    pub(super) fn submit(
+        &self,
+        operation: Operation,
+        target: Target,
+        payload: Payload<'_>,
+        timeout_ns: Nanos,
+    ) -> Result<usize, SendError> {
+        let length = payload.as_slice().len();
+        let mut long_bytes = None;
+        if length > SHORT_MESSAGE_BYTES {
+            // The copy is made outside the lock, and not for a message that is refused.
+            self.check(operation, &target, length)?;
+            long_bytes = Some(payload.to_bytes());
+        }
+        let mut state = self.state.lock();
+        state.check(operation, &target, length)?;
+        state.budget.charge(target.clone(), length);
+        let index = state.slots.insert(Slot {
+            target: target.clone(),
+            charged_length: Some(length),
+            progress: Progress::Pending(None),
+        });
+        let body = long_bytes.map(Body::Shared).unwrap_or_else(|| {
+            let start = state.batch.bytes.len();
+            state.batch.bytes.extend_from_slice(payload.as_slice());
+            Body::Inline(start..start + length)
+        });
+        let options = SendOptions {
+            tag: index as u64,
+            timeout_ns,
+        };
+        self.push_and_unlock(
+            state,
+            Command::Submit {
+                operation,
+                target,
+                body,
+                options,
+            },
+        );
+        Ok(index)
+    }
+
+    /// Takes the outcome in slot `index`, which frees the slot. This is the dequeue of a reply:
+    /// it checks the lease and sends the receipt.
+    pub(super) fn poll_outcome(&self, index: usize, context: &Context<'_>) -> Poll<Outcome> {
+        let mut state = self.state.lock();
+        let progress = &mut state.slots[index].progress;
+        let is_stale = match progress {
+            Progress::Pending(Some(waker)) if waker.will_wake(context.waker()) => {
+                return Poll::Pending;
+            }
+            Progress::Complete(Outcome::Replied(reply)) => read_clock() >= reply.valid_until,
+            Progress::Complete(_) => false,
+            Progress::Pending(_) | Progress::Abandoned => {
+                let waker = Some(context.waker().clone());
+                let _previous = mem::replace(progress, Progress::Pending(waker));
+                drop(state);
+                return Poll::Pending;
+            }
+        };
+        if is_stale && state.phase != Phase::Closed {
+            let pending = Progress::Pending(Some(context.waker().clone()));
+            if let Progress::Complete(Outcome::Replied(reply)) =
+                mem::replace(&mut state.slots[index].progress, pending)
+            {
+                self.push_and_unlock(state, Command::Requeue(reply));
+            }
+            return Poll::Pending;
+        }
+        let outcome = self.remove_complete(state, index);
+        Poll::Ready(if is_stale {
+            Outcome::Failed(Failure {
+                reason: FailureReason::Closed,
+                delivery: Delivery::Yes,
+            })
+        } else {
+            outcome
+        })
+    }
+
+    fn remove_complete(&self, mut state: MutexGuard<'_, State>, index: usize) -> Outcome {
+        let Progress::Complete(outcome) = state.slots.remove(index).progress else {
+            unreachable!("slot {index} has no outcome");
+        };
+        if let Outcome::Replied(reply) = &outcome {
+            self.push_and_unlock(state, Command::Confirm(reply.id));
+        }
+        outcome
+    }
+
+    /// Asks the engine to fail the send in slot `index`.
+    pub(super) fn cancel(&self, index: usize) {
+        let state = self.state.lock();
+        let slot = &state.slots[index];
+        if matches!(slot.progress, Progress::Pending(_)) {
+            let command = Command::Cancel(slot.target.clone(), index as u64);
+            self.push_and_unlock(state, command);
+        }
+    }
+
+    /// Discards the outcome in slot `index`, now or when it arrives.
+    pub(super) fn abandon(&self, index: usize) {
+        let mut state = self.state.lock();
+        let progress = &mut state.slots[index].progress;
+        if matches!(progress, Progress::Complete(_)) {
+            self.remove_complete(state, index);
+        } else {
+            let _previous = mem::replace(progress, Progress::Abandoned);
+            drop(state);
+        }
+    }
+
+    /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones.
+    pub(super) fn shut_down(&self, deadline: Nanos) {
+        let mut state = self.state.lock();
+        if state.phase == Phase::Open {
+            state.phase = Phase::Draining;
+            self.push_and_unlock(state, Command::ShutDown { deadline });
+            self.capacity.notify(usize::MAX);
+        }
+    }
+
+    /// Stores `outcomes`, collects the wakers of their futures, and swaps the queued commands
+    /// into the empty `batch`.
+    pub(super) fn exchange(
+        &self,
+        outcomes: &mut Vec<(u64, Outcome)>,
+        wakers: &mut Vec<Waker>,
+        batch: &mut Batch,
+    ) {
+        let has_outcomes = !outcomes.is_empty();
+        let mut state = self.state.lock();
+        for (tag, outcome) in outcomes.drain(..) {
+            wakers.extend(state.complete(tag as usize, outcome));
+        }
+        mem::swap(&mut state.batch, batch);
+        drop(state);
+        if has_outcomes {
+            self.capacity.notify(usize::MAX);
+        }
+    }
+
+    /// Fails every send that has no outcome, once the engine has stopped.
+    pub(super) fn close(&self) {
+        let mut state = self.state.lock();
+        state.phase = Phase::Closed;
+        let fail = |delivery| {
+            Outcome::Failed(Failure {
+                reason: FailureReason::Closed,
+                delivery,
+            })
+        };
+        let mut wakers = Vec::new();
+        for command in mem::take(&mut state.batch).commands {
+            if let Command::Submit { options, .. } = command {
+                wakers.extend(state.complete(options.tag as usize, fail(Delivery::No)));
+            }
+        }
+        let is_open = |slot: &Slot| !matches!(slot.progress, Progress::Complete(_));
+        let open: Vec<usize> = state
+            .slots
+            .iter()
+            .filter_map(|(index, slot)| is_open(slot).then_some(index))
+            .collect();
+        for index in open {
+            wakers.extend(state.complete(index, fail(Delivery::Unknown)));
+        }
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+        self.capacity.notify(usize::MAX);
+    }
+}
+
+impl State {
+    fn check(&self, operation: Operation, target: &Target, length: usize) -> Result<(), SendError> {
+        match (self.phase, operation) {
+            (Phase::Open, _) | (Phase::Draining, Operation::Reply(_)) => {
+                self.budget.check(target, length)
+            }
+            _ => Err(SendError::Closed),
+        }
+    }
+
+    fn complete(&mut self, index: usize, outcome: Outcome) -> Option<Waker> {
+        let slot = &mut self.slots[index];
+        if let Some(length) = slot.charged_length.take() {
+            self.budget.release(slot.target.clone(), length);
+        }
+        match &mut slot.progress {
+            Progress::Pending(waker) => {
+                let waker = waker.take();
+                slot.progress = Progress::Complete(outcome);
+                waker
+            }
+            Progress::Abandoned => {
+                self.slots.remove(index);
+                if let Outcome::Replied(reply) = outcome {
+                    self.batch.commands.push(Command::Confirm(reply.id));
+                }
+                None
+            }
+            Progress::Complete(_) => unreachable!("the send with tag {index} has two outcomes"),
+        }
+    }
+}

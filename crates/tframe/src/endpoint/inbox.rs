@@ -1,0 +1,151 @@
+//! The queue of one-way messages and requests that the application has not dequeued.
+//!
+//! The engines bound it: a message counts against their receive limits until it is confirmed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tframe_proto::{Message, MessageId, MessageKind, Nanos, PeerId, PeerIdentity};
+
+use super::channel::{Channel, Command};
+use crate::poller::RENEWAL_TIMEOUT_NS;
+use crate::read_clock;
+
+/// A one-way message or a request, complete and checked.
+#[derive(Debug)]
+pub struct Received {
+    /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
+    pub data: Bytes,
+    /// The sender's name and incarnation.
+    pub from: Arc<PeerIdentity>,
+    pub(super) id: MessageId,
+    pub(super) deadline: Option<Nanos>,
+    pub(super) engine_index: usize,
+}
+
+impl Received {
+    /// Returns the sender, as a destination for later messages.
+    pub fn get_peer(&self) -> PeerId {
+        self.id.get_peer()
+    }
+
+    /// Returns whether the sender waits for a reply.
+    pub fn is_request(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    /// Returns how much longer the caller waits, or `None` for a one-way message. Pass it to
+    /// [`Endpoint::with_timeout`](crate::Endpoint::with_timeout) to propagate the deadline.
+    pub fn get_remaining_time(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(
+            self.deadline?.saturating_sub(read_clock()),
+        ))
+    }
+}
+
+pub(super) enum Dequeued {
+    Message(Received),
+    /// Nothing is queued. Requeued messages are expected back before `renewal_deadline`.
+    Empty {
+        renewal_deadline: Nanos,
+    },
+    Closed,
+}
+
+struct State {
+    /// Each message with the index of the engine that returned it.
+    messages: VecDeque<(usize, Message)>,
+    open_engine_count: usize,
+    renewal_deadline: Nanos,
+    /// How many messages must arrive before the requeued ones can all be back.
+    renewal_count: usize,
+}
+
+#[repr(align(128))]
+pub(super) struct Inbox {
+    state: Mutex<State>,
+    /// Notifies one listener per message, and all of them at the close.
+    pub(super) arrival: event_listener::Event,
+    pub(super) closure: event_listener::Event,
+}
+
+impl Inbox {
+    pub(super) fn new(engine_count: usize) -> Self {
+        Self {
+            state: Mutex::new(State {
+                messages: VecDeque::new(),
+                open_engine_count: engine_count,
+                renewal_deadline: 0,
+                renewal_count: 0,
+            }),
+            arrival: event_listener::Event::new(),
+            closure: event_listener::Event::new(),
+        }
+    }
+
+    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) {
+        let count = messages.len();
+        let mut state = self.state.lock();
+        state
+            .messages
+            .extend(messages.drain(..).map(|message| (engine_index, message)));
+        state.renewal_count = state.renewal_count.saturating_sub(count);
+        drop(state);
+        use event_listener::IntoNotification;
+        self.arrival.notify(count.additional());
+    }
+
+    /// Returns the first message whose lease is valid, and gives those before it back to their
+    /// engines for renewal.
+    pub(super) fn pop(&self, channels: &[Arc<Channel>]) -> Dequeued {
+        let mut state = self.state.lock();
+        while let Some((engine_index, message)) = state.messages.pop_front() {
+            let now = read_clock();
+            if now >= message.valid_until {
+                if now >= state.renewal_deadline {
+                    state.renewal_count = 0;
+                }
+                state.renewal_count += 1;
+                state.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+                channels[engine_index].push(Command::Requeue(message));
+                continue;
+            }
+            return Dequeued::Message(Received {
+                data: message.data,
+                from: message.from,
+                id: message.id,
+                deadline: match message.kind {
+                    MessageKind::Request { deadline } => Some(deadline),
+                    _ => None,
+                },
+                engine_index,
+            });
+        }
+        if state.open_engine_count == 0 {
+            return Dequeued::Closed;
+        }
+        let renewal_deadline = if state.renewal_count > 0 {
+            state.renewal_deadline
+        } else {
+            0
+        };
+        Dequeued::Empty { renewal_deadline }
+    }
+
+    /// Discards the messages of a stopped engine, which can no longer confirm them.
+    pub(super) fn close_engine(&self, engine_index: usize) {
+        let mut state = self.state.lock();
+        state.messages.retain(|(index, _)| *index != engine_index);
+        state.open_engine_count -= 1;
+        drop(state);
+        self.arrival.notify(usize::MAX);
+        self.closure.notify(usize::MAX);
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.state.lock().open_engine_count == 0
+    }
+}

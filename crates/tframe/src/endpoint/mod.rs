@@ -1,0 +1,513 @@
+//! The cloneable handle, for blocking and asynchronous code, over background engine threads.
+
+mod budget;
+mod cancellation;
+mod channel;
+mod inbox;
+mod outcome;
+mod service;
+mod worker;
+
+use std::hash::BuildHasher;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tframe_proto::{
+    Destination, Nanos, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
+};
+
+use self::budget::Target;
+use self::cancellation::Cancellations;
+use self::channel::{Channel, Command, Operation};
+pub use self::inbox::Received;
+use self::inbox::{Dequeued, Inbox};
+use self::outcome::Ticket;
+pub use self::outcome::{Call, Failure, Receipt};
+pub use self::service::Client;
+use self::worker::Worker;
+use crate::blocking::block_until;
+use crate::clock::{convert_to_nanos, get_deadline};
+use crate::{
+    BindError, Config, EndpointInfo, EndpointStatus, Monitor, Poller, block_on, read_clock,
+};
+
+const OWNER_TABLE_LENGTH: usize = 1 << 16;
+const PEER_CHANGE_CAPACITY: usize = 4096;
+/// How long dropping the last handle waits for the shutdown.
+const DROP_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A change in a peer's state.
+#[derive(Clone, Debug)]
+pub struct PeerChange {
+    /// The peer.
+    pub peer: PeerId,
+    /// Its current incarnation.
+    pub identity: Arc<PeerIdentity>,
+    /// What changed.
+    pub event: PeerEvent,
+}
+
+/// A subscription to [`PeerChange`]s. It is also a `Stream`.
+pub type PeerChanges = async_broadcast::Receiver<PeerChange>;
+
+/// What the handles and the engine threads share.
+struct Shared {
+    channels: Vec<Arc<Channel>>,
+    /// The engine to submit to, by hash of the target. A wrong entry costs one more hand-off.
+    owners: Box<[AtomicU8]>,
+    inbox: Inbox,
+    cancellations: Cancellations,
+    peer_changes: async_broadcast::Sender<PeerChange>,
+    /// Keeps `peer_changes` open while nobody has subscribed.
+    _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
+    monitor: Monitor,
+}
+
+impl Shared {
+    fn new(pollers: &[Poller]) -> Self {
+        let (mut peer_changes, receiver) = async_broadcast::broadcast(PEER_CHANGE_CAPACITY);
+        peer_changes.set_overflow(true);
+        let limits = &pollers[0].get_config().limits;
+        let owner_count = if pollers.len() > 1 {
+            OWNER_TABLE_LENGTH
+        } else {
+            0
+        };
+        Self {
+            channels: pollers
+                .iter()
+                .map(|poller| Arc::new(Channel::new(limits, poller.get_waker())))
+                .collect(),
+            owners: (0..owner_count)
+                .map(|index| AtomicU8::new((index % pollers.len()) as u8))
+                .collect(),
+            inbox: Inbox::new(pollers.len()),
+            cancellations: Cancellations::new(),
+            peer_changes,
+            _inactive_receiver: receiver.deactivate(),
+            monitor: pollers[0].get_monitor(),
+        }
+    }
+
+    fn get_owner_entry(&self, target: &Target) -> &AtomicU8 {
+        &self.owners[FxBuildHasher.hash_one(target) as usize % OWNER_TABLE_LENGTH]
+    }
+
+    fn get_channel(&self, target: &Target) -> &Arc<Channel> {
+        match &self.channels[..] {
+            [channel] => channel,
+            channels => {
+                &channels[usize::from(self.get_owner_entry(target).load(Ordering::Relaxed))]
+            }
+        }
+    }
+
+    fn set_owner(&self, target: &Target, engine_index: usize) {
+        let entry = self.get_owner_entry(target);
+        if usize::from(entry.load(Ordering::Relaxed)) != engine_index {
+            entry.store(engine_index as u8, Ordering::Relaxed);
+        }
+    }
+
+    fn shut_down(&self, deadline: Nanos) {
+        for channel in &self.channels {
+            channel.shut_down(deadline);
+        }
+    }
+}
+
+/// Stops the engine threads when the last handle is dropped.
+struct Threads {
+    shared: Arc<Shared>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.shared.shut_down(get_deadline(DROP_TIMEOUT));
+        // A waker can own the last handle, and engine threads drop wakers.
+        let current = thread::current().id();
+        if self
+            .handles
+            .iter()
+            .all(|handle| handle.thread().id() != current)
+        {
+            // The panic hook has already reported a thread's panic.
+            self.handles.drain(..).for_each(|handle| _ = handle.join());
+        }
+    }
+}
+
+/// A handle to an endpoint whose engines run on background threads.
+///
+/// Clones share the endpoint. The futures work on any executor, tokio included, and
+/// [`block_on`] runs any of them from blocking code. Dropping the last clone shuts the endpoint
+/// down with a timeout of 100 ms and waits for its threads.
+#[derive(Clone)]
+pub struct Endpoint {
+    threads: Arc<Threads>,
+    timeout_ns: Nanos,
+}
+
+impl std::fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("Endpoint")
+            .field(self.get_info())
+            .finish()
+    }
+}
+
+impl Endpoint {
+    /// Binds `address` and starts one thread per engine. See [`Poller::bind`].
+    pub fn bind(address: impl ToSocketAddrs, config: &Config) -> Result<Self, BindError> {
+        Self::start(Poller::bind(address, config)?)
+    }
+
+    /// Starts one thread for each poller. The threads inherit the caller's capabilities.
+    ///
+    /// # Panics
+    ///
+    /// If `pollers` is not the whole result of one bind, in its order.
+    pub fn start(pollers: Vec<Poller>) -> Result<Self, BindError> {
+        let config = pollers
+            .first()
+            .expect("pollers is empty")
+            .get_config()
+            .clone();
+        assert!(
+            pollers.iter().map(Poller::get_index).eq(0..config.engines),
+            "pollers must hold all {} engines of the endpoint, in order",
+            config.engines
+        );
+        let shared = Arc::new(Shared::new(&pollers));
+        let mut threads = Threads {
+            shared: shared.clone(),
+            handles: Vec::new(),
+        };
+        for (index, poller) in pollers.into_iter().enumerate() {
+            let worker = Worker::new(poller, shared.clone(), index);
+            threads.handles.push(spawn_worker(
+                worker,
+                index,
+                config.cores.get(index).copied(),
+            )?);
+        }
+        Ok(Self {
+            threads: Arc::new(threads),
+            timeout_ns: SendOptions::default().timeout_ns,
+        })
+    }
+
+    fn get_shared(&self) -> &Shared {
+        &self.threads.shared
+    }
+
+    /// Returns a clone whose sends, calls and replies fail after `timeout` instead of 5 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            threads: self.threads.clone(),
+            timeout_ns: convert_to_nanos(timeout),
+        }
+    }
+
+    /// Returns the endpoint's name, incarnation, address and device.
+    pub fn get_info(&self) -> &EndpointInfo {
+        self.get_shared().monitor.get_info()
+    }
+
+    /// Returns a snapshot of the engines and their peers. It blocks until the engines answer.
+    pub fn get_status(&self) -> EndpointStatus {
+        self.get_shared().monitor.get_status()
+    }
+
+    /// Subscribes to later changes of peers. A subscriber that lags by more than 4,096 changes
+    /// loses the oldest, and is told how many.
+    pub fn subscribe_to_peers(&self) -> PeerChanges {
+        self.get_shared().peer_changes.new_receiver()
+    }
+
+    /// Opens a path to `address` ahead of the first send.
+    pub fn connect(&self, address: SocketAddr) {
+        self.get_shared()
+            .get_channel(&Target::Address(address))
+            .push(Command::Connect(address));
+    }
+
+    /// Moves one peer, or with `None` all present and later peers, to kernel TCP or back.
+    pub fn set_forced_tcp(&self, destination: Option<Destination<'_>>, forced: bool) {
+        let shared = self.get_shared();
+        let target = destination.map(Target::from);
+        let channels = match &target {
+            Some(target) => std::slice::from_ref(shared.get_channel(target)),
+            None => &shared.channels,
+        };
+        for channel in channels {
+            channel.push(Command::SetForcedTcp(target.clone(), forced));
+        }
+    }
+
+    /// Queues a one-way message and returns at once.
+    ///
+    /// A full queue refuses it with [`SendError::Backpressure`]. An unknown destination is
+    /// reported by the [`Receipt`].
+    pub fn send<'a>(
+        &self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Receipt, SendError> {
+        self.submit(Operation::Send, destination.into().into(), payload.into())
+            .map(Receipt)
+    }
+
+    /// Queues a request and returns at once. The timeout covers the reply, and the server sees it.
+    pub fn call<'a>(
+        &self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Call, SendError> {
+        self.submit(Operation::Call, destination.into().into(), payload.into())
+            .map(Call)
+    }
+
+    /// Queues the reply to `request`, which also confirms the request, and returns at once.
+    pub fn reply<'a>(
+        &self,
+        request: &Received,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Receipt, SendError> {
+        let channel = &self.get_shared().channels[request.engine_index];
+        let target = Target::Peer(request.get_peer());
+        self.submit_to(
+            channel,
+            Operation::Reply(request.id),
+            target,
+            payload.into(),
+        )
+        .map(Receipt)
+    }
+
+    /// Like [`send`](Self::send), but waits while the queue is full. Cancellation-safe.
+    pub async fn send_when_ready<'a>(
+        &self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Receipt, SendError> {
+        let target = destination.into().into();
+        let channel = self.get_shared().get_channel(&target);
+        self.submit_when_ready(channel, Operation::Send, target, payload.into())
+            .await
+            .map(Receipt)
+    }
+
+    /// Like [`call`](Self::call), but waits while the queue is full. Cancellation-safe.
+    pub async fn call_when_ready<'a>(
+        &self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Call, SendError> {
+        let target = destination.into().into();
+        let channel = self.get_shared().get_channel(&target);
+        self.submit_when_ready(channel, Operation::Call, target, payload.into())
+            .await
+            .map(Call)
+    }
+
+    /// Like [`reply`](Self::reply), but waits while the queue is full. Cancellation-safe.
+    pub async fn reply_when_ready<'a>(
+        &self,
+        request: &Received,
+        payload: impl Into<Payload<'a>>,
+    ) -> Result<Receipt, SendError> {
+        let channel = &self.get_shared().channels[request.engine_index];
+        let (operation, target) = (
+            Operation::Reply(request.id),
+            Target::Peer(request.get_peer()),
+        );
+        self.submit_when_ready(channel, operation, target, payload.into())
+            .await
+            .map(Receipt)
+    }
+
+    fn submit(
+        &self,
+        operation: Operation,
+        target: Target,
+        payload: Payload<'_>,
+    ) -> Result<Ticket, SendError> {
+        self.submit_to(
+            self.get_shared().get_channel(&target),
+            operation,
+            target,
+            payload,
+        )
+    }
+
+    fn submit_to(
+        &self,
+        channel: &Arc<Channel>,
+        operation: Operation,
+        target: Target,
+        payload: Payload<'_>,
+    ) -> Result<Ticket, SendError> {
+        let index = channel.submit(operation, target, payload, self.timeout_ns)?;
+        Ok(Ticket::new(channel.clone(), index))
+    }
+
+    async fn submit_when_ready(
+        &self,
+        channel: &Arc<Channel>,
+        operation: Operation,
+        target: Target,
+        payload: Payload<'_>,
+    ) -> Result<Ticket, SendError> {
+        retry_on_event(&channel.capacity, || {
+            match self.submit_to(channel, operation, target.clone(), payload) {
+                Err(SendError::Backpressure) => None,
+                result => Some(result),
+            }
+        })
+        .await
+    }
+
+    /// Waits for a one-way message or a request, and sends its receipt. Returns `None` once the
+    /// endpoint has shut down. Cancellation-safe: dropping the future loses no message.
+    pub async fn recv(&self) -> Option<Received> {
+        let message = self.recv_deferred().await?;
+        self.confirm(&message);
+        Some(message)
+    }
+
+    /// Like [`recv`](Self::recv), but the receipt waits for [`confirm`](Self::confirm) or for the
+    /// reply. Until then the message counts against the receive limits.
+    pub async fn recv_deferred(&self) -> Option<Received> {
+        let shared = self.get_shared();
+        retry_on_event(&shared.inbox.arrival, || {
+            match shared.inbox.pop(&shared.channels) {
+                Dequeued::Message(message) => Some(Some(message)),
+                Dequeued::Closed => Some(None),
+                Dequeued::Empty { .. } => None,
+            }
+        })
+        .await
+    }
+
+    /// Sends the receipt of a message from [`recv_deferred`](Self::recv_deferred).
+    pub fn confirm(&self, message: &Received) {
+        self.get_shared().channels[message.engine_index].push(Command::Confirm(message.id));
+    }
+
+    /// The blocking form of [`recv`](Self::recv).
+    pub fn recv_blocking(&self) -> Option<Received> {
+        block_on(self.recv())
+    }
+
+    /// Like [`try_recv`](Self::try_recv), but blocks for up to `timeout`.
+    pub fn recv_timeout(&self, timeout: Duration) -> Option<Received> {
+        self.try_recv()
+            .or_else(|| block_until(self.recv(), get_deadline(timeout))?)
+    }
+
+    /// Returns a queued message and sends its receipt.
+    ///
+    /// If the queued messages have outlived their senders' leases, it blocks for the round trip
+    /// that renews them, at most 50 ms. Otherwise a rare caller would never get one.
+    pub fn try_recv(&self) -> Option<Received> {
+        let shared = self.get_shared();
+        match shared.inbox.pop(&shared.channels) {
+            Dequeued::Message(message) => {
+                self.confirm(&message);
+                Some(message)
+            }
+            Dequeued::Empty { renewal_deadline }
+                if renewal_deadline > 0 && renewal_deadline > read_clock() =>
+            {
+                block_until(self.recv(), renewal_deadline)?
+            }
+            Dequeued::Empty { .. } | Dequeued::Closed => None,
+        }
+    }
+
+    /// Returns whether the caller of `request` has cancelled it, or its deadline has passed.
+    pub fn is_cancelled(&self, request: &Received) -> bool {
+        let deadline = request.deadline.unwrap_or(Nanos::MAX);
+        self.get_shared()
+            .cancellations
+            .has_ended(request.id, deadline)
+    }
+
+    /// Completes when [`is_cancelled`](Self::is_cancelled) becomes true.
+    pub fn wait_for_cancellation<'a>(
+        &'a self,
+        request: &Received,
+    ) -> impl Future<Output = ()> + Unpin + use<'a> {
+        let shared = self.get_shared();
+        let deadline = request.deadline.unwrap_or(Nanos::MAX);
+        shared
+            .cancellations
+            .watch(&shared.channels[0], request.id, deadline)
+    }
+
+    /// Starts to drain at once, and returns a future that completes when the engines have stopped.
+    ///
+    /// New sends and calls are refused, and peers are told to stop sending. Keep receiving and
+    /// replying until [`recv`](Self::recv) returns `None`. What is unresolved after `timeout` fails.
+    pub fn shut_down(&self, timeout: Duration) -> impl Future<Output = ()> + use<'_> {
+        let shared = self.get_shared();
+        shared.shut_down(get_deadline(timeout));
+        retry_on_event(&shared.inbox.closure, || {
+            shared.inbox.is_closed().then_some(())
+        })
+    }
+
+    /// The blocking form of [`shut_down`](Self::shut_down).
+    pub fn shut_down_blocking(&self, timeout: Duration) {
+        block_on(self.shut_down(timeout));
+    }
+}
+
+/// Calls `attempt` until it returns a value, waiting for a notification of `event` in between.
+async fn retry_on_event<T>(
+    event: &event_listener::Event,
+    mut attempt: impl FnMut() -> Option<T>,
+) -> T {
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        let listener = event.listen();
+        if let Some(value) = attempt() {
+            return value;
+        }
+        listener.await;
+    }
+}
+
+/// Starts a worker's thread, which inherits `core` as its affinity from the calling thread.
+fn spawn_worker(
+    worker: Worker,
+    index: usize,
+    core: Option<usize>,
+) -> Result<JoinHandle<()>, BindError> {
+    let spawn = || {
+        let builder = thread::Builder::new().name(format!("tframe-{index}"));
+        builder.spawn(|| worker.run()).map_err(BindError::System)
+    };
+    let Some(core) = core else { return spawn() };
+    let convert_error = |error: rustix::io::Errno| BindError::Core {
+        core,
+        error: error.into(),
+    };
+    let original = sched_getaffinity(None).map_err(convert_error)?;
+    let mut pinned = CpuSet::new();
+    pinned.set(core);
+    sched_setaffinity(None, &pinned).map_err(convert_error)?;
+    let handle = spawn();
+    sched_setaffinity(None, &original).map_err(convert_error)?;
+    handle
+}

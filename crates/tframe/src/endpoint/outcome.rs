@@ -1,0 +1,140 @@
+//! The futures that yield the outcome of a send, a reply or a call.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use tframe_proto::{Delivery, FailureReason, PathKind, SendError};
+
+use super::channel::{Channel, Outcome};
+use crate::block_on;
+
+/// The outcome of a message that was not confirmed, or of a call that got no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("send failed: {} (delivery: {})", reason.as_str(), delivery.as_str())]
+pub struct Failure {
+    /// The cause.
+    pub reason: FailureReason,
+    /// Whether the message was delivered. Only [`Delivery::No`] makes a blind retry safe.
+    pub delivery: Delivery,
+}
+
+impl From<SendError> for Failure {
+    fn from(error: SendError) -> Self {
+        Self {
+            reason: error.get_reason(),
+            delivery: Delivery::No,
+        }
+    }
+}
+
+/// Owns a slot of a channel until its outcome has been taken.
+pub(super) struct Ticket {
+    channel: Arc<Channel>,
+    index: Option<usize>,
+}
+
+impl Ticket {
+    pub(super) fn new(channel: Arc<Channel>, index: usize) -> Self {
+        Self {
+            channel,
+            index: Some(index),
+        }
+    }
+
+    fn poll(&mut self, context: &Context<'_>) -> Poll<Outcome> {
+        let index = self.index.expect("future polled after completion");
+        let outcome = ready!(self.channel.poll_outcome(index, context));
+        self.index = None;
+        Poll::Ready(outcome)
+    }
+
+    fn cancel(&self) {
+        if let Some(index) = self.index {
+            self.channel.cancel(index);
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if let Some(index) = self.index {
+            self.channel.abandon(index);
+        }
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.index.fmt(formatter)
+    }
+}
+
+/// The outcome of a send or a reply: the path that carried the receipt, or a failure.
+///
+/// Dropping it discards the outcome. The message is still sent.
+#[derive(Debug)]
+pub struct Receipt(pub(super) Ticket);
+
+impl Receipt {
+    /// Blocks until the outcome is known.
+    pub fn wait(self) -> Result<PathKind, Failure> {
+        block_on(self)
+    }
+
+    /// Stops sending the message. The outcome says whether it may have been delivered.
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
+}
+
+impl Future for Receipt {
+    type Output = Result<PathKind, Failure>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Poll::Ready(match ready!(self.0.poll(context)) {
+            Outcome::Confirmed(path) => Ok(path),
+            Outcome::Failed(failure) => Err(failure),
+            Outcome::Replied(_) => unreachable!("a one-way message got a reply"),
+        })
+    }
+}
+
+/// The outcome of a call: the reply, or a failure.
+///
+/// Dropping it cancels the call, and the server is told.
+#[derive(Debug)]
+#[must_use = "dropping a Call cancels it"]
+pub struct Call(pub(super) Ticket);
+
+impl Call {
+    /// Blocks until the outcome is known.
+    pub fn wait(self) -> Result<Bytes, Failure> {
+        block_on(self)
+    }
+
+    /// Cancels the call. The outcome says whether the request may have been delivered.
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
+}
+
+impl Future for Call {
+    type Output = Result<Bytes, Failure>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Poll::Ready(match ready!(self.0.poll(context)) {
+            Outcome::Replied(reply) => Ok(reply.data),
+            Outcome::Failed(failure) => Err(failure),
+            Outcome::Confirmed(_) => unreachable!("a call ended without a reply or a failure"),
+        })
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}

@@ -1,0 +1,138 @@
+//! Adapters to [`tower_service::Service`] for callers and servers.
+
+use std::convert::Infallible;
+use std::future::{Ready, poll_fn, ready};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use futures_util::stream::{self, StreamExt};
+use tframe_proto::{Destination, Payload, SendError};
+use tower_service::Service;
+
+use super::budget::Target;
+use super::channel::Operation;
+use super::{Call, Endpoint, Failure, Received};
+
+/// A [`Service`] that calls one destination.
+///
+/// `poll_ready` waits until a short request fits the queue, but reserves nothing, so a call can
+/// still fail with `backpressure`. A retry layer should repeat only failures whose delivery is `no`.
+#[derive(Debug)]
+pub struct Client {
+    endpoint: Endpoint,
+    target: Target,
+    listener: Option<event_listener::EventListener>,
+}
+
+impl Clone for Client {
+    fn clone(&self) -> Self {
+        self.endpoint.create_client(self.target.as_destination())
+    }
+}
+
+impl Service<Bytes> for Client {
+    type Response = Bytes;
+    type Error = Failure;
+    type Future = Either<Call, Ready<Result<Bytes, Failure>>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Failure>> {
+        let channel = self.endpoint.get_shared().get_channel(&self.target);
+        loop {
+            match (
+                channel.check(Operation::Call, &self.target, 0),
+                &mut self.listener,
+            ) {
+                (Err(SendError::Backpressure), None) => {
+                    self.listener = Some(channel.capacity.listen())
+                }
+                (Err(SendError::Backpressure), Some(listener)) => {
+                    ready!(Pin::new(listener).poll(context));
+                    self.listener = None;
+                }
+                (result, _) => {
+                    self.listener = None;
+                    return Poll::Ready(result.map_err(Failure::from));
+                }
+            }
+        }
+    }
+
+    fn call(&mut self, request: Bytes) -> Self::Future {
+        match self.endpoint.submit(
+            Operation::Call,
+            self.target.clone(),
+            Payload::Shared(&request),
+        ) {
+            Ok(ticket) => Either::Left(Call(ticket)),
+            Err(error) => Either::Right(ready(Err(error.into()))),
+        }
+    }
+}
+
+impl Endpoint {
+    /// Returns a [`Service`] that calls `destination` with this handle's timeout.
+    pub fn create_client<'a>(&self, destination: impl Into<Destination<'a>>) -> Client {
+        Client {
+            endpoint: self.clone(),
+            target: destination.into().into(),
+            listener: None,
+        }
+    }
+
+    /// Passes received messages to `service`, at most `concurrency` at a time, and replies to each
+    /// request with its response, until the endpoint has shut down.
+    ///
+    /// A handler is dropped when its caller cancels or its deadline passes. The response to a
+    /// one-way message is discarded. The protocol has no error replies, so the service encodes its
+    /// errors in the response. To use several cores, run `serve` in several tasks.
+    ///
+    /// # Errors
+    ///
+    /// [`SendError::TooLarge`] if a response exceeded `max_message_bytes`. Its caller times out;
+    /// serving continues, and the first such error is returned at the end.
+    pub async fn serve<S>(&self, service: S, concurrency: usize) -> Result<(), SendError>
+    where
+        S: Service<Received, Error = Infallible>,
+        S::Response: Into<Bytes>,
+    {
+        let handlers = stream::unfold(service, |mut service| async move {
+            let Ok(()) = poll_fn(|context| service.poll_ready(context)).await;
+            let message = self.recv().await?;
+            let request = message.is_request().then(|| Received {
+                data: Bytes::new(),
+                from: message.from.clone(),
+                ..message
+            });
+            let handler = service.call(message);
+            Some((self.reply_with(request, handler), service))
+        });
+        let results = handlers.buffer_unordered(concurrency.max(1));
+        results
+            .fold(Ok(()), |first, result| ready(first.and(result)))
+            .await
+    }
+
+    async fn reply_with<R: Into<Bytes>>(
+        &self,
+        request: Option<Received>,
+        handler: impl Future<Output = Result<R, Infallible>>,
+    ) -> Result<(), SendError> {
+        let Some(request) = request else {
+            let Ok(_) = handler.await;
+            return Ok(());
+        };
+        let reply = pin!(async {
+            let response: Bytes = {
+                let Ok(response) = handler.await;
+                response.into()
+            };
+            self.reply_when_ready(&request, &response).await
+        });
+        match select(reply, self.wait_for_cancellation(&request)).await {
+            Either::Left((Err(error @ SendError::TooLarge { .. }), _)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

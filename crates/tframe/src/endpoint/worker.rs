@@ -1,0 +1,192 @@
+//! The thread that runs one engine for an [`Endpoint`](crate::Endpoint).
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use tframe_proto::{Event, Message, MessageId, MessageKind, Nanos, Payload};
+
+use super::channel::{Batch, Body, Command, Operation, Outcome};
+use super::outcome::Failure;
+use super::{PeerChange, Shared};
+use crate::{Poller, read_clock};
+
+/// Every this many sends, the worker looks up which engine owns the destination.
+const OWNER_SAMPLE_INTERVAL: u32 = 13;
+
+pub(super) struct Worker {
+    poller: Poller,
+    shared: Arc<Shared>,
+    index: usize,
+    batch: Batch,
+    outcomes: Vec<(u64, Outcome)>,
+    messages: Vec<Message>,
+    cancelled: Vec<MessageId>,
+    wakers: Vec<Waker>,
+    submit_count: u32,
+    /// Dropped after `poller`, so that a completed shutdown has released the address.
+    _close_guard: CloseGuard,
+}
+
+impl Worker {
+    pub(super) fn new(poller: Poller, shared: Arc<Shared>, index: usize) -> Self {
+        Self {
+            _close_guard: CloseGuard {
+                shared: shared.clone(),
+                index,
+            },
+            poller,
+            shared,
+            index,
+            batch: Batch::default(),
+            outcomes: Vec::new(),
+            messages: Vec::new(),
+            cancelled: Vec::new(),
+            wakers: Vec::new(),
+            submit_count: 0,
+        }
+    }
+
+    pub(super) fn run(mut self) {
+        loop {
+            let channel = &self.shared.channels[self.index];
+            channel.exchange(&mut self.outcomes, &mut self.wakers, &mut self.batch);
+            self.wakers.drain(..).for_each(Waker::wake);
+            if !self.batch.commands.is_empty() {
+                self.apply_commands();
+                self.collect_events();
+            }
+            if !self.outcomes.is_empty() {
+                self.poller.poll();
+            } else if self.poller.is_closed() {
+                return;
+            } else {
+                self.poller.wait_until(self.get_watcher_deadline());
+            }
+            self.collect_events();
+        }
+    }
+
+    fn get_watcher_deadline(&self) -> Nanos {
+        if self.index == 0 {
+            self.shared.cancellations.get_next_deadline()
+        } else {
+            Nanos::MAX
+        }
+    }
+
+    fn apply_commands(&mut self) {
+        let now = read_clock();
+        self.poller.record_activity(now);
+        let engine = &mut self.poller.engine;
+        for command in self.batch.commands.drain(..) {
+            match command {
+                Command::Submit {
+                    operation,
+                    target,
+                    body,
+                    options,
+                } => {
+                    let destination = target.as_destination();
+                    let payload = match &body {
+                        Body::Inline(range) => Payload::Slice(&self.batch.bytes[range.clone()]),
+                        Body::Shared(bytes) => Payload::Shared(bytes),
+                    };
+                    let result = match operation {
+                        Operation::Send => engine.send(now, destination, payload, options),
+                        Operation::Call => engine.call(now, destination, payload, options),
+                        Operation::Reply(request) => engine.reply(now, request, payload, options),
+                    };
+                    if let Err(error) = result {
+                        self.outcomes
+                            .push((options.tag, Outcome::Failed(error.into())));
+                    }
+                    self.submit_count = self.submit_count.wrapping_add(1);
+                    if self.shared.channels.len() > 1
+                        && self.submit_count.is_multiple_of(OWNER_SAMPLE_INTERVAL)
+                        && let Some(owner) = engine.get_owner(destination)
+                    {
+                        self.shared.set_owner(&target, owner);
+                    }
+                }
+                Command::Confirm(message) => engine.confirm(now, message),
+                Command::Requeue(message) => engine.requeue(now, message),
+                Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
+                // `connect` is a hint: the first send reports an unusable address.
+                Command::Connect(address) => _ = engine.connect(now, address),
+                Command::SetForcedTcp(target, forced) => {
+                    let destination = target.as_ref().map(|target| target.as_destination());
+                    engine.set_forced_tcp(now, destination, forced);
+                }
+                Command::ShutDown { deadline } => engine.shut_down(now, deadline),
+            }
+        }
+        self.batch.bytes.clear();
+    }
+
+    /// Drains the engine's events. `now` may age meanwhile, because the lease is checked again
+    /// when the application dequeues a message.
+    fn collect_events(&mut self) {
+        let now = read_clock();
+        while let Some(event) = self.poller.engine.poll_event_deferred(now) {
+            self.poller.record_activity(now);
+            match event {
+                Event::Message(message) => match message.kind {
+                    MessageKind::Reply { tag } => {
+                        self.outcomes.push((tag, Outcome::Replied(message)))
+                    }
+                    _ => self.messages.push(message),
+                },
+                Event::Confirmed { tag, path } => {
+                    self.outcomes.push((tag, Outcome::Confirmed(path)))
+                }
+                Event::Failed {
+                    tag,
+                    reason,
+                    delivery,
+                } => {
+                    self.outcomes
+                        .push((tag, Outcome::Failed(Failure { reason, delivery })));
+                }
+                Event::Cancelled(request) => self.cancelled.push(request),
+                // An error means that nobody has subscribed.
+                Event::Peer {
+                    peer,
+                    identity,
+                    event,
+                } => {
+                    _ = self.shared.peer_changes.try_broadcast(PeerChange {
+                        peer,
+                        identity,
+                        event,
+                    });
+                }
+            }
+        }
+        if !self.cancelled.is_empty() || now >= self.get_watcher_deadline() {
+            self.shared.cancellations.update(&mut self.cancelled);
+        }
+        if !self.messages.is_empty() {
+            self.shared.inbox.push(self.index, &mut self.messages);
+        }
+    }
+}
+
+/// Reports the end of an engine, also after a panic, so that no future waits for it.
+struct CloseGuard {
+    shared: Arc<Shared>,
+    index: usize,
+}
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.shared.shut_down(0);
+        }
+        self.shared.channels[self.index].close();
+        self.shared.inbox.close_engine(self.index);
+        if self.shared.inbox.is_closed() {
+            self.shared.cancellations.close();
+            self.shared.peer_changes.close();
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! An in-process network for applications' tests.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::task::Waker;
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tframe_proto::{Link, Packet};
+
+use crate::bind::{Attachment, check_arguments, create_pollers};
+use crate::poller::backend::PacketDevice;
+use crate::{BindError, Config, ConfigError, Endpoint, Poller};
+
+const MTU: usize = 9000;
+const QUEUE_BYTES: usize = 16 << 20;
+const EPHEMERAL_PORTS: std::ops::RangeInclusive<u16> = 49152..=65535;
+
+/// Packets stored back to back.
+#[derive(Default)]
+struct PacketList {
+    bytes: Vec<u8>,
+    lengths: Vec<usize>,
+}
+
+#[derive(Default)]
+struct Queue {
+    packets: PacketList,
+    waker: Option<Waker>,
+}
+
+type SharedQueue = Arc<Mutex<Queue>>;
+
+#[derive(Default)]
+struct Routes {
+    queues: FxHashMap<SocketAddr, SharedQueue>,
+    disconnected: FxHashSet<IpAddr>,
+}
+
+impl Routes {
+    /// Routes `address` to `queue`, after replacing port 0 with a free port.
+    fn reserve(
+        &mut self,
+        address: SocketAddr,
+        queue: &SharedQueue,
+    ) -> Result<SocketAddr, BindError> {
+        let ports = if address.port() == 0 {
+            EPHEMERAL_PORTS
+        } else {
+            address.port()..=address.port()
+        };
+        let mut candidates = ports.map(|port| SocketAddr::new(address.ip(), port));
+        let free = candidates
+            .find(|candidate| !self.queues.contains_key(candidate))
+            .ok_or(BindError::AddressInUse(address))?;
+        self.queues.insert(free, queue.clone());
+        Ok(free)
+    }
+}
+
+/// A network inside the process. It runs the real protocol with no sockets and no privileges, and
+/// any unicast address can be bound. It has no kernel TCP, and so no fallback.
+///
+/// ```
+/// use std::time::Duration;
+/// use tframe::{Config, MemoryNetwork};
+///
+/// let network = MemoryNetwork::new();
+/// let client = network.bind_endpoint("192.0.2.1:0", &Config::default())?;
+/// let server = network.bind_endpoint("192.0.2.2:7000", &Config::default())?;
+/// let address = server.get_info().address;
+///
+/// network.set_connected(address.ip(), false);
+/// let receipt = client.with_timeout(Duration::from_millis(400)).send(address, b"lost")?;
+/// assert!(receipt.wait().is_err());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone, Default)]
+pub struct MemoryNetwork {
+    routes: Arc<RwLock<Routes>>,
+}
+
+impl MemoryNetwork {
+    /// Returns a network without endpoints.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The counterpart of [`Poller::bind`].
+    pub fn bind(
+        &self,
+        address: impl ToSocketAddrs,
+        config: &Config,
+    ) -> Result<Vec<Poller>, BindError> {
+        let address = check_arguments(address, config)?;
+        if config.tcp_only {
+            let message = "a MemoryNetwork has no kernel TCP; set tcp_only = false";
+            return Err(ConfigError::Value(message.into()).into());
+        }
+        // Engine 0 receives all packets, and forwards those of the other engines.
+        let devices: Vec<_> = (0..config.engines)
+            .map(|_| MemoryDevice {
+                network: self.clone(),
+                source: address.ip(),
+                queue: SharedQueue::default(),
+                received: PacketList::default(),
+            })
+            .collect();
+        let queue = devices[0].queue.clone();
+        let address = self.routes.write().reserve(address, &queue)?;
+        let dial_address = self
+            .routes
+            .write()
+            .reserve(SocketAddr::new(address.ip(), 0), &queue)?;
+        let attachment = Attachment {
+            address,
+            dial_ports: vec![dial_address.port()],
+            mtu: MTU,
+            max_burst_bytes: MTU,
+            link: Arc::new(Link::new(config.get_link_rate())),
+            device_name: "memory".into(),
+            device_description: "in-process network".into(),
+            devices: devices.into_iter().map(PacketDevice::Memory).collect(),
+            ports: None,
+        };
+        let pollers = create_pollers(attachment, config)?;
+        queue.lock().waker = Some(pollers[0].get_waker());
+        Ok(pollers)
+    }
+
+    /// The counterpart of [`Endpoint::bind`].
+    pub fn bind_endpoint(
+        &self,
+        address: impl ToSocketAddrs,
+        config: &Config,
+    ) -> Result<Endpoint, BindError> {
+        Endpoint::start(self.bind(address, config)?)
+    }
+
+    /// Drops all packets from and to `host`, or stops doing so.
+    pub fn set_connected(&self, host: IpAddr, is_connected: bool) {
+        let disconnected = &mut self.routes.write().disconnected;
+        if is_connected {
+            disconnected.remove(&host);
+        } else {
+            disconnected.insert(host);
+        }
+    }
+}
+
+/// One engine's attachment to a [`MemoryNetwork`].
+pub(crate) struct MemoryDevice {
+    network: MemoryNetwork,
+    source: IpAddr,
+    queue: SharedQueue,
+    received: PacketList,
+}
+
+impl MemoryDevice {
+    pub(crate) fn receive(&mut self, mut handler: impl FnMut(&[u8], bool)) -> usize {
+        std::mem::swap(&mut self.queue.lock().packets, &mut self.received);
+        let packet_count = self.received.lengths.len();
+        let mut offset = 0;
+        for length in self.received.lengths.drain(..) {
+            handler(&self.received.bytes[offset..offset + length], true);
+            offset += length;
+        }
+        self.received.bytes.clear();
+        packet_count
+    }
+
+    pub(crate) fn send_packet(&self, packet: &Packet<'_>) {
+        let port_offset = if packet.destination.is_ipv4() { 22 } else { 42 };
+        let port =
+            u16::from_be_bytes([packet.headers[port_offset], packet.headers[port_offset + 1]]);
+        let routes = self.network.routes.read();
+        if [self.source, packet.destination]
+            .iter()
+            .any(|host| routes.disconnected.contains(host))
+        {
+            return;
+        }
+        let Some(queue) = routes
+            .queues
+            .get(&SocketAddr::new(packet.destination, port))
+        else {
+            return;
+        };
+        let Queue { packets, waker } = &mut *queue.lock();
+        if packets.bytes.len() < QUEUE_BYTES {
+            let payload = packet.payload.as_slice();
+            packets.bytes.extend_from_slice(packet.headers);
+            packets.bytes.extend_from_slice(payload);
+            packets.lengths.push(packet.headers.len() + payload.len());
+            waker.iter().for_each(Waker::wake_by_ref);
+        }
+    }
+}
+
+impl Drop for MemoryDevice {
+    fn drop(&mut self) {
+        self.network
+            .routes
+            .write()
+            .queues
+            .retain(|_, queue| !Arc::ptr_eq(queue, &self.queue));
+    }
+}

@@ -1,0 +1,137 @@
+//! The HTTP listener for `/metrics` and `/status`. It serves one connection at a time.
+
+mod prometheus;
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+
+use crate::{BindError, Monitor};
+
+const MAX_REQUEST_BYTES: usize = 8192;
+/// Limits the time to read a request, and the time to write a response.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+
+/// Dropping it closes the listener and joins the thread.
+pub(crate) struct MetricsServer {
+    listener: Arc<TcpListener>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl MetricsServer {
+    /// Returns the listener and its address, with the chosen port if port 0 was given.
+    pub(crate) fn bind_listener(
+        address: SocketAddr,
+    ) -> Result<(TcpListener, SocketAddr), BindError> {
+        let bind = || {
+            let listener = TcpListener::bind(address)?;
+            let bound_address = listener.local_addr()?;
+            Ok((listener, bound_address))
+        };
+        bind().map_err(|error| BindError::Metrics { address, error })
+    }
+
+    pub(crate) fn start(listener: TcpListener, monitor: Monitor) -> io::Result<Self> {
+        let listener = Arc::new(listener);
+        let accepting = listener.clone();
+        let thread = thread::Builder::new()
+            .name("tframe-metrics".into())
+            .spawn(move || {
+                for connection in accepting.incoming() {
+                    match connection {
+                        // An error concerns that client alone.
+                        Ok(connection) => _ = serve_connection(connection, &monitor),
+                        // The listener has been shut down.
+                        Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => return,
+                        Err(_) => thread::sleep(ACCEPT_BACKOFF),
+                    }
+                }
+            })?;
+        Ok(Self {
+            listener,
+            thread: Some(thread),
+        })
+    }
+}
+
+impl Drop for MetricsServer {
+    fn drop(&mut self) {
+        if rustix::net::shutdown(&*self.listener, rustix::net::Shutdown::Read).is_ok() {
+            self.thread.take().map(JoinHandle::join);
+        }
+    }
+}
+
+fn serve_connection(mut connection: TcpStream, monitor: &Monitor) -> io::Result<()> {
+    let request = read_request(&mut connection)?;
+    let (status, content_type, body) =
+        match request.as_ref().map(|(method, path)| (&**method, &**path)) {
+            Some(("GET", "/metrics")) => (
+                "200 OK",
+                "text/plain; version=0.0.4; charset=utf-8",
+                monitor.get_status().format_prometheus(),
+            ),
+            Some(("GET", "/status")) => (
+                "200 OK",
+                "application/json",
+                serde_json::to_string(&monitor.get_status())?,
+            ),
+            Some(_) => (
+                "404 Not Found",
+                "text/plain",
+                "use GET /metrics or GET /status\n".into(),
+            ),
+            None => (
+                "400 Bad Request",
+                "text/plain",
+                format!("expected an HTTP request of at most {MAX_REQUEST_BYTES} bytes\n"),
+            ),
+        };
+    let response = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
+         X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    let deadline = Instant::now() + TRANSFER_TIMEOUT;
+    let mut unsent = response.as_bytes();
+    while !unsent.is_empty() {
+        connection.set_write_timeout(Some(get_remaining_time(deadline)?))?;
+        unsent = &unsent[connection.write(unsent)?..];
+    }
+    Ok(())
+}
+
+/// Returns the method and the path without its query, or `None` for a malformed request.
+fn read_request(connection: &mut TcpStream) -> io::Result<Option<(String, String)>> {
+    let deadline = Instant::now() + TRANSFER_TIMEOUT;
+    let mut buffer = [0; MAX_REQUEST_BYTES];
+    let mut length = 0;
+    loop {
+        connection.set_read_timeout(Some(get_remaining_time(deadline)?))?;
+        match connection.read(&mut buffer[length..])? {
+            0 => return Ok(None),
+            read_length => length += read_length,
+        }
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut request = httparse::Request::new(&mut headers);
+        match request.parse(&buffer[..length]) {
+            Ok(httparse::Status::Complete(_)) => {
+                let path = request.path.and_then(|target| target.split('?').next());
+                return Ok(request.method.map(String::from).zip(path.map(String::from)));
+            }
+            Ok(httparse::Status::Partial) if length < MAX_REQUEST_BYTES => {}
+            _ => return Ok(None),
+        }
+    }
+}
+
+fn get_remaining_time(deadline: Instant) -> io::Result<Duration> {
+    deadline
+        .checked_duration_since(Instant::now())
+        .ok_or(io::ErrorKind::TimedOut.into())
+}

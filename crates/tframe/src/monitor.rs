@@ -1,0 +1,166 @@
+//! Collects snapshots from the engines for other threads.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tframe_io::DeviceCounters;
+use tframe_proto::{Engine, Nanos};
+
+use crate::poller::signal::{self, Signal};
+use crate::status::format_incarnation;
+use crate::{EndpointStatus, EngineStatus, PeerStatus, SlowMessage, read_clock};
+
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What is fixed when an endpoint is bound.
+#[derive(Clone, Debug)]
+pub struct EndpointInfo {
+    /// The configured or derived name.
+    pub name: String,
+    /// Random, and different at each start.
+    pub incarnation: u64,
+    /// The bound address, with the chosen port if port 0 was given.
+    pub address: SocketAddr,
+    /// `packet`, `xdp`, `ring`, `memory`, or `tcp` for a TCP-only endpoint.
+    pub device: String,
+    /// The accelerations in use, and why others are not.
+    pub device_description: String,
+    /// The bound address of the metrics listener.
+    pub metrics_address: Option<SocketAddr>,
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    time: Nanos,
+    pub(crate) engine: EngineStatus,
+    peers: Vec<tframe_proto::PeerStatus>,
+    slow_messages: Vec<tframe_proto::SlowMessage>,
+    is_final: bool,
+}
+
+impl Snapshot {
+    pub(crate) fn new(engine: &Engine, busy_ns: Nanos, device: DeviceCounters) -> Self {
+        let status = engine.get_status();
+        let device_counters = [
+            ("dropped_device_send", device.send_drops),
+            ("dropped_device_receive", device.receive_drops),
+        ];
+        let counters = status
+            .counters
+            .iter()
+            .map(|(name, _, value)| (name, value))
+            .chain(device_counters);
+        Self {
+            time: read_clock(),
+            engine: EngineStatus {
+                age_ns: 0,
+                busy_ns,
+                counters: counters.map(|(name, value)| (name.into(), value)).collect(),
+                short_latency: (&status.short_latency).into(),
+                long_latency: (&status.long_latency).into(),
+                peer_count: status.peer_count,
+                framed_sessions: status.framed_sessions,
+                fallback_sessions: status.fallback_sessions,
+                queued_short_messages: status.queued_short_messages,
+                queued_long_bytes: status.queued_long_bytes,
+            },
+            peers: engine.list_peers(),
+            slow_messages: status.slow_messages,
+            is_final: false,
+        }
+    }
+}
+
+struct Shared {
+    info: EndpointInfo,
+    start_time: Nanos,
+    signals: Vec<Arc<Signal>>,
+    snapshots: Mutex<Vec<Arc<Snapshot>>>,
+    published: Condvar,
+}
+
+/// Reads the status of an endpoint from any thread.
+#[derive(Clone)]
+pub struct Monitor(Arc<Shared>);
+
+impl Monitor {
+    pub(crate) fn new(info: EndpointInfo, signals: Vec<Arc<Signal>>) -> Self {
+        Self(Arc::new(Shared {
+            info,
+            start_time: read_clock(),
+            snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
+            signals,
+            published: Condvar::new(),
+        }))
+    }
+
+    pub(crate) fn publish(&self, engine_index: usize, snapshot: Snapshot, is_final: bool) {
+        let snapshot = Arc::new(Snapshot {
+            is_final,
+            ..snapshot
+        });
+        self.0.snapshots.lock()[engine_index] = snapshot;
+        self.0.published.notify_all();
+    }
+
+    /// Returns the endpoint's name, incarnation, address and device.
+    pub fn get_info(&self) -> &EndpointInfo {
+        &self.0.info
+    }
+
+    /// Asks each engine for a snapshot. One that is not polled within 500 ms contributes its
+    /// previous snapshot, as [`EngineStatus::age_ns`] shows.
+    pub fn get_status(&self) -> EndpointStatus {
+        let request_time = read_clock();
+        for signal in &self.0.signals {
+            signal.raise(signal::STATUS);
+        }
+        let snapshots = {
+            let mut snapshots = self.0.snapshots.lock();
+            let is_outdated =
+                |snapshot: &Arc<Snapshot>| !snapshot.is_final && snapshot.time < request_time;
+            self.0.published.wait_while_for(
+                &mut snapshots,
+                |snapshots| snapshots.iter().any(is_outdated),
+                SNAPSHOT_TIMEOUT,
+            );
+            snapshots.clone()
+        };
+        let now = read_clock();
+        let info = self.get_info();
+        let mut status = EndpointStatus {
+            name: info.name.clone(),
+            incarnation: format_incarnation(info.incarnation),
+            address: info.address,
+            device: info.device.clone(),
+            uptime_ns: now - self.0.start_time,
+            engines: Vec::new(),
+            peers: Vec::new(),
+            slow_messages: Vec::new(),
+        };
+        for (index, snapshot) in snapshots.iter().enumerate() {
+            status.engines.push(EngineStatus {
+                age_ns: now - snapshot.time,
+                ..snapshot.engine.clone()
+            });
+            status.peers.extend(
+                snapshot
+                    .peers
+                    .iter()
+                    .map(|peer| PeerStatus::new(index, peer)),
+            );
+            status.slow_messages.extend(
+                snapshot
+                    .slow_messages
+                    .iter()
+                    .map(|message| SlowMessage::new(now, message)),
+            );
+        }
+        status
+            .slow_messages
+            .sort_by_key(|message| std::cmp::Reverse(message.age_ns));
+        status
+    }
+}

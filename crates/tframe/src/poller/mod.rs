@@ -1,0 +1,448 @@
+//! The poll API: the application's thread runs an engine.
+
+pub(crate) mod backend;
+pub(crate) mod signal;
+pub(crate) mod streams;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use tframe_proto::{
+    Counters, Destination, Engine, Event, LEASE_NS, Message, MessageId, Nanos, Payload, SendError,
+    SendOptions,
+};
+
+use self::backend::Backend;
+use self::signal::Signal;
+use crate::bind::Resources;
+use crate::clock::{SendClock, convert_to_nanos, get_deadline};
+use crate::monitor::Snapshot;
+use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
+
+/// How long an application that polls rarely waits for a lease renewal.
+pub(crate) const RENEWAL_TIMEOUT_NS: Nanos = 50_000_000;
+/// A longer interval between polls means that the application polls rarely.
+const RARE_POLL_NS: Nanos = LEASE_NS / 6;
+/// How many batches of input are read after such an interval, before timers run.
+const BACKLOG_BATCH_LIMIT: usize = 256;
+/// After spinning for this long, an engine offers its core to other threads between polls.
+const YIELD_AFTER_NS: Nanos = 20_000;
+
+/// One engine of an endpoint, run by the thread that owns it.
+///
+/// Nothing happens between calls: poll every poller of the endpoint continually. The loop is
+/// [`wait`](Self::wait) or [`poll`](Self::poll), then [`poll_event`](Self::poll_event) until it
+/// returns `None`. Sends, replies and receipts leave at the next `wait`, `poll` or
+/// [`flush`](Self::flush). Short messages cause no allocation.
+///
+/// ```
+/// use tframe::{Config, Event, MemoryNetwork, MessageKind, SendOptions};
+///
+/// let network = MemoryNetwork::new();
+/// let mut server = network.bind("192.0.2.1:7000", &Config::default())?.remove(0);
+/// let mut client = network.bind("192.0.2.2:7000", &Config::default())?.remove(0);
+/// client.call(server.get_info().address, b"ping", SendOptions { tag: 7, ..Default::default() })?;
+/// let reply = loop {
+///     server.poll();
+///     while let Some(event) = server.poll_event() {
+///         if let Event::Message(request) = event {
+///             server.reply(request.id, b"pong", SendOptions::default())?;
+///         }
+///     }
+///     client.poll();
+///     match client.poll_event() {
+///         Some(Event::Message(reply)) => break reply,
+///         Some(Event::Failed { reason, .. }) => panic!("call failed: {reason:?}"),
+///         _ => {}
+///     }
+/// };
+/// assert_eq!(reply.kind, MessageKind::Reply { tag: 7 });
+/// assert_eq!(reply.data, "pong");
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Poller {
+    pub(crate) engine: Engine,
+    backend: Backend,
+    signal: Arc<Signal>,
+    resources: Arc<Resources>,
+    index: usize,
+    clock: SendClock,
+    spin_ns: Nanos,
+    /// Until then, `wait` polls instead of sleeping.
+    spin_deadline: Nanos,
+    last_poll_time: Nanos,
+    last_input_time: Nanos,
+    /// Until then, `poll_event` waits for messages that are held for a lease renewal.
+    renewal_deadline: Nanos,
+    /// Whether there has been work since `last_poll_time`.
+    is_busy: bool,
+    busy_ns: Nanos,
+}
+
+impl std::fmt::Debug for Poller {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("Poller")
+            .field(self.get_info())
+            .field(&self.index)
+            .finish()
+    }
+}
+
+impl Poller {
+    pub(crate) fn new(
+        mut engine: Engine,
+        backend: Backend,
+        signal: Arc<Signal>,
+        resources: Arc<Resources>,
+        index: usize,
+    ) -> Self {
+        engine.set_waker(signal.clone().into());
+        let mut poller = Self {
+            engine,
+            backend,
+            signal,
+            spin_ns: resources.config.spin_us * 1000,
+            resources,
+            index,
+            clock: SendClock::default(),
+            spin_deadline: 0,
+            last_poll_time: read_clock(),
+            last_input_time: 0,
+            renewal_deadline: 0,
+            is_busy: false,
+            busy_ns: 0,
+        };
+        poller.publish_snapshot(false);
+        poller
+    }
+
+    /// Transmits what is queued, reads a bounded batch of input and runs timers, without blocking.
+    /// Returns whether there may be new events.
+    pub fn poll(&mut self) -> bool {
+        let mut now = self.clock.read_precisely();
+        let is_rare = now - self.last_poll_time > RARE_POLL_NS;
+        if self.backend.transmit(now, &mut self.engine) {
+            self.is_busy = true;
+            now = read_clock();
+        }
+        if self.is_busy {
+            self.busy_ns += now - self.last_poll_time;
+        }
+        self.last_poll_time = now;
+        let flags = self.signal.take_flags();
+        if flags & signal::STREAM != 0
+            && let Some(streams) = &mut self.backend.streams
+        {
+            streams.adopt_streams(now, &mut self.engine);
+        }
+        let has_input = self.backend.receive(now, &mut self.engine);
+        if is_rare {
+            self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+            // Acknowledgments that arrived in time must not lose to expired timers.
+            (0..BACKLOG_BATCH_LIMIT).all(|_| self.backend.receive(now, &mut self.engine));
+        }
+        let is_due = self.engine.get_next_deadline() <= now;
+        self.engine.handle_timers(now);
+        let has_actions = self.backend.run_actions(now, &mut self.engine);
+        if flags & signal::STATUS != 0 {
+            self.publish_snapshot(false);
+        }
+        if has_input || flags != 0 {
+            // Isolated packets, such as keepalives, do not start a spin.
+            if now - self.last_input_time < self.spin_ns {
+                self.record_activity(now);
+            }
+            self.last_input_time = now;
+        }
+        self.is_busy = has_input || is_due || has_actions || is_rare || flags != 0;
+        self.is_busy
+    }
+
+    /// Transmits queued sends, replies and receipts now.
+    pub fn flush(&mut self) {
+        let now = self.clock.read_precisely();
+        self.is_busy |= self.backend.transmit(now, &mut self.engine);
+        if self.backend.run_actions(now, &mut self.engine) {
+            // A failed connection attempt can produce events, which the next wait must report.
+            self.signal.raise(signal::WORK);
+        }
+    }
+
+    /// Polls until there may be new events, the [waker](Self::get_waker) is called or `timeout`
+    /// has passed, and returns false in the last case. Drain the events before calling it.
+    ///
+    /// It spins for `spin_us` after the last activity and then sleeps, unless `busy_poll` is set.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> bool {
+        self.wait_until(timeout.map_or(Nanos::MAX, get_deadline))
+    }
+
+    pub(crate) fn wait_until(&mut self, deadline: Nanos) -> bool {
+        let mut yield_time = Nanos::MAX;
+        while !self.poll() {
+            let now = self.last_poll_time;
+            if now >= deadline {
+                return false;
+            }
+            if self.resources.config.busy_poll {
+                continue;
+            }
+            let wake_time = self
+                .engine
+                .get_next_deadline()
+                .min(self.backend.get_next_deadline());
+            // The kernel's timers are too coarse for pacing.
+            if now < self.spin_deadline || wake_time < now + self.spin_ns.min(YIELD_AFTER_NS) {
+                yield_time = yield_time.min(now + YIELD_AFTER_NS);
+                if now >= yield_time {
+                    std::thread::yield_now();
+                }
+            } else {
+                self.backend
+                    .sleep(&self.signal, wake_time.min(deadline).saturating_sub(now));
+                self.last_poll_time = read_clock();
+            }
+        }
+        true
+    }
+
+    /// Returns a waker that ends the current or the next [`wait`](Self::wait), from any thread.
+    pub fn get_waker(&self) -> Waker {
+        self.signal.clone().into()
+    }
+
+    #[inline]
+    pub(crate) fn record_activity(&mut self, now: Nanos) {
+        self.spin_deadline = now + self.spin_ns;
+        self.is_busy = true;
+    }
+
+    #[inline]
+    fn get_send_time(&mut self) -> Nanos {
+        let now = self.clock.read();
+        self.record_activity(now);
+        now
+    }
+
+    /// Returns the next event. Returning a message confirms it.
+    ///
+    /// If the application has not polled for 50 ms and messages have outlived their senders'
+    /// leases, it waits for the round trip that renews them, at most 50 ms.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.dequeue_event(Engine::poll_event)
+    }
+
+    /// Like [`poll_event`](Self::poll_event), but a message's receipt waits for
+    /// [`confirm`](Self::confirm) or for the reply. Until then the message counts against the
+    /// receive limits.
+    #[inline]
+    pub fn poll_event_deferred(&mut self) -> Option<Event> {
+        self.dequeue_event(Engine::poll_event_deferred)
+    }
+
+    /// Appends up to `limit` events to `events` and returns how many. It is faster than
+    /// [`poll_event`](Self::poll_event), because the batch is dequeued at one reading of the clock.
+    #[inline]
+    pub fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
+        let start_length = events.len();
+        if limit > 0 {
+            self.dequeue_event(|engine, now| {
+                events.extend(std::iter::from_fn(|| engine.poll_event(now)).take(limit));
+                (events.len() > start_length).then_some(())
+            });
+        }
+        events.len() - start_length
+    }
+
+    #[inline]
+    fn dequeue_event<T>(
+        &mut self,
+        mut dequeue: impl FnMut(&mut Engine, Nanos) -> Option<T>,
+    ) -> Option<T> {
+        let mut has_waited = false;
+        let event = loop {
+            let now = self.clock.read_precisely();
+            let event = dequeue(&mut self.engine, now);
+            if event.is_some() {
+                self.record_activity(now);
+                break event;
+            }
+            if now >= self.renewal_deadline || !self.engine.has_held_messages() {
+                break None;
+            }
+            let deadline = self.renewal_deadline;
+            self.wait_until(deadline);
+            self.renewal_deadline = deadline;
+            has_waited = true;
+        };
+        if has_waited {
+            // The wait may have consumed a call of the waker.
+            self.signal.raise(signal::WORK);
+        }
+        event
+    }
+
+    /// Sends the receipt of a message from [`poll_event_deferred`](Self::poll_event_deferred).
+    #[inline]
+    pub fn confirm(&mut self, message: MessageId) {
+        let now = self.get_send_time();
+        self.engine.confirm(now, message);
+    }
+
+    /// Takes back an unconfirmed message that a queue held past [`Message::valid_until`]. It is
+    /// returned again once its sender's lease is renewed.
+    pub fn requeue(&mut self, message: Message) {
+        let now = self.get_send_time();
+        self.engine.requeue(now, message);
+    }
+
+    /// Queues a one-way message. Its outcome is one `Confirmed` or `Failed` event.
+    #[inline]
+    pub fn send<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.engine
+            .send(now, destination.into(), payload.into(), options)
+    }
+
+    /// Queues a request. Its outcome is one `Message` of kind `Reply`, or one `Failed` event.
+    #[inline]
+    pub fn call<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.engine
+            .call(now, destination.into(), payload.into(), options)
+    }
+
+    /// Queues the reply to `request`, which also confirms the request. Its outcome is one
+    /// `Confirmed` or `Failed` event.
+    #[inline]
+    pub fn reply<'a>(
+        &mut self,
+        request: MessageId,
+        payload: impl Into<Payload<'a>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.engine.reply(now, request, payload.into(), options)
+    }
+
+    /// Fails the sends and calls to `destination` that have this tag, and tells the receiver.
+    pub fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
+        let now = self.get_send_time();
+        self.engine.cancel(now, destination.into(), tag);
+        self.signal.raise(signal::WORK);
+    }
+
+    /// Opens a path to `address` ahead of the first send.
+    pub fn connect(&mut self, address: SocketAddr) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.engine.connect(now, address)
+    }
+
+    /// Returns the index of the poller that owns `destination`. Any poller can send to any peer,
+    /// but sending from the owner avoids a hand-off.
+    pub fn get_owner<'a>(&mut self, destination: impl Into<Destination<'a>>) -> Option<usize> {
+        self.engine.get_owner(destination.into())
+    }
+
+    /// Moves one peer, or with `None` this poller's present and later peers, to kernel TCP or back.
+    pub fn set_forced_tcp(&mut self, destination: Option<Destination<'_>>, forced: bool) {
+        let now = self.get_send_time();
+        self.engine.set_forced_tcp(now, destination, forced);
+    }
+
+    /// Starts to drain: new sends and calls are refused, and peers are told to stop sending. What
+    /// is unresolved after `timeout` fails. Call it on every poller of the endpoint, and keep
+    /// polling and replying until [`is_closed`](Self::is_closed).
+    pub fn shut_down(&mut self, timeout: Duration) {
+        let now = self.get_send_time();
+        self.engine.shut_down(now, now + convert_to_nanos(timeout));
+        self.signal.raise(signal::WORK);
+    }
+
+    /// Returns whether the shutdown is complete and every event has been returned.
+    pub fn is_closed(&self) -> bool {
+        self.engine.is_closed()
+    }
+
+    /// Returns whether the start-up silence of about 300 ms is over. Earlier sends are queued.
+    pub fn is_ready(&self) -> bool {
+        read_clock() >= self.engine.get_ready_time()
+    }
+
+    /// Returns this poller's index among the endpoint's.
+    pub fn get_index(&self) -> usize {
+        self.index
+    }
+
+    /// Returns the endpoint's name, incarnation, address and device.
+    pub fn get_info(&self) -> &EndpointInfo {
+        self.resources.monitor.get_info()
+    }
+
+    /// Returns the settings that the endpoint was bound with.
+    pub fn get_config(&self) -> &Config {
+        &self.resources.config
+    }
+
+    /// Returns this engine's counters.
+    pub fn get_counters(&self) -> &Counters {
+        self.engine.get_counters()
+    }
+
+    /// Returns a snapshot of this engine.
+    pub fn get_status(&mut self) -> EngineStatus {
+        self.take_snapshot().engine
+    }
+
+    /// Returns a snapshot of each peer that this engine owns.
+    pub fn list_peers(&self) -> Vec<PeerStatus> {
+        self.engine
+            .list_peers()
+            .iter()
+            .map(|peer| PeerStatus::new(self.index, peer))
+            .collect()
+    }
+
+    /// Returns a handle from which other threads read the status of the whole endpoint.
+    pub fn get_monitor(&self) -> Monitor {
+        self.resources.monitor.clone()
+    }
+
+    fn take_snapshot(&mut self) -> Snapshot {
+        Snapshot::new(
+            &self.engine,
+            self.busy_ns,
+            self.backend.get_device_counters(),
+        )
+    }
+
+    fn publish_snapshot(&mut self, is_final: bool) {
+        let snapshot = self.take_snapshot();
+        self.resources
+            .monitor
+            .publish(self.index, snapshot, is_final);
+    }
+}
+
+/// Sends the queued receipts. Without a completed shutdown, peers see the rest as a crash.
+impl Drop for Poller {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.flush();
+            self.publish_snapshot(true);
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! One engine's kernel TCP connections, which carry its sessions in fallback.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::mem::MaybeUninit;
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use tframe_io::Ports;
+use tframe_proto::{Action, Engine, Nanos, StreamId};
+
+use super::signal::{self, Signal};
+
+const LISTENER_KEY: u64 = u64::MAX;
+const READY_BATCH_LENGTH: usize = 64;
+const EARLY_ACTION_LIMIT: usize = 1024;
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Without streams, only the listener needs the system call, at this interval.
+const LISTENER_INTERVAL_NS: Nanos = 200_000;
+/// How long accepting stops after an error such as the descriptor limit.
+const ACCEPT_BACKOFF_NS: Nanos = 50_000_000;
+
+/// Streams on their way to one engine.
+pub(crate) struct Mailbox {
+    streams: Mutex<Vec<(StreamId, TcpStream)>>,
+    signal: Arc<Signal>,
+}
+
+impl Mailbox {
+    pub(crate) fn new(signal: Arc<Signal>) -> Self {
+        Self {
+            streams: Mutex::default(),
+            signal,
+        }
+    }
+}
+
+pub(crate) struct Streams {
+    ports: Arc<Ports>,
+    mailboxes: Arc<[Mailbox]>,
+    engine_index: usize,
+    epoll: OwnedFd,
+    sockets: FxHashMap<StreamId, TcpStream>,
+    /// Actions on streams that another engine's driver has not handed over yet.
+    early_actions: Vec<(StreamId, Action)>,
+    ready: Vec<(u64, EventFlags)>,
+    buffer: Box<[u8]>,
+    next_listener_poll: Nanos,
+    accept_resume_time: Nanos,
+}
+
+impl Streams {
+    pub(crate) fn new(
+        ports: Arc<Ports>,
+        mailboxes: Arc<[Mailbox]>,
+        engine_index: usize,
+    ) -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(
+            &epoll,
+            &*ports,
+            EventData::new_u64(LISTENER_KEY),
+            EventFlags::IN,
+        )?;
+        Ok(Self {
+            ports,
+            mailboxes,
+            engine_index,
+            epoll,
+            sockets: FxHashMap::default(),
+            early_actions: Vec::new(),
+            ready: Vec::with_capacity(READY_BATCH_LENGTH),
+            buffer: vec![0; READ_BUFFER_BYTES].into(),
+            next_listener_poll: 0,
+            accept_resume_time: Nanos::MAX,
+        })
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Nanos {
+        self.accept_resume_time
+    }
+
+    /// Makes the next `find_ready` ask the kernel.
+    pub(super) fn mark_readable(&mut self) {
+        self.next_listener_poll = 0;
+    }
+
+    /// Finds the sockets that are ready and returns how many there are.
+    pub(super) fn find_ready(&mut self, now: Nanos) -> usize {
+        if self.sockets.is_empty() && now < self.next_listener_poll {
+            return 0;
+        }
+        self.next_listener_poll = now + LISTENER_INTERVAL_NS;
+        if now >= self.accept_resume_time {
+            self.accept_resume_time = Nanos::MAX;
+            set_interest(&self.epoll, &*self.ports, LISTENER_KEY, EventFlags::IN);
+        }
+        self.ready.clear();
+        let mut events = [MaybeUninit::uninit(); READY_BATCH_LENGTH];
+        // With valid arguments, the only error is EINTR.
+        if let Ok((events, _)) = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default())) {
+            self.ready
+                .extend(events.iter().map(|event| (event.data.u64(), event.flags)));
+        }
+        self.ready.len()
+    }
+
+    /// Serves the socket at `ready_index` of the last `find_ready`.
+    pub(super) fn serve_ready(&mut self, now: Nanos, engine: &mut Engine, ready_index: usize) {
+        let (key, flags) = self.ready[ready_index];
+        let id = StreamId(key);
+        if id.0 == LISTENER_KEY {
+            return self.accept_streams(now, engine);
+        }
+        let Some(socket) = self.sockets.get_mut(&id) else {
+            return;
+        };
+        if flags.contains(EventFlags::OUT) {
+            set_interest(&self.epoll, &*socket, id.0, EventFlags::IN);
+            engine.handle_stream_writable(now, id);
+        }
+        if flags == EventFlags::OUT {
+            return;
+        }
+        let is_refused = match socket.read(&mut self.buffer) {
+            Ok(0) => false,
+            Ok(length) => return engine.handle_stream_data(now, id, &self.buffer[..length]),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
+            {
+                return;
+            }
+            Err(error) => error.kind() == ErrorKind::ConnectionRefused,
+        };
+        self.remove_socket(id);
+        engine.handle_stream_closed(now, id, is_refused);
+    }
+
+    fn accept_streams(&mut self, now: Nanos, engine: &mut Engine) {
+        for _ in 0..READY_BATCH_LENGTH {
+            match self.ports.accept_stream() {
+                Ok(Some((socket, remote))) => {
+                    if let Some(id) = engine.accept_stream(now, remote) {
+                        self.insert_socket(now, engine, id, socket);
+                    }
+                }
+                Ok(None) => return,
+                Err(_) => {
+                    self.accept_resume_time = now + ACCEPT_BACKOFF_NS;
+                    return set_interest(
+                        &self.epoll,
+                        &*self.ports,
+                        LISTENER_KEY,
+                        EventFlags::empty(),
+                    );
+                }
+            }
+        }
+    }
+
+    fn insert_socket(&mut self, now: Nanos, engine: &mut Engine, id: StreamId, socket: TcpStream) {
+        match epoll::add(
+            &self.epoll,
+            &socket,
+            EventData::new_u64(id.0),
+            EventFlags::IN,
+        ) {
+            Ok(()) => _ = self.sockets.insert(id, socket),
+            Err(_) => engine.handle_stream_closed(now, id, false),
+        }
+    }
+
+    fn remove_socket(&mut self, id: StreamId) -> Option<TcpStream> {
+        let socket = self.sockets.remove(&id)?;
+        // Closing is not enough: a forked child may still hold the descriptor.
+        _ = epoll::delete(&self.epoll, &socket);
+        Some(socket)
+    }
+
+    /// Returns the number of bytes written. A write error shows again at the next read.
+    pub(super) fn write(&mut self, id: StreamId, bytes: &[u8]) -> usize {
+        let Some(socket) = self.sockets.get_mut(&id) else {
+            return 0;
+        };
+        let length = socket.write(bytes).unwrap_or(0);
+        if length < bytes.len() {
+            set_interest(
+                &self.epoll,
+                &*socket,
+                id.0,
+                EventFlags::IN | EventFlags::OUT,
+            );
+        }
+        length
+    }
+
+    pub(super) fn connect(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        id: StreamId,
+        remote: SocketAddr,
+        local_port: Option<u16>,
+    ) {
+        match self.ports.connect_stream(remote, local_port) {
+            Ok(socket) => self.insert_socket(now, engine, id, socket),
+            Err(error) => {
+                engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)
+            }
+        }
+    }
+
+    /// Carries out a `Close` or a `Transfer` of stream `id`.
+    pub(super) fn release(&mut self, id: StreamId, action: Action) {
+        match (self.remove_socket(id), action) {
+            (Some(socket), Action::Transfer { engine, .. }) => {
+                let mailbox = &self.mailboxes[engine];
+                mailbox.streams.lock().push((id, socket));
+                mailbox.signal.raise(signal::STREAM);
+            }
+            (Some(socket), Action::Close { reset: true, .. }) => tframe_io::reset_stream(socket),
+            (Some(_), _) => {}
+            (None, action) => {
+                // An entry for a stream that had already ended is never used; evict the oldest.
+                if self.early_actions.len() == EARLY_ACTION_LIMIT {
+                    self.early_actions.remove(0);
+                }
+                self.early_actions.push((id, action));
+            }
+        }
+    }
+
+    /// Takes over the streams that other engines have transferred.
+    pub(super) fn adopt_streams(&mut self, now: Nanos, engine: &mut Engine) {
+        let streams = std::mem::take(&mut *self.mailboxes[self.engine_index].streams.lock());
+        // The engine must have taken over their peers first.
+        engine.handle_timers(now);
+        for (id, socket) in streams {
+            self.insert_socket(now, engine, id, socket);
+            match self
+                .early_actions
+                .iter()
+                .position(|(early_id, _)| *early_id == id)
+            {
+                Some(index) => {
+                    let (_, action) = self.early_actions.remove(index);
+                    self.release(id, action);
+                }
+                None => engine.handle_stream_writable(now, id),
+            }
+        }
+    }
+}
+
+impl AsFd for Streams {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
+fn set_interest(epoll: &OwnedFd, socket: impl AsFd, key: u64, flags: EventFlags) {
+    epoll::modify(epoll, socket, EventData::new_u64(key), flags).expect("the socket is registered");
+}
