@@ -11,6 +11,7 @@ mod tcp;
 mod tests;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +49,8 @@ impl TransportKind {
 pub struct TransportConfig {
     /// The protocol.
     pub kind: TransportKind,
+    /// Identifies this host to its peers, which see it as the `source` of its messages.
+    pub host_index: u32,
     /// The local address to bind.
     pub address: SocketAddr,
     /// The forwarded address at which peers reach a host behind NAT.
@@ -60,6 +63,8 @@ pub struct TransportConfig {
     pub round_trip: Duration,
     /// Time until a send or call fails.
     pub timeout: Duration,
+    /// Makes `framed` use the host side of the ring link at this path instead of a kernel device.
+    pub ring: Option<PathBuf>,
 }
 
 impl TransportConfig {
@@ -67,12 +72,14 @@ impl TransportConfig {
     pub fn new(kind: TransportKind, address: SocketAddr) -> Self {
         Self {
             kind,
+            host_index: 0,
             address,
             advertised_address: None,
             core_count: 1,
             link_bits_per_second: None,
             round_trip: Duration::from_micros(50),
             timeout: Duration::from_secs(5),
+            ring: None,
         }
     }
 }
@@ -111,6 +118,8 @@ pub enum MessageKind {
 pub enum Event {
     /// A complete message.
     Message {
+        /// The sender's `host_index`.
+        source: u32,
         /// Its role.
         kind: MessageKind,
         /// Its payload.
@@ -139,6 +148,8 @@ pub struct TransportStats {
     pub connected_peers: usize,
     /// Peers of `framed` that are on kernel TCP.
     pub fallback_sessions: usize,
+    /// Packets on the wire, after segmentation.
+    pub packets_sent: u64,
     /// Transport payload bytes sent, with retransmissions.
     pub bytes_sent: u64,
     /// Transport payload bytes retransmitted.

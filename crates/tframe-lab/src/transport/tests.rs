@@ -47,6 +47,7 @@ fn run_until(
                     Event::Message {
                         kind: MessageKind::Request(id),
                         data,
+                        ..
                     } => {
                         transport.reply(id, Payload::Shared(&data), 0).unwrap();
                     }
@@ -73,6 +74,7 @@ fn calls_of_every_size_are_echoed_by_a_multicore_host() {
     for kind in BASELINES {
         let server = TransportConfig {
             core_count: 3,
+            host_index: 9,
             ..build_config(kind)
         };
         let mut transports = open_transports(&build_config(kind)).unwrap();
@@ -87,6 +89,7 @@ fn calls_of_every_size_are_echoed_by_a_multicore_host() {
             let Event::Message {
                 kind: MessageKind::Reply { tag },
                 data,
+                source: 9,
             } = event
             else {
                 panic!("{kind:?}: expected a reply, got {event:?}");
@@ -119,7 +122,7 @@ fn accepted_connection_serves_sends_to_the_advertised_address() {
         transports[1].send(advertised, b"back".into(), 0).unwrap();
         let events = run_until(&mut transports, |events| !events.is_empty());
         assert!(
-            matches!(&events[..], [Event::Message { kind: MessageKind::OneWay, data }] if data == "back"),
+            matches!(&events[..], [Event::Message { kind: MessageKind::OneWay, data, .. }] if data == "back"),
             "{kind:?}: {events:?}"
         );
     }

@@ -1,16 +1,15 @@
 //! Messages on one QUIC connection.
 //!
 //! A one-way message is a unidirectional stream. A request and its reply are the two halves of a
-//! bidirectional stream. The dialling side's first unidirectional stream holds its advertised address.
+//! bidirectional stream. Each side's first unidirectional stream is a hello: its host index and
+//! advertised address. Messages that overtake the hello are held until it arrives.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
-use quinn_proto::{
-    ConnectionHandle, Dir, ReadError, Side, StreamEvent, StreamId, VarInt, WriteError,
-};
+use quinn_proto::{ConnectionHandle, Dir, ReadError, StreamEvent, StreamId, VarInt, WriteError};
 use rustc_hash::FxHashMap;
 
 use super::settings::MAX_STREAM_LIMIT;
@@ -34,6 +33,9 @@ pub(super) struct Connection {
     pub is_dirty: bool,
     /// Bytes of messages that the peer has not acknowledged in full.
     pub queued_bytes: usize,
+    /// The peer's host index, from its hello.
+    source: Option<u32>,
+    held: Vec<Received>,
     /// Messages that wait for stream credit, with their call numbers, by `Dir`.
     unopened: [VecDeque<(Bytes, u32)>; 2],
     /// The length and the unwritten rest of each message being sent.
@@ -43,8 +45,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(handle: ConnectionHandle, quic: quinn_proto::Connection) -> Self {
-        Self {
+    pub(super) fn new(
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        hello: Bytes,
+    ) -> Self {
+        let mut connection = Self {
+            source: None,
+            held: Vec::new(),
             quic,
             handle,
             address: None,
@@ -55,7 +63,9 @@ impl Connection {
             sending: FxHashMap::default(),
             receiving: FxHashMap::default(),
             call_numbers: FxHashMap::default(),
-        }
+        };
+        connection.send_message(hello, None);
+        connection
     }
 
     /// Sends a request with its call number, or else a one-way message.
@@ -72,17 +82,18 @@ impl Connection {
     }
 
     /// Handles quinn's events. Returns false if the connection is lost.
-    pub(super) fn process_events(&mut self, mut deliver: impl FnMut(Received)) -> bool {
+    pub(super) fn process_events(&mut self, mut deliver: impl FnMut(u32, Received)) -> bool {
+        let mut is_open = true;
         while let Some(event) = self.quic.poll() {
             match event {
-                quinn_proto::Event::ConnectionLost { .. } => return false,
+                quinn_proto::Event::ConnectionLost { .. } => is_open = false,
                 quinn_proto::Event::Connected => {
                     self.open_streams(Dir::Uni);
                     self.open_streams(Dir::Bi);
                 }
                 quinn_proto::Event::Stream(event) => match event {
-                    StreamEvent::Opened { dir } => self.accept_streams(dir, &mut deliver),
-                    StreamEvent::Readable { id } => self.read_stream(id, &mut deliver),
+                    StreamEvent::Opened { dir } => self.accept_streams(dir),
+                    StreamEvent::Readable { id } => self.read_stream(id),
                     StreamEvent::Writable { id } => self.write_stream(id),
                     StreamEvent::Available { dir } => self.open_streams(dir),
                     StreamEvent::Finished { id } | StreamEvent::Stopped { id, .. } => {
@@ -92,7 +103,12 @@ impl Connection {
                 _ => {}
             }
         }
-        true
+        if let Some(source) = self.source {
+            self.held
+                .drain(..)
+                .for_each(|received| deliver(source, received));
+        }
+        is_open
     }
 
     fn open_streams(&mut self, direction: Dir) {
@@ -141,11 +157,11 @@ impl Connection {
         self.queued_bytes -= self.sending.remove(&stream).map_or(0, |(length, _)| length);
     }
 
-    fn accept_streams(&mut self, direction: Dir, deliver: &mut impl FnMut(Received)) {
+    fn accept_streams(&mut self, direction: Dir) {
         let mut accepted_count = 0;
         while let Some(stream) = self.quic.streams().accept(direction) {
             accepted_count += 1;
-            self.read_stream(stream, deliver);
+            self.read_stream(stream);
         }
         let open_count = self
             .quic
@@ -159,24 +175,24 @@ impl Connection {
         }
     }
 
-    fn read_stream(&mut self, id: StreamId, deliver: &mut impl FnMut(Received)) {
+    fn read_stream(&mut self, id: StreamId) {
         let Some(data) = self.read_message(id) else {
             return;
         };
         if id.initiator() == self.quic.side() {
             if let Some(call) = self.call_numbers.remove(&id) {
-                deliver(Received::Reply(call, data));
+                self.held.push(Received::Reply(call, data));
             }
         } else if id.dir() == Dir::Bi {
-            deliver(Received::Request(id, data));
-        } else if id != StreamId::new(Side::Client, Dir::Uni, 0) {
-            deliver(Received::OneWay(data));
-        } else if let Some(address) = str::from_utf8(&data)
-            .ok()
-            .and_then(|text| text.parse().ok())
-        {
-            self.address = Some(address);
-            deliver(Received::Hello(address));
+            self.held.push(Received::Request(id, data));
+        } else if id.index() != 0 {
+            self.held.push(Received::OneWay(data));
+        } else if let Some((source, address)) = parse_hello(&data) {
+            self.source = Some(source);
+            if self.address.is_none() {
+                self.address = Some(address);
+                self.held.push(Received::Hello(address));
+            }
         }
     }
 
@@ -210,4 +226,13 @@ impl Connection {
         }
         None
     }
+}
+
+pub(super) fn build_hello(host_index: u32, address: SocketAddr) -> Bytes {
+    format!("{host_index} {address}").into()
+}
+
+fn parse_hello(data: &[u8]) -> Option<(u32, SocketAddr)> {
+    let (host_index, address) = str::from_utf8(data).ok()?.split_once(' ')?;
+    Some((host_index.parse().ok()?, address.parse().ok()?))
 }

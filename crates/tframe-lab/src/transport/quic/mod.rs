@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Side, Transmit, VarInt,
 };
@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use socket2::{Domain, Socket, Type};
 
-use self::connection::{Connection, Received};
+use self::connection::{Connection, Received, build_hello};
 use self::settings::{SERVER_NAME, Settings};
 use super::baseline::{RouteTable, check_admission, wait_until_readable};
 use super::calls::CallTable;
@@ -71,7 +71,7 @@ impl UdpSocket {
 struct QuicTransport {
     endpoint: Endpoint,
     client_config: ClientConfig,
-    advertised_address: SocketAddr,
+    hello: Bytes,
     /// The listening socket. A host with several cores shares its port among them, so each core
     /// has a second socket to dial from.
     sockets: Vec<UdpSocket>,
@@ -106,7 +106,10 @@ pub(super) fn open(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn Trans
                 None,
             ),
             client_config: settings.client.clone(),
-            advertised_address: config.advertised_address.unwrap_or(config.address),
+            hello: build_hello(
+                config.host_index,
+                config.advertised_address.unwrap_or(config.address),
+            ),
             sockets,
             connections: SlotMap::new(),
             keys: FxHashMap::default(),
@@ -129,7 +132,9 @@ impl QuicTransport {
         handle: ConnectionHandle,
         quic: quinn_proto::Connection,
     ) -> DefaultKey {
-        let key = self.connections.insert(Connection::new(handle, quic));
+        let key = self
+            .connections
+            .insert(Connection::new(handle, quic, self.hello.clone()));
         self.keys.insert(handle, key);
         self.active.push(key);
         key
@@ -148,10 +153,7 @@ impl QuicTransport {
         let (handle, quic) = dialled.map_err(|_| SendError::Unreachable)?;
         let key = self.insert_connection(handle, quic);
         self.routes.insert(peer, key);
-        let hello = self.advertised_address.to_string().into();
-        let connection = self.mark_dirty(key);
-        connection.address = Some(peer);
-        connection.send_message(hello, None);
+        self.mark_dirty(key).address = Some(peer);
         Ok(key)
     }
 
@@ -240,7 +242,7 @@ impl QuicTransport {
             return;
         };
         let id = key.data().as_ffi();
-        let is_open = connection.process_events(|received| {
+        let is_open = connection.process_events(|source, received| {
             let (kind, data) = match received {
                 Received::Hello(address) => return self.routes.insert(address, key),
                 Received::OneWay(data) => (MessageKind::OneWay, data),
@@ -256,7 +258,7 @@ impl QuicTransport {
                     None => return,
                 },
             };
-            events.push(Event::Message { kind, data });
+            events.push(Event::Message { source, kind, data });
         });
         if !is_open {
             self.calls.fail_connection(id, events);
@@ -388,6 +390,7 @@ impl Transport for QuicTransport {
             .values()
             .map(|connection| connection.quic.stats())
         {
+            totals.packets_sent += stats.udp_tx.datagrams;
             totals.bytes_sent += stats.udp_tx.bytes;
             totals.bytes_retransmitted += stats.path.lost_bytes;
         }

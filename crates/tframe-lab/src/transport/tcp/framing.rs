@@ -22,6 +22,8 @@ pub(super) enum FrameKind {
     OneWay,
     Request,
     Reply,
+    /// The first frame in each direction. Its call number is the sender's host index.
+    HostIndex,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -203,9 +205,15 @@ fn receive_into(socket: &Socket, buffer: &mut Vec<u8>) -> io::Result<bool> {
 fn decode_header(input: &mut &[u8]) -> io::Result<(Header, usize)> {
     let (word, call) = (input.get_u32(), input.get_u32());
     let length = (word & ((1 << 30) - 1)) as usize;
-    let kinds = [FrameKind::OneWay, FrameKind::Request, FrameKind::Reply];
-    match kinds.get((word >> 30) as usize) {
-        Some(&kind) if length <= MAX_MESSAGE_BYTES => Ok((Header { kind, call }, length)),
-        _ => Err(io::ErrorKind::InvalidData.into()),
+    let kinds = [
+        FrameKind::OneWay,
+        FrameKind::Request,
+        FrameKind::Reply,
+        FrameKind::HostIndex,
+    ];
+    if length > MAX_MESSAGE_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
     }
+    let kind = kinds[(word >> 30) as usize];
+    Ok((Header { kind, call }, length))
 }

@@ -46,6 +46,8 @@ enum Source {
 struct Channel {
     /// The socket and its key in `sources`. `None` until the peer's connection has been accepted.
     socket: Option<(Socket, DefaultKey)>,
+    /// The peer's host index.
+    source: u32,
     reader: Reader,
     writer: Writer,
     is_established: bool,
@@ -70,6 +72,7 @@ struct Inbox {
 
 struct TcpTransport {
     tuning: Tuning,
+    host_index: u32,
     address: SocketAddr,
     advertised_address: SocketAddr,
     epoll: OwnedFd,
@@ -110,6 +113,7 @@ pub(super) fn open(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn Trans
     for (core_index, receiver) in receivers.into_iter().enumerate() {
         let mut transport = TcpTransport {
             tuning: Tuning::new(config),
+            host_index: config.host_index,
             address: config.address,
             advertised_address: config.advertised_address.unwrap_or(config.address),
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
@@ -170,10 +174,25 @@ impl TcpTransport {
         Ok(key)
     }
 
-    fn insert_pair(&mut self, id: u64, address: SocketAddr) -> DefaultKey {
-        let channels = (0..self.tuning.get_channel_count())
-            .map(|_| Channel::default())
-            .collect();
+    fn insert_pair(&mut self, id: u64, address: SocketAddr, is_dialled: bool) -> DefaultKey {
+        let mut channels = Vec::new();
+        channels.resize_with(self.tuning.get_channel_count(), Channel::default);
+        for (channel, Channel { writer, .. }) in channels.iter_mut().enumerate() {
+            if is_dialled {
+                writer.push_hello(Hello {
+                    pair_id: id,
+                    channel,
+                    address: self.advertised_address,
+                });
+            }
+            writer.push_message(
+                Header {
+                    kind: FrameKind::HostIndex,
+                    call: self.host_index,
+                },
+                b"".into(),
+            );
+        }
         let key = self.pairs.insert(Pair {
             id,
             address,
@@ -188,7 +207,7 @@ impl TcpTransport {
             return Ok(key);
         }
         self.next_pair_id += 1;
-        let key = self.insert_pair(self.next_pair_id, peer);
+        let key = self.insert_pair(self.next_pair_id, peer, true);
         for channel in 0..self.tuning.get_channel_count() {
             if self.dial(key, channel).is_err() {
                 self.broken_pairs.push(key);
@@ -199,7 +218,7 @@ impl TcpTransport {
     }
 
     fn dial(&mut self, key: DefaultKey, channel: usize) -> io::Result<()> {
-        let pair = &mut self.pairs[key];
+        let pair = &self.pairs[key];
         let socket = create_socket(pair.address)?;
         self.tuning.apply(&socket, channel)?;
         socket.bind(&SocketAddr::new(self.address.ip(), 0).into())?;
@@ -207,11 +226,6 @@ impl TcpTransport {
             Ok(()) | Err(Errno::INPROGRESS) => {}
             Err(error) => return Err(error.into()),
         }
-        pair.channels[channel].writer.push_hello(Hello {
-            pair_id: pair.id,
-            channel,
-            address: self.advertised_address,
-        });
         self.attach(key, channel, socket)
     }
 
@@ -274,7 +288,7 @@ impl TcpTransport {
         while let Ok((socket, hello)) = self.receiver.try_recv() {
             let key = match self.accepted_pairs.get(&hello.pair_id) {
                 Some(&key) => key,
-                None => self.insert_pair(hello.pair_id, hello.address),
+                None => self.insert_pair(hello.pair_id, hello.address, false),
             };
             self.accepted_pairs.insert(hello.pair_id, key);
             if self.pairs[key].channels[hello.channel].socket.is_none() {
@@ -313,6 +327,7 @@ impl TcpTransport {
             .reader
             .read(socket, &mut self.scratch, |header, data| {
                 let kind = match header.kind {
+                    FrameKind::HostIndex => return channel.source = header.call,
                     FrameKind::OneWay => MessageKind::OneWay,
                     FrameKind::Request => {
                         MessageKind::Request(RequestId(RequestSource::Baseline {
@@ -325,7 +340,11 @@ impl TcpTransport {
                         None => return,
                     },
                 };
-                events.push(Event::Message { kind, data });
+                events.push(Event::Message {
+                    source: channel.source,
+                    kind,
+                    data,
+                });
             });
         channel.is_in_read_queue = match result {
             Ok(has_more) => has_more || channel.is_closing,
