@@ -5,6 +5,7 @@
 
 mod baseline;
 mod calls;
+pub(crate) mod framed;
 mod quic;
 mod tcp;
 #[cfg(test)]
@@ -65,6 +66,9 @@ pub struct TransportConfig {
     pub timeout: Duration,
     /// Makes `framed` use the host side of the ring link at this path instead of a kernel device.
     pub ring: Option<PathBuf>,
+    /// Further settings of `framed`. The fields above replace its name, advertised address, engine
+    /// count and link rate.
+    pub framed: tframe::Config,
 }
 
 impl TransportConfig {
@@ -80,16 +84,16 @@ impl TransportConfig {
             round_trip: Duration::from_micros(50),
             timeout: Duration::from_secs(5),
             ring: None,
+            framed: tframe::Config::default(),
         }
     }
 }
 
 /// Identifies a received request. It is valid on the [`Transport`] that returned it.
 #[derive(Clone, Copy, Debug)]
-pub struct RequestId(#[allow(dead_code)] RequestSource);
+pub struct RequestId(RequestSource);
 
 #[derive(Clone, Copy, Debug)]
-#[allow(dead_code)]
 enum RequestSource {
     Framed(tframe_proto::MessageId),
     Baseline { connection: u64, call: u64 },
@@ -187,6 +191,12 @@ pub trait Transport: Send {
     /// Sleeps until `poll` has work, for at most `timeout`. Call `flush` first.
     fn wait(&mut self, timeout: Duration) -> anyhow::Result<()>;
 
+    /// Returns the index of the transport from which sends to `peer` need no hand-off between
+    /// cores. `None` means the one that connected to it.
+    fn get_owner(&mut self, _peer: SocketAddr) -> Option<usize> {
+        None
+    }
+
     /// Returns the totals. The cost grows with the number of peers.
     fn get_stats(&mut self) -> TransportStats;
 }
@@ -198,6 +208,6 @@ pub fn open_transports(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn T
     match config.kind {
         TransportKind::Tcp | TransportKind::TcpTuned => tcp::open(config),
         TransportKind::Quic => quic::open(config),
-        _ => anyhow::bail!("transport {} is not built yet", config.kind.as_str()),
+        TransportKind::Framed => framed::open(config),
     }
 }

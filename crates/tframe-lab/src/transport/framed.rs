@@ -1,0 +1,162 @@
+//! tframe's poll API behind the [`Transport`] trait.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tframe::{Poller, SendOptions};
+use tframe_io::ring::Side;
+
+use super::{
+    Event, MessageKind, Payload, RequestId, RequestSource, SendError, Transport, TransportConfig,
+    TransportStats,
+};
+
+/// Events dequeued by one poll.
+const EVENT_BATCH: usize = 256;
+
+pub(crate) struct FramedTransport {
+    pub poller: Poller,
+    timeout_ns: u64,
+    events: Vec<tframe::Event>,
+    /// The last poll left events in the engine.
+    has_backlog: bool,
+}
+
+/// Binds the endpoint, named by its host index, and waits for the end of its start-up silence.
+pub(crate) fn bind_pollers(config: &TransportConfig) -> anyhow::Result<Vec<Poller>> {
+    let pollers = bind_silent_pollers(config)?;
+    while !pollers[0].is_ready() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    Ok(pollers)
+}
+
+pub(crate) fn bind_silent_pollers(config: &TransportConfig) -> anyhow::Result<Vec<Poller>> {
+    let endpoint = tframe::Config {
+        name: Some(config.host_index.to_string()),
+        advertised_address: config.advertised_address,
+        engines: config.core_count,
+        link_gbps: config.link_bits_per_second.map(|rate| rate as f64 / 1e9),
+        ..config.framed.clone()
+    };
+    Ok(match &config.ring {
+        Some(path) => Poller::bind_ring(config.address, &endpoint, path, Side::Host)?,
+        None => Poller::bind(config.address, &endpoint)?,
+    })
+}
+
+pub(super) fn open(config: &TransportConfig) -> anyhow::Result<Vec<Box<dyn Transport>>> {
+    let wrap = |poller| Box::new(FramedTransport::new(poller, config.timeout)) as _;
+    Ok(bind_pollers(config)?.into_iter().map(wrap).collect())
+}
+
+impl FramedTransport {
+    pub(crate) fn new(poller: Poller, timeout: Duration) -> Self {
+        Self {
+            poller,
+            timeout_ns: timeout.as_nanos().try_into().unwrap_or(u64::MAX),
+            events: Vec::new(),
+            has_backlog: false,
+        }
+    }
+
+    fn get_options(&self, tag: u64) -> SendOptions {
+        SendOptions {
+            tag,
+            timeout_ns: self.timeout_ns,
+        }
+    }
+}
+
+#[inline]
+fn convert_event(event: tframe::Event) -> Option<Event> {
+    match event {
+        tframe::Event::Message(message) => Some(Event::Message {
+            source: message.from.name.parse().unwrap_or(u32::MAX),
+            kind: match message.kind {
+                tframe::MessageKind::OneWay => MessageKind::OneWay,
+                tframe::MessageKind::Request { .. } => {
+                    MessageKind::Request(RequestId(RequestSource::Framed(message.id)))
+                }
+                tframe::MessageKind::Reply { tag } => MessageKind::Reply { tag },
+            },
+            data: message.data,
+        }),
+        tframe::Event::Confirmed { tag, .. } => Some(Event::Confirmed { tag }),
+        tframe::Event::Failed {
+            tag,
+            reason,
+            delivery,
+        } => Some(Event::Failed {
+            tag,
+            reason,
+            delivery,
+        }),
+        tframe::Event::Cancelled(_) | tframe::Event::Peer { .. } => None,
+    }
+}
+
+impl Transport for FramedTransport {
+    fn connect(&mut self, peer: SocketAddr) -> Result<(), SendError> {
+        self.poller.connect(peer)
+    }
+
+    #[inline]
+    fn send(&mut self, peer: SocketAddr, payload: Payload<'_>, tag: u64) -> Result<(), SendError> {
+        self.poller.send(peer, payload, self.get_options(tag))
+    }
+
+    #[inline]
+    fn call(&mut self, peer: SocketAddr, payload: Payload<'_>, tag: u64) -> Result<(), SendError> {
+        self.poller.call(peer, payload, self.get_options(tag))
+    }
+
+    #[inline]
+    fn reply(
+        &mut self,
+        request: RequestId,
+        payload: Payload<'_>,
+        tag: u64,
+    ) -> Result<(), SendError> {
+        let RequestSource::Framed(request) = request.0 else {
+            return Err(SendError::Unreachable);
+        };
+        self.poller.reply(request, payload, self.get_options(tag))
+    }
+
+    fn flush(&mut self) -> anyhow::Result<()> {
+        self.poller.flush();
+        Ok(())
+    }
+
+    #[inline]
+    fn poll(&mut self, events: &mut Vec<Event>) -> anyhow::Result<()> {
+        self.poller.poll();
+        self.has_backlog = self.poller.poll_events(&mut self.events, EVENT_BATCH) == EVENT_BATCH;
+        events.extend(self.events.drain(..).filter_map(convert_event));
+        Ok(())
+    }
+
+    fn wait(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        if !self.has_backlog {
+            self.poller.wait(Some(timeout));
+        }
+        Ok(())
+    }
+
+    fn get_owner(&mut self, peer: SocketAddr) -> Option<usize> {
+        self.poller.get_owner(peer)
+    }
+
+    fn get_stats(&mut self) -> TransportStats {
+        let status = self.poller.get_status();
+        let counters = self.poller.get_counters();
+        TransportStats {
+            connected_peers: status.framed_sessions + status.fallback_sessions,
+            fallback_sessions: status.fallback_sessions,
+            packets_sent: counters.segments_sent,
+            bytes_sent: counters.bytes_sent,
+            bytes_retransmitted: counters.bytes_retransmitted,
+        }
+    }
+}
