@@ -1,0 +1,130 @@
+//! The transmit side of a link.
+//!
+//! A packet that nothing can overtake gets its departure time on arrival, by arithmetic. Only
+//! low-class packets on a busy priority port wait in a queue and need an event to be served.
+
+use std::collections::VecDeque;
+
+use crate::{NetworkConfig, Packet, SwitchKind};
+
+const PS_PER_NS: u64 = 1000;
+
+/// A link rate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rate {
+    /// Picoseconds per byte, with 12 fractional bits.
+    scaled_ps_per_byte: u64,
+    bytes_per_ps: f64,
+}
+
+impl Rate {
+    pub(crate) fn from_gbps(gbps: f64) -> Self {
+        Self {
+            scaled_ps_per_byte: (8000.0 * 4096.0 / gbps).round() as u64,
+            bytes_per_ps: gbps / 8000.0,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_duration_ps(self, wire_len: u64) -> u64 {
+        (wire_len * self.scaled_ps_per_byte) >> 12
+    }
+}
+
+pub(crate) struct Port<P> {
+    rate: Rate,
+    /// When the last packet with a departure time has left.
+    busy_until_ps: u64,
+    /// Packets whose TOS byte is below this value are in the low class. 0 on a FIFO port.
+    min_high_tos: u8,
+    is_service_scheduled: bool,
+    waiting_bytes: u64,
+    waiting: VecDeque<Packet<P>>,
+}
+
+impl<P> Port<P> {
+    pub(crate) fn new(rate: Rate, config: &NetworkConfig) -> Self {
+        Self {
+            rate,
+            busy_until_ps: 0,
+            min_high_tos: match config.switch.kind {
+                SwitchKind::Fifo => 0,
+                SwitchKind::Priority => config.switch.priority_dscp << 2,
+            },
+            is_service_scheduled: false,
+            waiting_bytes: 0,
+            waiting: VecDeque::new(),
+        }
+    }
+
+    #[inline]
+    fn get_committed_bytes(&self, now: u64) -> u64 {
+        let remaining_ps = self.busy_until_ps.saturating_sub(now * PS_PER_NS);
+        (remaining_ps as i64 as f64 * self.rate.bytes_per_ps) as i64 as u64
+    }
+
+    /// Returns the bytes of both classes that have not left at `now`.
+    #[inline]
+    pub(crate) fn get_backlog_bytes(&self, now: u64) -> u64 {
+        self.get_committed_bytes(now) + self.waiting_bytes
+    }
+
+    pub(crate) fn get_backlog_ns(&self, now: u64) -> u64 {
+        let drained_ps = self.busy_until_ps + self.rate.get_duration_ps(self.waiting_bytes);
+        drained_ps.div_ceil(PS_PER_NS).saturating_sub(now)
+    }
+
+    /// Returns the length of the queue that a packet with this TOS byte would join.
+    #[inline]
+    pub(crate) fn get_queue_bytes(&self, now: u64, tos: u8) -> u64 {
+        if tos < self.min_high_tos {
+            self.waiting_bytes
+        } else {
+            self.get_committed_bytes(now)
+        }
+    }
+
+    /// Returns whether a packet that arrives at `now` must go to [`Self::enqueue`] rather than to
+    /// [`Self::transmit`]. Call [`Self::dequeue`] until it returns `None` first.
+    #[inline]
+    pub(crate) fn must_wait(&self, now: u64, tos: u8) -> bool {
+        tos < self.min_high_tos && self.busy_until_ps > now * PS_PER_NS
+    }
+
+    /// Commits the link to a packet and returns when its last bit leaves.
+    #[inline]
+    pub(crate) fn transmit(&mut self, now: u64, wire_len: u64) -> u64 {
+        let start_ps = self.busy_until_ps.max(now * PS_PER_NS);
+        self.busy_until_ps = start_ps + self.rate.get_duration_ps(wire_len);
+        self.busy_until_ps.div_ceil(PS_PER_NS)
+    }
+
+    pub(crate) fn enqueue(&mut self, packet: Packet<P>) {
+        self.waiting_bytes += packet.get_wire_len();
+        self.waiting.push_back(packet);
+    }
+
+    /// Returns a waiting packet whose transmission starts by `now`, and when its last bit leaves.
+    #[inline]
+    pub(crate) fn dequeue(&mut self, now: u64) -> Option<(u64, Packet<P>)> {
+        if self.waiting_bytes == 0 || self.busy_until_ps > now * PS_PER_NS {
+            return None;
+        }
+        let packet = self.waiting.pop_front()?;
+        self.waiting_bytes -= packet.get_wire_len();
+        Some((self.transmit(0, packet.get_wire_len()), packet))
+    }
+
+    /// Returns when to call [`Self::dequeue`] next, unless that event is already scheduled.
+    pub(crate) fn request_service(&mut self) -> Option<u64> {
+        if self.waiting_bytes == 0 || self.is_service_scheduled {
+            return None;
+        }
+        self.is_service_scheduled = true;
+        Some(self.busy_until_ps.div_ceil(PS_PER_NS))
+    }
+
+    pub(crate) fn handle_service_event(&mut self) {
+        self.is_service_scheduled = false;
+    }
+}
