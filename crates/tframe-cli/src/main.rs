@@ -3,6 +3,8 @@
 //! Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
 
 mod commands;
+mod endpoint;
+mod text;
 
 use std::process::ExitCode;
 

@@ -1,0 +1,388 @@
+//! `tframe pipe`: netcat for messages.
+//!
+//! One thread parses standard input. The main thread runs the engine and writes standard output.
+//! While output is blocked it neither submits lines nor dequeues events, so memory stays bounded
+//! and senders see backpressure.
+
+mod input;
+mod output;
+mod resolver;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustc_hash::FxHashMap;
+use serde_json::value::RawValue;
+use tframe::{
+    Delivery, Destination, Event, FailureReason, PeerEvent, Poller, SendError, SendOptions,
+};
+
+use self::input::{Id, Line, Request, Target};
+use self::output::{Output, Report};
+use self::resolver::Resolver;
+use crate::endpoint::{ConfigOptions, StopFlag, bind_poller, wait_until_ready};
+use crate::text::escape_text;
+
+/// Lines submitted between two runs of the engine.
+const LINES_PER_STEP: usize = 256;
+/// Longest sleep. It bounds how long a blocked output holds messages whose lease has ended.
+const MAX_SLEEP: Duration = Duration::from_millis(100);
+/// Time that the reader has after a drain to take the remaining output.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Send and receive messages as JSON Lines on standard input and output
+#[derive(clap::Args)]
+#[command(after_help = r#"Input:
+  {"id":1,"to":"192.0.2.7:7000","data":"aGk=","timeout_ms":5000}
+  {"command":"cancel","id":1}
+  {"command":"force_tcp","enabled":true,"to":"192.0.2.7:7000"}
+  {"command":"status"}
+Output:
+  {"event":"ready",...}
+  {"event":"received","from":"NAME","incarnation":"...","data":"aGk="}
+  {"event":"confirmed","id":1,"path":"framed"}
+  {"event":"failed","id":1,"reason":"backpressure","delivery":"no"}"#)]
+pub struct Args {
+    /// Local address to listen on and send from; port 0 picks a free port
+    #[arg(long, value_name = "IP:PORT")]
+    bind: SocketAddr,
+    /// Name that peers see [default: derived from the machine and the address]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    config: ConfigOptions,
+    /// Stop reading input while the send queue is full, instead of failing with `backpressure`
+    #[arg(long)]
+    wait_for_capacity: bool,
+    /// Keep receiving after the end of input, until SIGINT or SIGTERM
+    #[arg(long)]
+    keep_open: bool,
+    /// Time that unresolved messages get at shutdown
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    drain_ms: u32,
+}
+
+/// Runs until the end of input or a signal.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut config = args.config.load_config()?;
+    config.name = args.name.or(config.name);
+    let mut poller = bind_poller(args.bind, &config)?;
+    let stop = StopFlag::install(poller.get_waker())?;
+    wait_until_ready(&mut poller);
+
+    let info = poller.get_info();
+    let mut output = Output::open(poller.get_waker()).context("cannot use standard output")?;
+    output.push_report(&Report::Ready {
+        name: &info.name,
+        incarnation: format!("{:016x}", info.incarnation),
+        address: info.address,
+    });
+    let mut pipe = Pipe {
+        batches: Some(input::spawn_reader(
+            config.limits.max_message_bytes,
+            poller.get_waker(),
+        )),
+        lines: VecDeque::new(),
+        output,
+        resolver: Resolver::new(info.address, poller.get_waker()),
+        poller,
+        unresolved: FxHashMap::default(),
+        wait_for_capacity: args.wait_for_capacity,
+        input_error: None,
+        invalid_line_count: 0,
+    };
+    while !stop.is_set() && (args.keep_open || !pipe.is_finished()) {
+        pipe.run_step()?;
+    }
+    pipe.drain(Duration::from_millis(args.drain_ms.into()), &stop)?;
+    match (pipe.input_error, pipe.invalid_line_count) {
+        (None, _) => Ok(()),
+        (Some(error), 0 | 1) => bail!(error),
+        (Some(error), count) => bail!("{error} ({count} invalid lines in total)"),
+    }
+}
+
+struct Pipe {
+    poller: Poller,
+    /// `None` after the end of input.
+    batches: Option<Receiver<io::Result<Vec<Line>>>>,
+    /// Parsed lines that have not been submitted.
+    lines: VecDeque<Line>,
+    output: Output,
+    resolver: Resolver,
+    /// Accepted sends by tag, which is their line number.
+    unresolved: FxHashMap<u64, (Id, Target)>,
+    wait_for_capacity: bool,
+    /// The first invalid line or read error, reported at exit.
+    input_error: Option<String>,
+    invalid_line_count: u64,
+}
+
+impl Pipe {
+    fn is_finished(&self) -> bool {
+        self.batches.is_none() && self.lines.is_empty() && self.unresolved.is_empty()
+    }
+
+    /// Dequeues events, submits lines, writes output and runs the engine. It sleeps only if none
+    /// of these made progress.
+    fn run_step(&mut self) -> anyhow::Result<()> {
+        let mut has_progressed = false;
+        if self.output.is_empty() {
+            has_progressed = self.dequeue_events() | self.submit_lines();
+        }
+        has_progressed |= !self.output.is_empty() && !self.output.is_blocked();
+        self.output
+            .write_lines(&mut self.poller)
+            .context("cannot write to standard output")?;
+        if has_progressed || self.poller.is_closed() && self.output.is_empty() {
+            self.poller.poll();
+        } else {
+            self.poller.wait(Some(MAX_SLEEP));
+        }
+        Ok(())
+    }
+
+    /// Shuts the endpoint down. Lines that arrive meanwhile fail with `closed`.
+    fn drain(&mut self, timeout: Duration, stop: &StopFlag) -> anyhow::Result<()> {
+        self.poller.shut_down(timeout);
+        let deadline = Instant::now() + timeout + OUTPUT_TIMEOUT;
+        while !(self.poller.is_closed() && self.output.is_empty() && self.lines.is_empty()) {
+            if stop.is_set() && Instant::now() > deadline {
+                if self.output.is_empty() && self.unresolved.is_empty() {
+                    break;
+                }
+                bail!(
+                    "standard output stayed blocked after the signal; some events were not written"
+                );
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn dequeue_events(&mut self) -> bool {
+        let mut has_progressed = false;
+        while self.output.has_capacity()
+            && let Some(event) = self.poller.poll_event_deferred()
+        {
+            has_progressed = true;
+            self.report_event(event);
+        }
+        has_progressed
+    }
+
+    fn report_event(&mut self, event: Event) {
+        const ONE_OUTCOME: &str = "the engine reports one outcome per accepted send";
+        match event {
+            Event::Message(message) => self.output.push_message(message),
+            Event::Confirmed { tag, path } => {
+                let (id, _) = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                self.output.push_report(&Report::Confirmed {
+                    id: &id,
+                    path: path.as_str(),
+                });
+            }
+            Event::Failed {
+                tag,
+                reason,
+                delivery,
+            } => {
+                let (id, _) = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                self.output.push_report(&Report::Failed {
+                    id: &id,
+                    reason: reason.as_str(),
+                    delivery: delivery.as_str(),
+                    line: None,
+                    error: None,
+                });
+            }
+            Event::Cancelled(_) => {}
+            Event::Peer {
+                identity, event, ..
+            } => {
+                let (change, path) = match event {
+                    PeerEvent::Connected(path) => ("connected", Some(path.as_str())),
+                    PeerEvent::Restarted => ("restarted", None),
+                    PeerEvent::Fallback => ("fallback", None),
+                    PeerEvent::Recovered => ("recovered", None),
+                    PeerEvent::Closing => ("closing", None),
+                };
+                self.output.push_report(&Report::Peer {
+                    change,
+                    name: &identity.name,
+                    incarnation: format!("{:016x}", identity.incarnation),
+                    path,
+                });
+            }
+        }
+    }
+
+    /// Returns whether a line was submitted or the input ended.
+    fn submit_lines(&mut self) -> bool {
+        if self.lines.is_empty()
+            && let Some(batches) = &self.batches
+        {
+            match batches.try_recv() {
+                Ok(Ok(batch)) => self.lines = batch.into(),
+                Ok(Err(error)) => {
+                    self.input_error = Some(format!("cannot read standard input: {error}"));
+                    return true;
+                }
+                Err(TryRecvError::Disconnected) => {
+                    self.batches = None;
+                    return true;
+                }
+                Err(TryRecvError::Empty) => {}
+            }
+        }
+        let mut submitted_count = 0;
+        while submitted_count < LINES_PER_STEP
+            && let Some(line) = self.lines.pop_front()
+        {
+            let is_status = matches!(line.request, Request::Status);
+            if let Err(line) = self.submit_line(line) {
+                self.lines.push_front(line);
+                break;
+            }
+            submitted_count += 1;
+            // A status line can be megabytes long; any other answer is about as long as its line.
+            if is_status {
+                break;
+            }
+        }
+        submitted_count > 0
+    }
+
+    /// Carries out a line, or gives it back if it has to wait for a look-up or for capacity.
+    fn submit_line(&mut self, mut line: Line) -> Result<(), Line> {
+        let number = line.number;
+        if let Request::Send { to, .. } | Request::ForceTcp { to: Some(to), .. } = &mut line.request
+            && let Target::Text(text) = to
+            && self.poller.get_owner(Destination::Name(text)).is_none()
+        {
+            match self.resolver.poll_address(text) {
+                Poll::Pending => return Err(line),
+                Poll::Ready(Ok(address)) => *to = Target::Address(address),
+                Poll::Ready(Err(error)) => {
+                    match &line.request {
+                        Request::Send { id, .. } => {
+                            self.refuse_send(
+                                number,
+                                id,
+                                FailureReason::Unreachable.as_str(),
+                                &error,
+                            );
+                        }
+                        _ => self.reject_line(number, None, &error),
+                    }
+                    return Ok(());
+                }
+            }
+        }
+        match line.request {
+            Request::Send {
+                id,
+                to,
+                data,
+                timeout_ns,
+            } => {
+                let options = SendOptions {
+                    tag: number,
+                    timeout_ns,
+                };
+                match self.poller.send(get_destination(&to), &data, options) {
+                    Ok(()) => {
+                        self.unresolved.insert(number, (id, to));
+                    }
+                    Err(SendError::Backpressure) if self.wait_for_capacity => {
+                        let request = Request::Send {
+                            id,
+                            to,
+                            data,
+                            timeout_ns,
+                        };
+                        return Err(Line { number, request });
+                    }
+                    Err(error) => {
+                        self.refuse_send(
+                            number,
+                            &id,
+                            error.get_reason().as_str(),
+                            &error.to_string(),
+                        );
+                    }
+                }
+            }
+            Request::TooLarge { id } => self.refuse_send(
+                number,
+                &id,
+                FailureReason::TooLarge.as_str(),
+                "message exceeds max_message_bytes; split it or raise the limit on both endpoints",
+            ),
+            Request::Cancel { id } => {
+                for (&tag, (sent_id, to)) in &self.unresolved {
+                    if sent_id.get() == id.get() {
+                        self.poller.cancel(get_destination(to), tag);
+                    }
+                }
+                self.output.push_report(&Report::Done {
+                    command: "cancel",
+                    line: number,
+                });
+            }
+            Request::ForceTcp { to, enabled } => {
+                self.poller
+                    .set_forced_tcp(to.as_ref().map(get_destination), enabled);
+                self.output.push_report(&Report::Done {
+                    command: "force_tcp",
+                    line: number,
+                });
+            }
+            Request::Status => {
+                let (engine, peers) = (self.poller.get_status(), self.poller.list_peers());
+                self.output.push_report(&Report::Status {
+                    line: number,
+                    engine: &engine,
+                    peers: &peers,
+                });
+            }
+            Request::Invalid { id, error } => self.reject_line(number, id.as_deref(), &error),
+        }
+        Ok(())
+    }
+
+    /// Reports the outcome of a send that never reached a queue.
+    fn refuse_send(&mut self, line: u64, id: &RawValue, reason: &'static str, error: &str) {
+        // Backpressure is routine and frequent, so it has no explanation.
+        let is_explained = reason != FailureReason::Backpressure.as_str();
+        self.output.push_report(&Report::Failed {
+            id,
+            reason,
+            delivery: Delivery::No.as_str(),
+            line: is_explained.then_some(line),
+            error: is_explained.then_some(error),
+        });
+    }
+
+    fn reject_line(&mut self, line: u64, id: Option<&RawValue>, error: &str) {
+        self.invalid_line_count += 1;
+        self.input_error
+            .get_or_insert_with(|| format!("input line {line}: {}", escape_text(error)));
+        match id {
+            Some(id) => self.refuse_send(line, id, "invalid", error),
+            None => self.output.push_report(&Report::Error { line, error }),
+        }
+    }
+}
+
+fn get_destination(target: &Target) -> Destination<'_> {
+    match target {
+        Target::Address(address) => Destination::Address(*address),
+        Target::Text(name) => Destination::Name(name),
+    }
+}

@@ -1,0 +1,96 @@
+//! Options and set-up shared by the commands that bind an endpoint.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use anyhow::Context;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tframe::{Config, Poller};
+
+/// Options that select an endpoint's settings.
+#[derive(clap::Args)]
+pub struct ConfigOptions {
+    /// Endpoint settings in TOML; the commands always use one engine
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Use kernel TCP alone, which needs no privileges
+    #[arg(long)]
+    tcp_only: bool,
+}
+
+impl ConfigOptions {
+    /// Returns the file's settings or the defaults, for one engine.
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        let mut config = match &self.config {
+            Some(path) => Config::load(path)?,
+            None => Config::default(),
+        };
+        config.engines = 1;
+        config.cores.clear();
+        if self.tcp_only {
+            config.tcp_only = true;
+            config.device = tframe::DeviceChoice::Auto;
+        }
+        Ok(config)
+    }
+}
+
+/// Set by the first SIGINT or SIGTERM. A second signal ends the process at once.
+#[derive(Clone)]
+pub struct StopFlag(Arc<AtomicBool>);
+
+impl StopFlag {
+    /// Installs the signal handlers. `waker` is called when the flag is set.
+    pub fn install(waker: Waker) -> anyhow::Result<Self> {
+        let mut signals =
+            Signals::new([SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+        let flag = Self(Arc::default());
+        let shared = flag.0.clone();
+        std::thread::spawn(move || {
+            for signal in &mut signals {
+                if shared.swap(true, Ordering::Relaxed) {
+                    std::process::exit(128 + signal);
+                }
+                waker.wake_by_ref();
+            }
+        });
+        Ok(flag)
+    }
+
+    /// Sets the flag as a signal does.
+    pub fn set(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether a signal has arrived.
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Binds an endpoint with one engine.
+pub fn bind_poller(address: SocketAddr, config: &Config) -> anyhow::Result<Poller> {
+    Poller::bind(address, config)?
+        .pop()
+        .context("the endpoint has no engine")
+}
+
+/// Runs the engine until the lease of any previous incarnation has ended.
+pub fn wait_until_ready(poller: &mut Poller) {
+    while !poller.is_ready() {
+        poller.wait(Some(Duration::from_millis(2)));
+    }
+}
+
+/// Resolves `IP:PORT` or `HOST:PORT`, to the IP version of `local_ip` if that is given.
+pub fn resolve_peer(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<SocketAddr> {
+    text.to_socket_addrs()
+        .with_context(|| format!("cannot resolve {text:?} as IP:PORT or HOST:PORT"))?
+        .find(|address| local_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4()))
+        .with_context(|| format!("{text:?} has no address of the local address's IP version"))
+}
