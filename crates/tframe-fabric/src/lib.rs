@@ -46,7 +46,9 @@ pub use network::{
 };
 pub use nic::{Burst, Coalescer, Rss, segment_packet};
 pub use options::TcpOptions;
-pub use packet::{Checksum, Header, MAX_HEADER_LEN, Packet, ParseError, Payload, Protocol, flags};
+pub use packet::{
+    Checksum, Header, MAX_HEADER_LEN, Packet, ParseError, Payload, Protocol, Stage, flags,
+};
 pub use partition::{Delivery, Outbox, Output, Partition, Transit};
 pub use stats::{DropCount, DropReason, Stats};
 pub use validation::ConfigError;

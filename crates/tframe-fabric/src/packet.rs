@@ -17,6 +17,7 @@ const IP_HEADER_LEN: usize = 20;
 /// Preamble, Ethernet header, frame check sequence and gap.
 const ETHERNET_OVERHEAD: u64 = 38;
 const MIN_ETHERNET_PAYLOAD: u64 = 46;
+const WAIT_SHIFT: u32 = 5;
 
 /// Bits of [`Header::flags`].
 pub mod flags {
@@ -328,6 +329,19 @@ impl Header {
     }
 }
 
+/// A transmit queue on a packet's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The sender's NIC.
+    Nic,
+    /// The sender's rack switch, towards a spine.
+    Uplink,
+    /// The spine, towards the receiver's rack.
+    Spine,
+    /// The receiver's rack switch, towards the receiver.
+    Downlink,
+}
+
 /// One IP packet, or a burst for the NIC to segment.
 #[derive(Clone, Debug)]
 pub struct Packet<P = Bytes> {
@@ -339,6 +353,10 @@ pub struct Packet<P = Bytes> {
     pub(crate) source_host: u16,
     /// Known once the packet has passed or bypassed the middleboxes.
     pub(crate) destination_host: u16,
+    /// The node that the packet's pending event is for.
+    pub(crate) next_node: u16,
+    /// Queueing delay at each [`Stage`], in units of `1 << WAIT_SHIFT` nanoseconds.
+    waits: [u16; 4],
 }
 
 impl<P: Payload> Packet<P> {
@@ -352,6 +370,8 @@ impl<P: Payload> Packet<P> {
             payload_len,
             source_host: 0,
             destination_host: 0,
+            next_node: 0,
+            waits: [0; 4],
         }
     }
 
@@ -387,6 +407,18 @@ impl<P> Packet<P> {
     #[inline]
     pub fn get_wire_len(&self) -> u64 {
         get_wire_len(self.get_ip_len() as u64)
+    }
+
+    /// Returns how long a delivered packet waited behind other packets at `stage`. The value has
+    /// a resolution of 32 ns and saturates at 2.1 ms.
+    #[inline]
+    pub fn get_wait_ns(&self, stage: Stage) -> u64 {
+        u64::from(self.waits[stage as usize]) << WAIT_SHIFT
+    }
+
+    #[inline]
+    pub(crate) fn set_wait_ns(&mut self, stage: Stage, wait_ns: u64) {
+        self.waits[stage as usize] = (wait_ns >> WAIT_SHIFT).min(u16::MAX.into()) as u16;
     }
 
     /// Returns the host that sent a delivered packet.

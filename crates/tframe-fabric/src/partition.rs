@@ -13,9 +13,10 @@ use fastrand::Rng;
 use crate::event_queue::{Event, EventQueue, get_time};
 use crate::faults::Faults;
 use crate::middlebox::Middleboxes;
+use crate::network::Topology;
 use crate::port::Port;
 use crate::switch::{SharedBuffer, hash_flow};
-use crate::{Change, DropReason, Network, Packet, Payload, Scope, Stats, segment_packet};
+use crate::{Change, DropReason, Network, Packet, Payload, Scope, Stage, Stats, segment_packet};
 
 // The lower half of an event holds the origin node, its sequence number and a reference. The
 // first two order simultaneous events in the same way in every layout and on any thread.
@@ -46,7 +47,6 @@ pub struct Transit<P = Bytes> {
     time_ns: u64,
     sequence: u32,
     origin: u16,
-    target: u16,
     packet: Packet<P>,
 }
 
@@ -120,8 +120,8 @@ pub struct Partition<P = Bytes> {
     faults: Faults,
     is_firewall_global: bool,
     events: EventQueue,
-    /// Each packet that has an event, with its target node.
-    slots: Vec<Option<(u16, Packet<P>)>>,
+    /// Each packet that has an event.
+    slots: Vec<Option<Packet<P>>>,
     free_slots: Vec<u32>,
     /// Sorted by time.
     changes: VecDeque<(u64, Change)>,
@@ -142,18 +142,27 @@ impl<P: Payload> Partition<P> {
             .iter()
             .enumerate()
             .map(|(node, &partition)| {
-                let (host_ports, spine_ports) = match node.checked_sub(topology.host_count) {
-                    _ if partition != index || node == topology.get_middlebox_node() => (0, 0),
-                    None => (1, 0),
-                    Some(rack) if rack < topology.rack_count => {
-                        (config.rack_size, topology.spine_count)
+                let create_ports =
+                    |count, rate, stage| (0..count).map(move |_| Port::new(rate, stage, config));
+                let Topology {
+                    host_rate,
+                    uplink_rate,
+                    rack_count,
+                    spine_count,
+                    ..
+                } = *topology;
+                let ports = match node.checked_sub(topology.host_count) {
+                    _ if partition != index || node == topology.get_middlebox_node() => Vec::new(),
+                    None => create_ports(1, host_rate, Stage::Nic).collect(),
+                    Some(rack) if rack < rack_count => {
+                        create_ports(config.rack_size, host_rate, Stage::Downlink)
+                            .chain(create_ports(spine_count, uplink_rate, Stage::Uplink))
+                            .collect()
                     }
-                    Some(_) => (0, topology.rack_count),
+                    Some(_) => create_ports(rack_count, uplink_rate, Stage::Spine).collect(),
                 };
-                let rates = std::iter::repeat_n(topology.host_rate, host_ports)
-                    .chain(std::iter::repeat_n(topology.uplink_rate, spine_ports));
                 Node {
-                    ports: rates.map(|rate| Port::new(rate, config)).collect(),
+                    ports,
                     buffer: SharedBuffer::new(&config.switch),
                     sequence: 0,
                     hash_seed: rng.u64(..),
@@ -215,7 +224,7 @@ impl<P: Payload> Partition<P> {
     /// Takes a packet that another partition forwarded. The order of calls has no effect.
     #[inline]
     pub fn receive(&mut self, transit: Transit<P>) {
-        let entry = Some((transit.target, transit.packet));
+        let entry = Some(transit.packet);
         let slot = match self.free_slots.pop() {
             Some(slot) => {
                 self.slots[slot as usize] = entry;
@@ -250,14 +259,15 @@ impl<P: Payload> Partition<P> {
                 self.schedule_service(node, reference);
                 continue;
             }
-            let (target, packet) = self.slots[reference]
+            let packet = self.slots[reference]
                 .take()
                 .expect("an event owns its slot");
             self.free_slots.push(reference as u32);
-            if usize::from(target) == middlebox_node {
+            let target = usize::from(packet.next_node);
+            if target == middlebox_node {
                 self.cross_middleboxes(now, packet, output);
             } else {
-                self.enter_switch(now, usize::from(target), packet, output);
+                self.enter_switch(now, target, packet, output);
             }
         }
         if until != u64::MAX {
@@ -335,15 +345,15 @@ impl<P: Payload> Partition<P> {
         now: u64,
         node: usize,
         port_index: usize,
-        packet: Packet<P>,
+        mut packet: Packet<P>,
     ) -> Option<(u64, Packet<P>)> {
         let port = &mut self.nodes[node].ports[port_index];
         if port.must_wait(now, packet.header.tos) {
-            port.enqueue(packet);
+            port.enqueue(now, packet);
             self.schedule_service(node, port_index);
             return None;
         }
-        Some((port.transmit(now, packet.get_wire_len()), packet))
+        Some((port.transmit(now, &mut packet), packet))
     }
 
     fn schedule_service(&mut self, node: usize, port_index: usize) {
@@ -533,16 +543,16 @@ impl<P: Payload> Partition<P> {
         time_ns: u64,
         origin: usize,
         target: usize,
-        packet: Packet<P>,
+        mut packet: Packet<P>,
         output: &mut impl Output<P>,
     ) {
         let sequence = (self.nodes[origin].sequence + 1) & SEQUENCE_MASK;
         self.nodes[origin].sequence = sequence;
+        packet.next_node = target as u16;
         let transit = Transit {
             time_ns,
             sequence,
             origin: origin as u16,
-            target: target as u16,
             packet,
         };
         match self.node_partitions[target] {

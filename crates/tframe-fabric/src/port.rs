@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{NetworkConfig, Packet, SwitchKind};
+use crate::{NetworkConfig, Packet, Stage, SwitchKind};
 
 const PS_PER_NS: u64 = 1000;
 
@@ -33,19 +33,22 @@ impl Rate {
 
 pub(crate) struct Port<P> {
     rate: Rate,
+    stage: Stage,
     /// When the last packet with a departure time has left.
     busy_until_ps: u64,
     /// Packets whose TOS byte is below this value are in the low class. 0 on a FIFO port.
     min_high_tos: u8,
     is_service_scheduled: bool,
     waiting_bytes: u64,
-    waiting: VecDeque<Packet<P>>,
+    /// Low-class packets with their arrival times.
+    waiting: VecDeque<(u64, Packet<P>)>,
 }
 
 impl<P> Port<P> {
-    pub(crate) fn new(rate: Rate, config: &NetworkConfig) -> Self {
+    pub(crate) fn new(rate: Rate, stage: Stage, config: &NetworkConfig) -> Self {
         Self {
             rate,
+            stage,
             busy_until_ps: 0,
             min_high_tos: match config.switch.kind {
                 SwitchKind::Fifo => 0,
@@ -93,15 +96,16 @@ impl<P> Port<P> {
 
     /// Commits the link to a packet and returns when its last bit leaves.
     #[inline]
-    pub(crate) fn transmit(&mut self, now: u64, wire_len: u64) -> u64 {
-        let start_ps = self.busy_until_ps.max(now * PS_PER_NS);
-        self.busy_until_ps = start_ps + self.rate.get_duration_ps(wire_len);
+    pub(crate) fn transmit(&mut self, arrival: u64, packet: &mut Packet<P>) -> u64 {
+        let start_ps = self.busy_until_ps.max(arrival * PS_PER_NS);
+        packet.set_wait_ns(self.stage, start_ps / PS_PER_NS - arrival);
+        self.busy_until_ps = start_ps + self.rate.get_duration_ps(packet.get_wire_len());
         self.busy_until_ps.div_ceil(PS_PER_NS)
     }
 
-    pub(crate) fn enqueue(&mut self, packet: Packet<P>) {
+    pub(crate) fn enqueue(&mut self, now: u64, packet: Packet<P>) {
         self.waiting_bytes += packet.get_wire_len();
-        self.waiting.push_back(packet);
+        self.waiting.push_back((now, packet));
     }
 
     /// Returns a waiting packet whose transmission starts by `now`, and when its last bit leaves.
@@ -110,9 +114,9 @@ impl<P> Port<P> {
         if self.waiting_bytes == 0 || self.busy_until_ps > now * PS_PER_NS {
             return None;
         }
-        let packet = self.waiting.pop_front()?;
+        let (arrival, mut packet) = self.waiting.pop_front()?;
         self.waiting_bytes -= packet.get_wire_len();
-        Some((self.transmit(0, packet.get_wire_len()), packet))
+        Some((self.transmit(arrival, &mut packet), packet))
     }
 
     /// Returns when to call [`Self::dequeue`] next, unless that event is already scheduled.

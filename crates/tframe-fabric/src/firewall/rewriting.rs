@@ -80,8 +80,7 @@ pub(super) fn build_reset_reply(header: &Header, payload_len: usize) -> Header {
 }
 
 pub(super) fn build_empty_packet<P: Payload>(header: Header, source_host: u16) -> Packet<P> {
-    Packet {
-        source_host,
-        ..Packet::new(header, Vec::new().into())
-    }
+    let mut packet = Packet::new(header, P::from(Vec::new()));
+    packet.source_host = source_host;
+    packet
 }

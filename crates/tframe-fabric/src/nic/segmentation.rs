@@ -29,12 +29,8 @@ pub fn segment_packet<P: Payload>(
         if end < total_len {
             header.flags &= !(flags::PSH | flags::FIN);
         }
-        emit(Packet {
-            header,
-            payload: burst.payload.slice(start..end),
-            payload_len: (end - start) as u32,
-            source_host: burst.source_host,
-            destination_host: burst.destination_host,
-        });
+        let mut segment = Packet::new(header, burst.payload.slice(start..end));
+        segment.source_host = burst.source_host;
+        emit(segment);
     }
 }
