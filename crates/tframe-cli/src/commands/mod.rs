@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Args` struct, whose doc comment is the command's help
 //! text, and a `run` function.
 
+mod fleet;
 mod pipe;
 
 /// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
@@ -25,4 +26,5 @@ macro_rules! declare_commands {
 
 declare_commands! {
     Pipe => pipe,
+    Fleet => fleet,
 }

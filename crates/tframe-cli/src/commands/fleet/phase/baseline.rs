@@ -1,0 +1,147 @@
+//! The `tcp-tuned` phase, of which only the latency distribution is recorded.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use tframe::Nanos;
+use tframe_lab::transport::{
+    Event, MessageKind, Transport, TransportConfig, TransportKind, open_transports,
+};
+
+use super::{Phase, Plan, REPLY_TAG, Worker};
+use crate::commands::fleet::record::Record;
+use crate::commands::fleet::recorder::{MILLISECOND, Recorder};
+use crate::commands::fleet::report::create_histogram;
+use crate::commands::fleet::workload::Call;
+
+const RECORD_INTERVAL_NS: Nanos = 2000 * MILLISECOND;
+
+/// Outcomes of baseline calls of one length class that are not yet recorded.
+struct Outcomes {
+    round_trips_us: Histogram<u64>,
+    failed_count: u64,
+}
+
+/// The kernel TCP transport.
+pub(super) struct BaselinePhase {
+    transport: Box<dyn Transport>,
+    events: Vec<Event>,
+    /// Short, then long.
+    outcomes: [Outcomes; 2],
+    next_record_time: Nanos,
+}
+
+impl BaselinePhase {
+    pub(super) fn open(plan: &Plan, endpoint: u32, round_trip: Duration) -> anyhow::Result<Self> {
+        let binding = plan.get_binding(endpoint, TransportKind::TcpTuned);
+        let mut config = TransportConfig::new(TransportKind::TcpTuned, binding.local);
+        config.host_index = endpoint;
+        config.advertised_address = binding.get_advertised_address();
+        config.link_bits_per_second = plan.config.link_gbps.map(|gbps| (gbps * 1e9) as u64);
+        config.round_trip = round_trip;
+        config.timeout = plan.get_timeout();
+        Ok(Self {
+            transport: open_transports(&config)?.remove(0),
+            events: Vec::new(),
+            outcomes: std::array::from_fn(|_| Outcomes {
+                round_trips_us: create_histogram(),
+                failed_count: 0,
+            }),
+            next_record_time: 0,
+        })
+    }
+
+    /// Counts a call that is past the warm-up. `None` is a failure.
+    fn count_outcome(&mut self, plan: &Plan, call: &Call, round_trip_us: Option<u64>) {
+        let outcomes = &mut self.outcomes[usize::from(call.is_long())];
+        if call.time >= plan.workload.get_warm_up_ms() * MILLISECOND {
+            match round_trip_us {
+                Some(value) => outcomes.round_trips_us.saturating_record(value),
+                None => outcomes.failed_count += 1,
+            }
+        }
+    }
+
+    fn fail_call(&mut self, worker: &mut Worker<'_>, tag: u64) {
+        if let Some(call) = worker.pending.remove(&(tag as u32)) {
+            self.count_outcome(worker.plan, &call, None);
+        }
+    }
+}
+
+impl Phase for BaselinePhase {
+    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Call]) -> anyhow::Result<()> {
+        for call in calls {
+            let tag = worker.prepare_call(call);
+            let address = worker
+                .plan
+                .get_binding(call.destination, TransportKind::TcpTuned)
+                .public;
+            if self
+                .transport
+                .call(address, worker.payload[..].into(), tag)
+                .is_err()
+            {
+                self.fail_call(worker, tag);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_input(&mut self, worker: &mut Worker<'_>, timeout: Duration) -> anyhow::Result<()> {
+        self.transport.flush()?;
+        self.transport.wait(timeout)?;
+        self.transport.poll(&mut self.events)?;
+        let mut events = std::mem::take(&mut self.events);
+        for event in events.drain(..) {
+            match event {
+                Event::Message {
+                    kind: MessageKind::Reply { tag },
+                    data,
+                    ..
+                } => {
+                    if let Some((call, round_trip_us)) = worker.complete_call(tag, &data) {
+                        self.count_outcome(worker.plan, &call, Some(round_trip_us));
+                    }
+                }
+                Event::Message {
+                    kind: MessageKind::Request(id),
+                    data,
+                    ..
+                } if worker.verify_request(&data).is_some() => {
+                    // A refused reply shows as a failed call at the caller.
+                    let _ = self
+                        .transport
+                        .reply(id, worker.payload[..].into(), REPLY_TAG);
+                }
+                Event::Message { data, .. } => worker.record_corruption(&data),
+                Event::Failed { tag, .. } if tag != REPLY_TAG => self.fail_call(worker, tag),
+                Event::Failed { .. } | Event::Confirmed { .. } => {}
+            }
+        }
+        self.events = events;
+        let now = worker.recorder.update_time();
+        if now >= self.next_record_time {
+            self.next_record_time = now + RECORD_INTERVAL_NS;
+            self.record_totals(&mut worker.recorder);
+        }
+        Ok(())
+    }
+
+    fn record_totals(&mut self, recorder: &mut Recorder) {
+        for (outcomes, is_long) in self.outcomes.iter_mut().zip([false, true]) {
+            let round_trips: Vec<_> = (outcomes.round_trips_us.iter_recorded())
+                .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+                .collect();
+            let failed_count = std::mem::take(&mut outcomes.failed_count);
+            outcomes.round_trips_us.reset();
+            if failed_count > 0 || !round_trips.is_empty() {
+                recorder.push_record(&Record::Baseline {
+                    is_long,
+                    failed_count,
+                    round_trips,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The framed phase, in which every call, delivery and outcome is recorded.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tframe::{
+    Delivery, Event, Message, MessageKind, Nanos, PathKind, PeerEvent, Poller, SendOptions,
+};
+use tframe_lab::transport::TransportKind;
+
+use super::{Phase, REPLY_TAG, Worker, format_name};
+use crate::commands::fleet::record::Record;
+use crate::commands::fleet::recorder::{MILLISECOND, Recorder};
+use crate::commands::fleet::workload::{Call, Label};
+
+/// The history of one session.
+#[derive(Default)]
+struct SessionPath {
+    has_used_tcp: bool,
+    is_on_tcp: bool,
+}
+
+/// The tframe endpoint.
+pub(super) struct FramedPhase {
+    poller: Poller,
+    /// By the peer's incarnation.
+    sessions: FxHashMap<u64, SessionPath>,
+}
+
+impl Phase for FramedPhase {
+    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Call]) -> anyhow::Result<()> {
+        // Ages count `Sent` records, so refusals are recorded after the whole batch.
+        let mut refusals = Vec::new();
+        for call in calls {
+            let record = Record::Sent {
+                destination: call.destination,
+                is_long: call.is_long(),
+            };
+            worker.recorder.push_record(&record);
+        }
+        worker.recorder.flush()?;
+        for call in calls {
+            let tag = worker.prepare_call(call);
+            let options = SendOptions {
+                tag,
+                timeout_ns: worker.plan.get_timeout().as_nanos() as Nanos,
+            };
+            let address = worker
+                .plan
+                .get_binding(call.destination, TransportKind::Framed)
+                .public;
+            if let Err(error) = self.poller.call(address, &worker.payload[..], options) {
+                refusals.push(Event::Failed {
+                    tag,
+                    reason: error.get_reason(),
+                    delivery: Delivery::No,
+                });
+            }
+        }
+        refusals
+            .into_iter()
+            .try_for_each(|event| self.handle_event(worker, event))
+    }
+
+    fn handle_input(&mut self, worker: &mut Worker<'_>, timeout: Duration) -> anyhow::Result<()> {
+        self.poller.wait(Some(timeout));
+        while let Some(event) = self.poller.poll_event_deferred() {
+            self.handle_event(worker, event)?;
+        }
+        Ok(())
+    }
+
+    fn record_totals(&mut self, recorder: &mut Recorder) {
+        let count =
+            |test: fn(&&SessionPath) -> bool| self.sessions.values().filter(test).count() as u64;
+        recorder.push_record(&Record::Sessions {
+            stayed_framed: count(|path| !path.has_used_tcp),
+            used_tcp: count(|path| path.has_used_tcp),
+            ended_on_tcp: count(|path| path.is_on_tcp),
+        });
+    }
+}
+
+impl FramedPhase {
+    pub(super) fn new(poller: Poller) -> Self {
+        Self {
+            poller,
+            sessions: FxHashMap::default(),
+        }
+    }
+
+    /// Closes the endpoint and returns its peers' median round-trip time, from which the baseline
+    /// sizes its buffers.
+    pub(super) fn into_round_trip(self) -> Duration {
+        let peers = self.poller.list_peers();
+        let mut times_ns: Vec<_> = peers
+            .iter()
+            .map(|peer| peer.rtt_ns)
+            .filter(|&ns| ns > 0)
+            .collect();
+        times_ns.sort_unstable();
+        Duration::from_nanos(
+            times_ns
+                .get(times_ns.len() / 2)
+                .copied()
+                .unwrap_or(MILLISECOND),
+        )
+    }
+
+    fn handle_event(&mut self, worker: &mut Worker<'_>, event: Event) -> anyhow::Result<()> {
+        match event {
+            Event::Message(Message {
+                id,
+                kind: MessageKind::Reply { tag },
+                data,
+                ..
+            }) => {
+                if let Some((_, round_trip_us)) = worker.complete_call(tag, &data) {
+                    let age = worker.get_age(tag);
+                    worker
+                        .recorder
+                        .push_record(&Record::Replied { age, round_trip_us });
+                }
+                self.poller.confirm(id);
+            }
+            Event::Message(message) => self.handle_request(worker, message)?,
+            Event::Failed {
+                tag,
+                reason,
+                delivery,
+            } if tag != REPLY_TAG => {
+                worker.recorder.update_time();
+                worker.pending.remove(&(tag as u32));
+                let age = worker.get_age(tag);
+                worker.recorder.push_record(&Record::Failed {
+                    age,
+                    reason,
+                    delivery,
+                });
+            }
+            Event::Peer {
+                identity, event, ..
+            } => {
+                let is_on_tcp = match event {
+                    PeerEvent::Connected(path) => path == PathKind::Tcp,
+                    PeerEvent::Fallback => true,
+                    PeerEvent::Recovered => false,
+                    PeerEvent::Restarted | PeerEvent::Closing => return Ok(()),
+                };
+                let path = self.sessions.entry(identity.incarnation).or_default();
+                path.has_used_tcp |= is_on_tcp;
+                path.is_on_tcp = is_on_tcp;
+            }
+            Event::Failed { .. } | Event::Confirmed { .. } | Event::Cancelled(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, worker: &mut Worker<'_>, message: Message) -> anyhow::Result<()> {
+        // The record's time is the moment of delivery, so it must be within the lease.
+        let now = worker.recorder.update_time();
+        if now > 0 && now as i64 >= worker.plan.clock.convert_time(message.valid_until) {
+            self.poller.requeue(message);
+            return Ok(());
+        }
+        let label = worker.verify_request(&message.data);
+        let Some(Label {
+            source,
+            epoch,
+            sequence,
+            ..
+        }) = label.filter(|label| message.from.name == format_name(label.source))
+        else {
+            worker.record_corruption(&message.data);
+            self.poller.confirm(message.id);
+            return Ok(());
+        };
+        worker.recorder.push_record(&Record::Received {
+            source,
+            epoch,
+            sequence,
+        });
+        worker.recorder.flush()?;
+        let timeout_ns = worker.plan.get_timeout().as_nanos() as Nanos;
+        let options = SendOptions {
+            tag: REPLY_TAG,
+            timeout_ns,
+        };
+        if self
+            .poller
+            .reply(message.id, &worker.payload[..], options)
+            .is_err()
+        {
+            self.poller.confirm(message.id);
+        }
+        Ok(())
+    }
+}
