@@ -1,0 +1,65 @@
+import json
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from tframe_checker.cluster import Cluster
+from tframe_checker.lab import Lab
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--full", action="store_true", help="run every test at its full size")
+    parser.addoption("--soak-minutes", type=float, default=0, help="run the soak test alone for this long")
+    parser.addoption("--seed", type=int, default=1, help="seed of loads, faults and impairments")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    def is_selected(item: pytest.Item) -> bool:
+        is_soak = item.get_closest_marker("soak") is not None
+        if is_soak or config.option.soak_minutes:
+            return is_soak and config.option.soak_minutes > 0
+        return config.option.full or item.get_closest_marker("full") is None
+
+    config.hook.pytest_deselected(items=[item for item in items if not is_selected(item)])
+    items[:] = filter(is_selected, items)
+
+
+@pytest.fixture
+def binary() -> Path:
+    if "TFRAME" not in os.environ:
+        pytest.exit("TFRAME is not set; start the tests with checker/run")
+    return Path(os.environ["TFRAME"])
+
+
+@pytest.fixture
+def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterator[Lab]:
+    options = request.config.option
+    with ExitStack() as resources:
+        lab = Lab(Cluster(binary, tmp_path, options.seed), resources, options.full)
+        yield lab
+        lab.cluster.close()
+    if lab.figures:
+        request.node.user_properties.append(("figures", json.dumps(round_figures(lab.figures))))
+
+
+def round_figures(value: object) -> object:
+    if isinstance(value, dict):
+        return {key: round_figures(each) for key, each in value.items()}
+    if isinstance(value, list | tuple):
+        return [round_figures(each) for each in value]
+    return round(value, 3) if isinstance(value, float) else value
+
+
+def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
+    terminalreporter.section("figures (wall-clock)")
+    for report in terminalreporter.stats.get("", []):
+        for name, value in getattr(report, "user_properties", []):
+            if name == "figures":
+                terminalreporter.line(f"{report.nodeid.removeprefix('tests/')} {value}")
+    seed = terminalreporter.config.option.seed
+    mode = "full" if terminalreporter.config.option.full else "quick"
+    for report in terminalreporter.stats.get("failed", []):
+        terminalreporter.line(f"replay: checker/run {mode} --seed {seed} '{report.nodeid}'")

@@ -1,0 +1,108 @@
+"""Floods and stray segments, sent to the test's own endpoints, cost bounded memory and no message."""
+
+import random
+import socket
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from tframe_checker.filters import InjectStraySegments
+from tframe_checker.lab import Lab
+from tframe_checker.load import by_address, mix_lengths
+from tframe_checker.measurements import ResourceMonitor
+from tframe_checker.network import PORT
+from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
+
+FRAMED_SYN_WINDOW = 0xF7A3
+SYN_OPTIONS = bytes.fromhex("020405b4 01010402 01030307")
+MEMORY_LIMIT_MIB = 64
+
+
+def check_bounded_memory(lab: Lab, monitor: ResourceMonitor, initial_bytes: int) -> None:
+    monitor.stop()
+    peak_mib, descriptor_count = monitor.get_peaks()
+    lab.figures.update(
+        initial_mib=initial_bytes / 2**20, peak_mib=peak_mib, peak_descriptors=descriptor_count
+    )
+    assert peak_mib - initial_bytes / 2**20 < MEMORY_LIMIT_MIB
+
+
+@pytest.mark.parametrize("is_framed", [True, False], ids=["framed", "plain"])
+def test_syn_flood_costs_bounded_memory(lab: Lab, is_framed: bool) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    pair = lab.start_pair(network)
+    late_client = cluster.start_process("late", network.hosts[2])
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 300)
+    cluster.run_for(0.2)
+    initial_bytes, monitor = pair.server.get_resident_bytes(), ResourceMonitor(pair.server)
+    # The sources are in a subnet that the router discards, and conntrack ignores them.
+    network.router.run_ip("route add blackhole 10.78.0.0/16")
+    network.set_rules("untracked_in", "ip daddr 10.78.0.0/16 notrack", hook="prerouting priority -300")
+    network.set_rules("untracked_out", "ip saddr 10.78.0.0/16 notrack", hook="output priority -300")
+    generator, address = random.Random(cluster.seed), pair.server.host.address
+    flags, window = (SYN | PSH, FRAMED_SYN_WINDOW) if is_framed else (SYN, 64240)
+    syn_count = 1_000_000 if lab.is_full else 60_000
+    with network.router.enter(), socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
+        for number in range(syn_count):
+            source, source_port = bytes([10, 78]) + generator.randbytes(2), generator.randrange(1024, 65536)
+            sequence = generator.getrandbits(32)
+            syn = Segment(
+                b"",
+                source,
+                socket.inet_aton(address),
+                source_port,
+                PORT,
+                sequence,
+                0,
+                flags,
+                window,
+                SYN_OPTIONS,
+            )
+            raw.sendto(syn.serialize(), (address, 0))
+            if number == syn_count * 3 // 4:
+                index = cluster.send(late_client, by_address(pair.server), 100)
+    lab.figures["syns"] = syn_count
+    cluster.wait_for_outcome(index)
+    lab.figures["new_peer_s"] = cluster.record.outcome_times[index] - cluster.record.submit_times[index]
+    check_bounded_memory(lab, monitor, initial_bytes)
+    cluster.check_promises()
+
+
+def test_forged_lengths_on_kernel_connections_cost_bounded_memory(lab: Lab) -> None:
+    """Connections stay open after a prefix of the server's own greeting and then extreme or random bytes."""
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 300)
+    cluster.run_for(0.2)
+    initial_bytes, monitor = pair.server.get_resident_bytes(), ResourceMonitor(pair.server)
+    generator = random.Random(cluster.seed)
+    for _ in range(20 if lab.is_full else 2):
+        with network.router.enter(), ExitStack() as connections:
+            for _ in range(300):
+                connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
+                connections.enter_context(connection)
+                with suppress(ConnectionError):
+                    greeting = connection.recv(4096)
+                    filler = generator.choice((b"\xff", b"\x7f", b"\x00", generator.randbytes(61)))
+                    prefix = greeting[: generator.randint(0, len(greeting))]
+                    connection.sendall(prefix + (filler * 30_000)[: generator.choice((4, 64, 30_000))])
+            cluster.run_for(0.2)
+    check_bounded_memory(lab, monitor, initial_bytes)
+    lab.check_all_framed()
+
+
+@pytest.mark.parametrize("sequence_range", [SEQUENCE_MODULUS, 30_000], ids=["blind", "in_window"])
+def test_stray_resets_and_data_cost_at_most_a_resend(lab: Lab, sequence_range: int) -> None:
+    network, strays = lab.create_network(), InjectStraySegments(lab.cluster.seed, sequence_range)
+    network.clear_rules("invalid")
+    lab.insert_middlebox(network, network.hosts[0], strays)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 1000, mix_lengths(0.003))
+    strays.is_enabled.value = True
+    lab.cluster.run_for(20 if lab.is_full else 2)
+    lab.cluster.check_promises()
+    lab.figures.update(injected_pairs=strays.hit_count.value, messages=lab.cluster.summarize())
+    assert strays.hit_count.value > 0

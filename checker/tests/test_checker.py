@@ -1,0 +1,103 @@
+"""The checker reports each broken promise in a synthetic record, and nothing in a correct one."""
+
+import base64
+import json
+from pathlib import Path
+
+import pytest
+
+from tframe_checker import fleet
+from tframe_checker.payload import MAX_BYTES, encode_payload
+from tframe_checker.promises import find_violations
+from tframe_checker.record import CONFIRMED_FRAMED, REFUSED, Incarnation, Outcome, Pause, Record
+
+
+class History:
+    """A record of one 100-byte message, sent at time 1 with a timeout of one second."""
+
+    def __init__(self) -> None:
+        self.sender, self.receiver, self.record = Incarnation("a"), Incarnation("b"), Record()
+        self.record.add_send(self.sender, "b", 100, 1000, 1.0)
+
+    def deliver(self, data: str = encode_payload(0, 100), name: str = "a", now: float = 1.5) -> "History":
+        self.record.add_delivery(self.receiver, name, "1", data, now)
+        return self
+
+    def resolve(self, outcome: Outcome = CONFIRMED_FRAMED, now: float = 1.6) -> "History":
+        self.record.add_outcome(self.sender, 0, outcome, now)
+        return self
+
+    def list_broken_promises(self) -> list[str]:
+        return [violation.promise for violation in find_violations(self.record, 10.0)]
+
+
+@pytest.mark.parametrize("length", [9, 10, 11, 12, 1024, MAX_BYTES])
+def test_payload_is_canonical_base64_of_the_length(length: int) -> None:
+    text = encode_payload(1_000_002, length)
+    assert len(base64.b64decode(text)) == length
+    assert base64.b64encode(base64.b64decode(text)).decode() == text
+
+
+@pytest.mark.parametrize(
+    ("history", "expected"),
+    [
+        (History().deliver().resolve(), []),
+        (History().resolve(REFUSED), []),
+        (History().deliver().resolve(Outcome("failed", "timeout", "unknown")), []),
+        (History().deliver().deliver().resolve(), ["exactly once"]),
+        (History().deliver(encode_payload(0, 99)).resolve(), ["integrity"]),
+        (History().deliver(encode_payload(1, 100)).resolve(REFUSED), ["integrity"]),
+        (History().deliver(name="c").resolve(), ["identity"]),
+        (History().resolve(), ["confirmed means received"]),
+        (History().deliver().resolve(REFUSED), ["failure with delivery no means not received"]),
+        (History().deliver().resolve().resolve(), ["one outcome"]),
+        (History().deliver().resolve(now=3.1), ["outcome by timeout"]),
+        (History().deliver(), ["outcome by timeout"]),
+    ],
+)
+def test_history_breaks_the_expected_promises(history: History, expected: list[str]) -> None:
+    assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(("pause_start", "expected"), [(0.9, ["no previous incarnation"]), (1.05, [])])
+def test_late_delivery_is_excused_only_by_a_pause_after_the_send(
+    pause_start: float, expected: list[str]
+) -> None:
+    history = History().deliver(now=3.0)
+    history.sender.kill_time, history.sender.fence_time = 1.1, 1.5
+    history.receiver.pauses.append(Pause(pause_start, 2.9))
+    assert history.list_broken_promises() == expected
+
+
+def write_fleet_file(directory: Path, endpoint: int, epoch: int, records: list[int]) -> Path:
+    header = {"format": fleet.FORMAT, "endpoint": endpoint, "epoch": epoch, "ready_ms": 5 * epoch}
+    path = directory / f"e{endpoint}-{epoch}.tfr"
+    line = json.dumps({**header, "timeout_ms": 10, "run": "", "start_unix_ms": 0})
+    path.write_bytes(f"{line}\n".encode() + bytes(records))
+    return path
+
+
+SENT, RECEIVED, REPLIED = [fleet.SENT_SHORT, 0, 1], [fleet.RECEIVED, 1, 0, 0, 0], [fleet.REPLIED, 2, 0, 9]
+TWO_SECONDS = [fleet.ALIVE, 0xD0, 0x0F]
+
+
+@pytest.mark.parametrize(
+    ("sender_records", "receiver_records", "expected"),
+    [
+        ([*SENT, *REPLIED, fleet.FAILED, 0], RECEIVED, []),
+        (SENT + REPLIED, RECEIVED * 2, ["exactly once"]),
+        (SENT + REPLIED, [], ["confirmed means received"]),
+        (SENT + REPLIED * 2, RECEIVED, ["one outcome"]),
+        ([*SENT, fleet.FAILED, 0, 0, 2, 0], RECEIVED, ["failure with delivery no means not received"]),
+        (SENT + TWO_SECONDS, RECEIVED, ["outcome by timeout"]),
+        (SENT, TWO_SECONDS + RECEIVED, ["no previous incarnation"]),
+        ([], RECEIVED, ["integrity"]),
+        ([fleet.SENT_LONG, 0, 2], RECEIVED, ["right receiver"]),
+    ],
+)
+def test_fleet_records_break_the_expected_promises(
+    tmp_path: Path, sender_records: list[int], receiver_records: list[int], expected: list[str]
+) -> None:
+    files = [(0, 0, sender_records), (0, 1, []), (1, 0, receiver_records)]
+    check = fleet.FleetCheck([write_fleet_file(tmp_path, *file) for file in files], clock_tolerance_ms=100)
+    assert [violation.promise for violation in check.violations] == expected

@@ -1,0 +1,123 @@
+"""Framed flows through Linux conntrack and masquerading, with and without offloads."""
+
+import base64
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load, mix_lengths
+from tframe_checker.network import HOST_INTERFACE, PORT, Host, Network
+from tframe_checker.payload import MAX_BYTES, encode_payload
+from tframe_checker.record import CONFIRMED_FRAMED
+
+SEGMENT_BYTES = 1460
+
+
+def create_nat_network(lab: Lab) -> Network:
+    network = lab.create_network()
+    network.enable_masquerading(network.hosts[0])
+    network.set_rules("syns", "tcp flags & (syn | ack) == syn counter name hits")
+    return network
+
+
+@pytest.mark.parametrize("gro", ["on", "off"], ids=lambda value: f"gro_{value}")
+@pytest.mark.parametrize("tso", ["on", "off"], ids=lambda value: f"tso_{value}")
+def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: str, gro: str) -> None:
+    network = create_nat_network(lab)
+    for host in network.hosts:
+        host.set_offloads(f"tso {tso} gro {gro}")
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    # The client's direction alone exceeds 4 GiB in the full run, so its sequence numbers wrap.
+    message_counts = (1_000_000, 100_000) if lab.is_full else (15_000, 3_000)
+    loads = [
+        Load(sender, [destination], rate, mix_lengths(0.009), (30_000,), count, 2000, 16 << 20)
+        for (sender, destination), count, rate in zip(
+            pair.directions, message_counts, (100_000, 4_000), strict=True
+        )
+    ]
+    for load in loads:
+        lab.cluster.add_load(load)
+    lab.cluster.wait_until(lambda: all(load.is_finished for load in loads), 900, "end of the load")
+    lab.check_all_framed()
+
+    client_bytes = sum(lab.cluster.record.lengths[index] for index in loads[0].indices)
+    invalid_count, syn_count = network.get_hit_count("invalid"), network.get_hit_count("syns")
+    lab.figures.update(
+        messages=len(lab.cluster.record),
+        client_gib=client_bytes / 2**30,
+        invalid=invalid_count,
+        syns=syn_count,
+    )
+    assert network.get_hit_count("masquerading") > 0
+    assert invalid_count == 0
+    assert syn_count == 1
+    assert client_bytes > 2**32 or not lab.is_full
+
+
+def start_capture(lab: Lab, host: Host, path: Path) -> subprocess.Popen[bytes]:
+    """Starts dumpcap, which unlike tcpdump does not change its user and so works in a user namespace."""
+    command = ["dumpcap", "-q", "-i", HOST_INTERFACE, "-B", "64", "-f", "tcp", "-w", str(path)]
+    capture = lab.start_program(host.namespace, command, f"{path.stem}.log")
+    lab.cluster.wait_until(lambda: path.exists() and path.stat().st_size, 20, "capture file")
+    return capture
+
+
+def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str]]:
+    command = [
+        "tshark",
+        "-n",
+        "-r",
+        str(path),
+        "-d",
+        f"tcp.port=={PORT},data",
+        "-Y",
+        display_filter,
+        "-Tfields",
+    ]
+    command += [argument for field in fields for argument in ("-e", field)]
+    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return [line.split("\t") for line in output.splitlines()]
+
+
+def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> None:
+    network = create_nat_network(lab)
+    paths = [lab.output_directory / f"capture{host.index}.pcapng" for host in network.hosts]
+    captures = [start_capture(lab, host, path) for host, path in zip(network.hosts, paths, strict=True)]
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    index = lab.cluster.send(pair.client, pair.to_server, MAX_BYTES)
+    assert lab.cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
+    lab.cluster.close_input(pair.client)
+    lab.cluster.wait_until(lambda: not pair.client.has_output, 10, "exit at end of input")
+    lab.check_all_framed()
+    for capture in captures:
+        capture.send_signal(signal.SIGINT)
+        capture.wait(10)
+
+    message = base64.b64decode(encode_payload(index, MAX_BYTES))
+    tagged = "tcp.window_size_value >= 0x8400 && tcp.flags.syn == 0 && tcp.len > 0"
+    rows = read_capture(paths[0], tagged, "tcp.seq", "tcp.window_size_value", "tcp.payload")
+    segment_index, covered, burst_lengths = 0, set[int](), []
+    for relative_sequence, window, payload_hex in rows:
+        position, phase, payload = int(relative_sequence) - 1, int(window) & 1023, bytes.fromhex(payload_hex)
+        # The header gives the index modulo 1024; the nearest such index to the previous one is meant.
+        segment_index += (position // SEGMENT_BYTES + phase - segment_index + 512) % 1024 - 512
+        offset = segment_index * SEGMENT_BYTES
+        expected = message[offset : offset + len(payload)]
+        assert payload[: len(expected)] == expected, f"position {position} is not at offset {offset}"
+        covered.update(range(offset // SEGMENT_BYTES, (offset + len(payload)) // SEGMENT_BYTES))
+        burst_lengths.append(len(payload))
+    merged_lengths = [int(row[0]) for row in read_capture(paths[1], tagged, "tcp.len")]
+    lab.figures.update(
+        tagged_packets=len(rows), largest_burst=max(burst_lengths), largest_after_gro=max(merged_lengths)
+    )
+    assert len(covered) * SEGMENT_BYTES > 0.95 * MAX_BYTES
+    assert len(rows) < len(covered) / 4
+    assert max(burst_lengths) > 8 * SEGMENT_BYTES
+    for path in paths:
+        assert read_capture(path, "_ws.malformed || _ws.expert.severity >= error", "frame.number") == []
+    assert network.get_hit_count("invalid") == 0

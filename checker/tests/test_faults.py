@@ -1,0 +1,103 @@
+"""The delivery promises under load while processes and links fail."""
+
+import time
+
+import pytest
+
+from tframe_checker.faults import BLOCK_FRAMING, PARTITIONS, PROCESS_FAULTS, FaultSchedule
+from tframe_checker.filters import Impair
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load, by_address, mix_lengths
+from tframe_checker.measurements import ResourceMonitor
+from tframe_checker.record import CONFIRMED_TCP
+
+FAULTS = PROCESS_FAULTS + PARTITIONS
+
+
+@pytest.mark.parametrize("engine_count", [1, 3])
+def test_nothing_fails_without_faults(lab: Lab, engine_count: int) -> None:
+    network = lab.create_network(4)
+    nodes = lab.cluster.start_processes(network.hosts, f"engines = {engine_count}")
+    message_count = 100_000 if lab.is_full else 4_000
+    loads = []
+    for node in nodes:
+        peers = [by_address(peer) for peer in nodes if peer is not node]
+        load = Load(node, peers, 10_000, mix_lengths(0.002), (10_000,), message_count, 2000, 16 << 20)
+        loads.append(lab.cluster.add_load(load))
+    lab.cluster.wait_until(lambda: all(load.is_finished for load in loads), 300, "end of the load")
+    lab.cluster.check_promises()
+    lab.figures.update(messages=lab.cluster.summarize(), invalid=network.get_hit_count("invalid"))
+
+
+@pytest.mark.parametrize(
+    ("path", "engine_count"), [("framed", 1), ("fallback", 1), ("flapping", 1), ("flapping", 3)]
+)
+def test_promises_hold_under_faults(lab: Lab, path: str, engine_count: int) -> None:
+    """In the full run, the four cases add up to 10 million delivered messages and 2,000 faults."""
+    cluster, network = lab.cluster, lab.create_network(6)
+    if path == "fallback":
+        lab.select_path(network, path)
+    kinds = (*FAULTS, BLOCK_FRAMING, BLOCK_FRAMING) if path == "flapping" else FAULTS
+    message_count, fault_count, rate = (2_500_000, 500, 18_000) if lab.is_full else (20_000, 30, 4_000)
+    schedule = FaultSchedule(cluster, network, rate, f"engines = {engine_count}")
+    deadline = time.monotonic() + (1200 if lab.is_full else 60)
+
+    def is_done() -> bool:
+        assert time.monotonic() < deadline, f"too little progress: {cluster.summarize()}"
+        return (
+            cluster.record.delivered_count >= message_count and schedule.fault_counts.total() >= fault_count
+        )
+
+    schedule.inject_faults(kinds, 0.3, is_done)
+    lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
+    schedule.check_liveness()
+    cluster.check_promises(allow_failures=True)
+    assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
+
+
+@pytest.mark.parametrize("corruption", [0.0, 0.002], ids=["intact", "corrupted"])
+def test_impaired_link_delivers_every_message_once(lab: Lab, corruption: float) -> None:
+    network = lab.create_network()
+    impairment = Impair(lab.cluster.seed, loss=0.01, duplication=0.02, delay=0.02, corruption=corruption)
+    lab.insert_middlebox(network, network.hosts[0], impairment)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+
+    # A long message of n segments passes its checksum with probability (1 - corruption) ** n.
+    for sender, destination in pair.directions:
+        load = Load(sender, [destination], 1000, timeouts_ms=(20_000,), window_messages=1000)
+        lab.cluster.add_load(load)
+        lab.cluster.add_load(
+            Load(sender, [destination], 5, lambda each: each.randint(1025, 300_000), (20_000,))
+        )
+    lab.cluster.run_for(30 if lab.is_full else 3)
+    lab.cluster.check_promises()
+    lab.figures.update(impaired=impairment.hit_count.value, messages=lab.cluster.summarize())
+    assert impairment.hit_count.value > 50
+
+
+@pytest.mark.soak
+def test_soak_keeps_memory_and_descriptors_flat(lab: Lab, request: pytest.FixtureRequest) -> None:
+    """Two of six processes are never killed. Their peaks must not rise in the last third."""
+    cluster, network = lab.cluster, lab.create_network(6)
+    schedule = FaultSchedule(cluster, network, 3_000)
+    schedule.protected = {0, 1}
+    monitors = [ResourceMonitor(schedule.nodes[index], interval_s=1) for index in schedule.protected]
+    end_time = time.monotonic() + 60 * request.config.option.soak_minutes
+    schedule.inject_faults((*FAULTS, BLOCK_FRAMING), 0.7, lambda: time.monotonic() > end_time)
+    for monitor in monitors:
+        monitor.stop()
+    lab.figures.update(
+        faults=dict(schedule.fault_counts),
+        messages=cluster.summarize(),
+        peak_mib_and_descriptors_by_sixth=[
+            [monitor.get_peaks(sixth / 6, (sixth + 1) / 6) for sixth in range(6)] for monitor in monitors
+        ],
+    )
+    schedule.check_liveness()
+    cluster.check_promises(allow_failures=True)
+    for monitor in monitors:
+        earlier_mib, earlier_descriptors = monitor.get_peaks(0, 2 / 3)
+        later_mib, later_descriptors = monitor.get_peaks(2 / 3, 1)
+        assert later_mib <= 1.1 * earlier_mib + 8
+        assert later_descriptors <= earlier_descriptors + 5

@@ -1,0 +1,78 @@
+"""Short messages do not wait for a long message that has a hole on the same flow."""
+
+import time
+
+import pytest
+
+from tframe_checker.filters import HoldHole, QueueOutOfOrder
+from tframe_checker.lab import Lab, Pair
+from tframe_checker.load import Load, by_address
+from tframe_checker.measurements import get_latencies, get_percentile, select_sent_between
+from tframe_checker.middlebox import Filter
+from tframe_checker.network import PORT
+from tframe_checker.payload import MAX_BYTES
+
+# Shorter than the stall timer, so the flow is not replaced.
+HOLE_S = 0.15
+
+
+def measure_short_latency(lab: Lab, ending: str, *filters: Filter, has_second_flow: bool = False) -> float:
+    """Returns the median latency of short messages sent in the first half of holes in 4 MiB messages.
+
+    Messages that waited for the hole would have a median above HOLE_S / 2.
+    """
+    network, cluster, hole = lab.create_network(), lab.cluster, HoldHole(HOLE_S)
+    lab.insert_middlebox(network, network.hosts[0], hole, *filters)
+    # The rate of the middlebox process, so that its socket does not become a queue.
+    config = "link_gbps = 0.2"
+    pair = long_pair = lab.start_pair(network, config)
+    lab.connect_pair(pair)
+    if has_second_flow:
+        client = cluster.start_process("bulk", network.hosts[0], port=PORT + 1, config=config)
+        long_pair = Pair(client, pair.server, pair.to_server, by_address(client))
+    assert cluster.send_and_wait(long_pair.client, pair.to_server, 100_000).event == "confirmed"
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 1000))
+    hole_starts, outcomes = [], set()
+    for _ in range(10 if lab.is_full else 3):
+        hole.is_enabled.value = True
+        index = cluster.send(
+            long_pair.client, pair.to_server, MAX_BYTES, 40 if ending == "timeout" else 10_000
+        )
+        cluster.wait_until(lambda: not hole.is_enabled.value, 5, "tagged segment")
+        if ending == "cancelled":
+            cluster.run_pipe_command(long_pair.client, command="cancel", id=index)
+        outcomes.add(cluster.wait_for_outcome(index).detail)
+        hole_starts.append(hole.start_time.value)
+        cluster.run_for(hole.start_time.value + 2 * HOLE_S - time.monotonic())
+    assert cluster.send_and_wait(long_pair.client, pair.to_server, MAX_BYTES).event == "confirmed"
+    cluster.check_promises(allow_failures=True)
+    cluster.check_confirmed(load.indices)
+    assert outcomes == {ending}
+
+    latencies = [
+        latency
+        for start in hole_starts
+        for latency in get_latencies(
+            cluster.record, select_sent_between(cluster.record, load.indices, start, start + HOLE_S / 2)
+        )
+    ]
+    median_s = get_percentile(latencies, 0.5)
+    lab.figures.update(short_p50_ms=1000 * median_s, short_p99_ms=1000 * get_percentile(latencies, 0.99))
+    return median_s
+
+
+@pytest.mark.parametrize(
+    "ending", ["framed", "timeout", "cancelled"], ids=["repaired", "timeout", "cancelled"]
+)
+def test_short_messages_pass_a_hole(lab: Lab, ending: str) -> None:
+    assert measure_short_latency(lab, ending) < HOLE_S / 4
+
+
+def test_queueing_firewall_makes_short_messages_wait_for_the_hole(lab: Lab) -> None:
+    """A documented limit, and the control which shows that the measurement detects waiting."""
+    assert measure_short_latency(lab, "framed", QueueOutOfOrder()) > HOLE_S / 2
+
+
+@pytest.mark.full
+def test_second_flow_for_long_messages_avoids_the_queueing_firewall(lab: Lab) -> None:
+    assert measure_short_latency(lab, "framed", QueueOutOfOrder(), has_second_flow=True) < HOLE_S / 4

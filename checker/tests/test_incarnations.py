@@ -1,0 +1,160 @@
+"""Nothing from a previous incarnation is delivered once its successor is ready."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from tframe_checker.filters import DelayAndReplay
+from tframe_checker.lab import Lab, Pair
+from tframe_checker.load import Load, by_address, by_name
+
+PATHS = pytest.mark.parametrize("path", ["framed", "fallback"])
+
+
+def restart_sender_during_pause(lab: Lab, pair: Pair, step_path: Path | None = None) -> list[int]:
+    """Leaves messages in a stopped receiver's socket, restarts their sender, and resumes the receiver."""
+    cluster = lab.cluster
+    pair.server.stop()
+    indices = [cluster.send(pair.client, pair.to_server, length) for length in (100, 1000, 3000) * 10]
+    cluster.run_for(0.05)
+    pair.client.kill()
+    if step_path:
+        step_path.write_text("-3600\n")
+    successor = cluster.start_process(pair.client.name, pair.client.host)
+    pair.server.resume()
+    cluster.run_for(0.5)
+    assert cluster.send_and_wait(successor, pair.to_server).event == "confirmed"
+    return indices
+
+
+def check_undelivered(lab: Lab, indices: list[int]) -> None:
+    lab.cluster.check_promises(allow_failures=True)
+    assert [index for index in indices if lab.cluster.record.receivers[index]] == []
+
+
+@PATHS
+def test_receiver_paused_across_sender_restart(lab: Lab, path: str) -> None:
+    network = lab.create_network()
+    expected = lab.select_path(network, path)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair, expected)
+    check_undelivered(lab, restart_sender_during_pause(lab, pair))
+
+
+def test_wall_clock_stepped_back(lab: Lab) -> None:
+    """The receiver's wall clock steps back an hour during its pause; so does the successor's."""
+    network, step_path = lab.create_network(), lab.output_directory / "faketime"
+    step_path.write_text("+0\n")
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    wrapper = ["env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={step_path}"]
+    wrapper += ["FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    lab.cluster.default_wrapper = wrapper
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    indices = restart_sender_during_pause(lab, pair, step_path)
+    faked_seconds = int(pair.server.host.namespace.run_command(" ".join([*wrapper, "date +%s"])))
+    assert faked_seconds < time.time() - 3000
+    check_undelivered(lab, indices)
+
+
+def test_successor_with_earlier_monotonic_clock(lab: Lab) -> None:
+    """A reboot restarts the monotonic clocks; a time namespace does that for one process."""
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.default_wrapper = ["unshare", "--time", "--monotonic", "86400", "--boottime", "86400"]
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    cluster.default_wrapper = []
+    check_undelivered(lab, restart_sender_during_pause(lab, pair))
+
+
+@PATHS
+def test_delayed_and_replayed_packets(lab: Lab, path: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    # The firewall would drop most replayed packets before the receiver had to.
+    network.clear_rules("invalid")
+    expected = lab.select_path(network, path)
+    replay = DelayAndReplay()
+    lab.insert_middlebox(network, network.hosts[0], replay)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair, expected)
+    for length in (100, 1000, 20_000):
+        cluster.send_and_wait(pair.client, pair.to_server, length)
+
+    replay.is_enabled.value = True
+    indices = [cluster.send(pair.client, pair.to_server, length) for length in (100, 1000, 3000) * 5]
+    cluster.wait_until(lambda: replay.hit_count.value, 5, "withheld segment")
+    pair.client.kill()
+    successor = cluster.start_process(pair.client.name, pair.client.host)
+    # The first replay precedes any packet of the successor; the second follows its handshake.
+    for _ in range(2):
+        replay.is_replay_requested.value = True
+        cluster.run_for(0.4)
+        replay.is_enabled.value = False
+        assert cluster.send_and_wait(successor, pair.to_server).event == "confirmed"
+    check_undelivered(lab, indices)
+
+
+@PATHS
+def test_old_process_resumes_at_another_address(lab: Lab, path: str) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    expected = lab.select_path(network, path)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair, expected)
+    old = pair.client
+    old.stop()
+    indices = [cluster.send(old, pair.to_server, 100, timeout_ms=2000) for _ in range(20)]
+    successor = cluster.start_process(old.name, network.hosts[2])
+    assert cluster.send_and_wait(successor, pair.to_server).event == "confirmed"
+    cluster.fence_incarnation(old)
+    old.resume()
+    load = cluster.add_load(Load(old, [pair.to_server], 100, timeouts_ms=(500,)))
+    cluster.run_for(1.5)
+
+    # The old process stays rejected even after its successor has died.
+    index = cluster.send(pair.server, by_name(old), 100)
+    assert cluster.wait_for_outcome(index).event == "confirmed"
+    assert cluster.record.receivers[index] is successor.incarnation
+    successor.kill()
+    cluster.run_for(1.5)
+    check_undelivered(lab, indices + load.indices)
+
+
+@PATHS
+@pytest.mark.parametrize("downtime_s", [0.0, pytest.param(3.0, marks=pytest.mark.full)])
+def test_restarted_receiver_fails_unconfirmed_messages(lab: Lab, path: str, downtime_s: float) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    expected = lab.select_path(network, path)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair, expected)
+    pair.server.stop()
+    indices = [cluster.send(pair.client, pair.to_server, length, 15_000) for length in (100, 100_000) * 10]
+    cluster.run_for(0.05)
+    pair.server.kill()
+    cluster.run_for(downtime_s)
+    successor = cluster.start_process(pair.server.name, pair.server.host)
+    outcomes = {cluster.wait_for_outcome(index) for index in indices}
+    delay_s = max(cluster.record.outcome_times[index] for index in indices) - successor.incarnation.ready_time
+    lab.figures.update(last_failure_after_ready_s=delay_s, outcomes=sorted(outcomes))
+    assert {outcome.event for outcome in outcomes} == {"failed"}
+    assert delay_s < 1
+    assert cluster.send_and_wait(pair.client, by_address(successor)).event == "confirmed"
+    check_undelivered(lab, indices)
+
+
+@PATHS
+def test_receiver_killed_with_unread_output_confirmed_only_what_it_printed(lab: Lab, path: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    expected = lab.select_path(network, path)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair, expected)
+    pair.server.stop_reading()
+    # Twice the capacity of the receiver's output pipe.
+    load = cluster.add_load(
+        Load(pair.client, [pair.to_server], 5000, timeouts_ms=(2000,), message_count=2500)
+    )
+    cluster.wait_until(lambda: load.is_finished, 10, "end of the load")
+    cluster.run_for(0.5)
+    pair.server.kill()
+    cluster.check_promises(allow_failures=True)
+    assert 0 < cluster.record.delivered_count < len(load.indices)

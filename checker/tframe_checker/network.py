@@ -1,0 +1,139 @@
+"""A star of hosts around one Linux router.
+
+    host (host0) --- (hN) wire (rN) --- (portN) router
+
+The wire namespace stands in for the NICs: it segments bursts and fills in checksums, so the
+router's conntrack and nftables see the packets that a physical link would carry.
+"""
+
+import json
+import socket
+import time
+from dataclasses import dataclass
+
+from .namespace import Namespace
+
+HOST_INTERFACE = "host0"
+PORT = 7411
+
+# nftables matches. The top bit of the window field marks a framed segment; the next five are its slot.
+FRAMED = "tcp flags & syn == 0 tcp window >= 0x8000"
+TAGGED = "tcp flags & syn == 0 tcp window >= 0x8400"
+
+
+@dataclass(frozen=True)
+class Host:
+    index: int
+    namespace: Namespace
+
+    @property
+    def address(self) -> str:
+        return f"10.77.{self.index}.2"
+
+    @property
+    def gateway(self) -> str:
+        return f"10.77.{self.index}.1"
+
+    @property
+    def router_interface(self) -> str:
+        return f"port{self.index}"
+
+    def set_offloads(self, settings: str) -> None:
+        self.namespace.run_command(f"ethtool -K {HOST_INTERFACE} {settings}")
+
+
+class Network:
+    def __init__(self, host_count: int) -> None:
+        self.router = Namespace()
+        self.wire = Namespace()
+        self.hosts = [Host(index, Namespace()) for index in range(host_count)]
+        self.router.set_sysctl("net.ipv4.ip_forward", 1)
+        self.router.run_ip("link set lo up")
+        for host in self.hosts:
+            self._attach_host(host)
+        for host in self.hosts:
+            self._wait_for_link(host)
+
+    def _attach_host(self, host: Host) -> None:
+        index, port = host.index, host.router_interface
+        self.wire.run_ip(
+            f"link add h{index} type veth peer name {HOST_INTERFACE} netns {host.namespace.path}",
+            f"link add r{index} type veth peer name {port} netns {self.router.path}",
+            f"link set h{index} up",
+            f"link set r{index} up",
+        )
+        for interface in (f"h{index}", f"r{index}"):
+            self.wire.run_command(f"ethtool -K {interface} tx off tso off gso off")
+        self.wire.run_nft(f"""table netdev link{index} {{
+            chain up {{ type filter hook ingress device h{index} priority 0; fwd to r{index}; }}
+            chain down {{ type filter hook ingress device r{index} priority 0; fwd to h{index}; }}
+        }}""")
+        self.router.run_ip(f"address add {host.gateway}/24 dev {port}", f"link set {port} up")
+        # Without receive offload, conntrack verifies the checksum of every segment.
+        self.router.run_command(f"ethtool -K {port} rx off")
+        host.namespace.run_ip(
+            "link set lo up",
+            f"address add {host.address}/24 dev {HOST_INTERFACE}",
+            f"link set {HOST_INTERFACE} up",
+            f"route add default via {host.gateway}",
+        )
+        host.set_offloads("gro on")
+
+    def _wait_for_link(self, host: Host) -> None:
+        """Waits until the host refuses a connection, then empties its neighbour cache."""
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            with self.router.enter(), socket.socket() as probe:
+                probe.settimeout(0.2)
+                try:
+                    probe.connect((host.address, 1))
+                except ConnectionRefusedError:
+                    host.namespace.run_ip(f"neighbour flush dev {HOST_INTERFACE}")
+                    return
+                except OSError:
+                    continue
+        raise TimeoutError(f"link of host {host.index} carried no packet within 10 s")
+
+    def set_rules(self, table: str, *rules: str, hook: str = "forward priority 0", objects: str = "") -> None:
+        """Atomically replaces a router table. Rules may count packets with `counter name hits`."""
+        chain_type = "nat" if "nat" in hook else "filter"
+        body = "\n".join(rules)
+        self.router.run_nft(f"""table ip {table}
+            delete table ip {table}
+            table ip {table} {{
+                counter hits {{ }}
+                {objects}
+                chain rules {{ type {chain_type} hook {hook};
+                    {body}
+                }}
+            }}""")
+
+    def clear_rules(self, table: str) -> None:
+        self.set_rules(table)
+
+    def get_hit_count(self, table: str) -> int:
+        listing = json.loads(self.router.run_command(f"nft --json list counter ip {table} hits"))
+        return int(listing["nftables"][-1]["counter"]["packets"])
+
+    def enable_firewall(self, idle_timeout_s: int = 30) -> None:
+        """Makes conntrack strict and drops INVALID packets, counted in the table `invalid`."""
+        self.set_rules("invalid", "ct state invalid counter name hits drop", hook="prerouting priority -150")
+        self.router.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+        self.router.set_sysctl("net.netfilter.nf_conntrack_tcp_be_liberal", 0)
+        for state in ("established", "unacknowledged", "max_retrans"):
+            self.router.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", idle_timeout_s)
+
+    def enable_masquerading(self, host: Host) -> None:
+        """Gives the connections of host the router's address and random source ports."""
+        rule = f"ip saddr {host.address} counter name hits masquerade fully-random"
+        self.set_rules("masquerading", rule, hook="postrouting priority srcnat")
+
+    def limit_rate(self, host: Host, megabits_per_second: int) -> None:
+        """Limits both directions of a host's link, each with a 20 ms tail-drop queue."""
+        shaper = f"root tbf rate {megabits_per_second}mbit burst 64kb latency 20ms overhead 24"
+        host.namespace.run_command(f"tc qdisc replace dev {HOST_INTERFACE} {shaper}")
+        self.wire.run_command(f"tc qdisc replace dev h{host.index} {shaper}")
+
+    def close(self) -> None:
+        for namespace in (self.router, self.wire, *(host.namespace for host in self.hosts)):
+            namespace.close()

@@ -1,0 +1,138 @@
+"""One `tframe pipe` process with non-blocking standard input and output."""
+
+import fcntl
+import os
+import signal
+import subprocess
+import termios
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from .network import Host
+from .record import Incarnation, Pause
+
+PIPE_BYTES = 1 << 20
+
+
+class PipeProcess:
+    def __init__(self, command: list[str], name: str, host: Host, port: int, log_path: Path) -> None:
+        self.incarnation = Incarnation(name)
+        self.name = name
+        self.host = host
+        self.port = port
+        self.address = f"{host.address}:{port}"
+        self.log_path = log_path
+        self.unwritten = bytearray()
+        self.outstanding_count = 0
+        self.outstanding_bytes = 0
+        # Output lines other than deliveries and outcomes.
+        self.events: list[dict[str, Any]] = []
+        self.is_reading = True
+        self.is_stopped = False
+        self.is_closing = False
+        self.is_terminating = False
+        self.has_output = True
+        self._fragments: list[bytes] = []
+        self._fragment_time = 0.0
+        with host.namespace.enter(), log_path.open("wb") as log:
+            self.child = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=0
+            )
+        assert self.child.stdin and self.child.stdout
+        self.input, self.output = self.child.stdin, self.child.stdout
+        for stream in (self.input, self.output):
+            fcntl.fcntl(stream, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
+            os.set_blocking(stream.fileno(), False)
+
+    @property
+    def is_ready(self) -> bool:
+        return self.incarnation.ready_time <= time.monotonic()
+
+    @property
+    def is_killed(self) -> bool:
+        return self.incarnation.kill_time <= time.monotonic()
+
+    @property
+    def can_send(self) -> bool:
+        return self.is_ready and not (
+            self.is_killed or self.is_stopped or self.is_closing or self.is_terminating
+        )
+
+    def has_consumed_input(self) -> bool:
+        return not self.unwritten and not any(fcntl.ioctl(self.input, termios.FIONREAD, bytes(4)))
+
+    def write_input(self) -> None:
+        """Writes buffered input, and closes standard input after it if is_closing."""
+        if self.input.closed:
+            return
+        try:
+            if self.unwritten:
+                del self.unwritten[: os.write(self.input.fileno(), self.unwritten)]
+        except BlockingIOError:
+            return
+        except BrokenPipeError:
+            self.unwritten.clear()
+        if self.is_closing and not self.unwritten:
+            self.input.close()
+
+    def read_lines(self) -> Iterator[tuple[bytes, float]]:
+        """Empties the output pipe once. Yields complete lines with the time of their first byte."""
+        try:
+            chunk = os.read(self.output.fileno(), PIPE_BYTES)
+        except BlockingIOError:
+            return
+        now = time.monotonic()
+        if not chunk:
+            self.has_output = False
+            self.output.close()
+            return
+        *lines, remainder = chunk.split(b"\n")
+        for line in lines:
+            if self._fragments:
+                yield b"".join([*self._fragments, line]), self._fragment_time
+                self._fragments.clear()
+            else:
+                yield line, now
+        if remainder:
+            if not self._fragments:
+                self._fragment_time = now
+            self._fragments.append(remainder)
+
+    def stop(self) -> None:
+        """Sends SIGSTOP and returns once every thread has stopped."""
+        self.is_stopped = True
+        pause = Pause(time.monotonic())
+        self.incarnation.pauses.append(pause)
+        self.child.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        pause.start = time.monotonic()
+
+    def resume(self) -> None:
+        self.incarnation.pauses[-1].end = time.monotonic()
+        self.child.send_signal(signal.SIGCONT)
+        self.is_stopped = False
+
+    def stop_reading(self) -> None:
+        """Leaves the output unread, as an application that hangs would."""
+        self.is_reading = False
+        self.incarnation.pauses.append(Pause(time.monotonic()))
+
+    def resume_reading(self) -> None:
+        self.incarnation.pauses[-1].end = time.monotonic()
+        self.is_reading = True
+
+    def kill(self) -> None:
+        """Sends SIGKILL and returns once the port is free. Buffered output is still read."""
+        self.incarnation.kill_time = min(self.incarnation.kill_time, time.monotonic())
+        self.child.kill()
+        self.child.wait()
+        self.is_closing = self.is_reading = True
+
+    def get_resident_bytes(self) -> int:
+        page_count = int(Path(f"/proc/{self.child.pid}/statm").read_text().split()[1])
+        return page_count * os.sysconf("SC_PAGE_SIZE")
+
+    def get_descriptor_count(self) -> int:
+        return len(os.listdir(f"/proc/{self.child.pid}/fd"))

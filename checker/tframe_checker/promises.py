@@ -1,0 +1,65 @@
+"""Checks a complete record against each promise. docs/guarantees.md states them."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .record import PENDING, Incarnation, Record, Violation
+
+# Allowance for the time that a line spends in pipes and for scheduling delay on a busy machine.
+OUTCOME_ALLOWANCE_S = 1.0
+
+
+def find_violations(record: Record, end_time: float) -> list[Violation]:
+    """Returns every violation in a record that ends at end_time."""
+    violations = list(record.line_violations)
+    for index in range(len(record)):
+        for promise in _check_message(record, index, end_time):
+            violations.append(Violation(promise, record.describe_message(index)))
+    return violations
+
+
+def _check_message(record: Record, index: int, end_time: float) -> Iterator[str]:
+    sender, receiver, outcome = record.senders[index], record.receivers[index], record.outcomes[index]
+    submit_time = record.submit_times[index]
+
+    if receiver is None:
+        if outcome.event == "confirmed":
+            yield "confirmed means received"
+    else:
+        if outcome.delivery == "no":
+            yield "failure with delivery no means not received"
+        if record.expected_receivers[index] not in (None, receiver.name):
+            yield "right receiver"
+        if record.delivery_times[index] > sender.fence_time and not _was_stopped_after_dequeue(
+            receiver, submit_time, sender.fence_time
+        ):
+            yield "no previous incarnation"
+
+    waited_until = min(sender.kill_time, end_time) if outcome is PENDING else record.outcome_times[index]
+    overdue = waited_until - submit_time - record.timeouts_ms[index] / 1000 - OUTCOME_ALLOWANCE_S
+    if overdue > 0 and overdue > sender.get_paused_seconds(submit_time, waited_until):
+        yield "outcome by timeout"
+    elif outcome is PENDING and sender.kill_time > end_time:
+        yield "one outcome"
+
+
+def _was_stopped_after_dequeue(receiver: Incarnation, submit_time: float, fence_time: float) -> bool:
+    """Returns whether the receiver may have dequeued the message before fence_time and printed it after.
+
+    That needs a pause which began after the message was sent, or which ended just before the fence.
+    A message sent to a receiver that stays stopped until after the fence has no such excuse.
+    """
+    return any(
+        (submit_time < pause.start < fence_time < pause.end) or (0 < fence_time - pause.end < 0.1)
+        for pause in receiver.pauses
+    )
+
+
+def format_violations(violations: list[Violation]) -> str:
+    """Returns the count and up to five examples for each broken promise."""
+    lines = []
+    for promise, count in Counter(violation.promise for violation in violations).items():
+        lines.append(f"broken promise {promise!r}: {count} violations")
+        examples = [violation.description for violation in violations if violation.promise == promise]
+        lines.extend(f"  {example}" for example in examples[:5])
+    return "\n".join(lines)

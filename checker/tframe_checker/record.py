@@ -1,0 +1,138 @@
+"""What the processes sent, were told and received. Times are seconds on the checker's monotonic clock."""
+
+import math
+from array import array
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .payload import encode_payload, parse_index
+
+
+class Outcome(NamedTuple):
+    """A confirmation with its path, or a failure with its reason and delivery."""
+
+    event: str
+    detail: str = ""
+    delivery: str = ""
+
+
+PENDING = Outcome("pending")
+CONFIRMED_FRAMED = Outcome("confirmed", "framed")
+CONFIRMED_TCP = Outcome("confirmed", "tcp")
+REFUSED = Outcome("failed", "backpressure", "no")
+
+
+@dataclass
+class Pause:
+    start: float
+    end: float = math.inf
+
+
+@dataclass(eq=False)
+class Incarnation:
+    """One run of `tframe pipe`."""
+
+    name: str
+    ready_time: float = math.inf
+    # When the checker killed the process. A process that exits by itself owes all its outcomes.
+    kill_time: float = math.inf
+    # When delivery of this incarnation's messages became a violation.
+    fence_time: float = math.inf
+    # Intervals in which the process was stopped or its output was not read.
+    pauses: list[Pause] = field(default_factory=list)
+    # The incarnation that receivers report for this process.
+    identifier: str | None = None
+
+    def get_paused_seconds(self, start: float, end: float) -> float:
+        return sum(max(0.0, min(end, pause.end) - max(start, pause.start)) for pause in self.pauses)
+
+
+class Violation(NamedTuple):
+    promise: str
+    description: str
+
+
+class Record:
+    """Columns indexed by message. The time of a line is when its first byte was read."""
+
+    def __init__(self) -> None:
+        self.senders: list[Incarnation] = []
+        self.expected_receivers: list[str | None] = []
+        self.lengths = array("I")
+        self.submit_times = array("d")
+        self.timeouts_ms = array("I")
+        self.outcomes: list[Outcome] = []
+        self.outcome_times = array("d")
+        self.receivers: list[Incarnation | None] = []
+        self.delivery_times = array("d")
+        self.outcome_counts: Counter[Outcome] = Counter()
+        self.delivered_count = 0
+        self.delivered_bytes = 0
+        # Violations that one line proves, which the columns cannot represent.
+        self.line_violations: list[Violation] = []
+        self._interned: dict[Outcome, Outcome] = {}
+        self._owners: dict[str, Incarnation] = {}
+
+    def __len__(self) -> int:
+        return len(self.senders)
+
+    def add_send(
+        self, sender: Incarnation, expected_receiver: str | None, length: int, timeout_ms: int, now: float
+    ) -> int:
+        self.expected_receivers.append(expected_receiver)
+        self.lengths.append(length)
+        self.submit_times.append(now)
+        self.timeouts_ms.append(timeout_ms)
+        self.outcomes.append(PENDING)
+        self.outcome_times.append(math.inf)
+        self.receivers.append(None)
+        self.delivery_times.append(math.inf)
+        self.senders.append(sender)
+        return len(self.senders) - 1
+
+    def add_outcome(self, sender: Incarnation, index: int, outcome: Outcome, now: float) -> bool:
+        """Returns whether this is the first outcome of a message of sender."""
+        if not 0 <= index < len(self) or self.senders[index] is not sender:
+            self.add_violation("one outcome", f"{sender.name} reported {outcome} for unknown id {index}")
+            return False
+        if self.outcomes[index] is not PENDING:
+            self.add_violation("one outcome", f"second outcome {outcome} for {self.describe_message(index)}")
+            return False
+        self.outcomes[index] = self._interned.setdefault(outcome, outcome)
+        self.outcome_times[index] = now
+        self.outcome_counts[outcome] += 1
+        return True
+
+    def add_delivery(self, receiver: Incarnation, name: str, identifier: str, data: str, now: float) -> None:
+        index = parse_index(data)
+        if index is None or index >= len(self):
+            self.add_violation("integrity", f"{receiver.name} received unsent data {data[:40]!r}")
+            return
+        if data != encode_payload(index, self.lengths[index]):
+            self.add_violation("integrity", f"altered or partial {self.describe_message(index)}")
+        if self.receivers[index] is not None:
+            self.add_violation("exactly once", f"{receiver.name} got again {self.describe_message(index)}")
+            return
+        self.receivers[index] = receiver
+        self.delivery_times[index] = now
+        self.delivered_count += 1
+        self.delivered_bytes += self.lengths[index]
+        sender = self.senders[index]
+        if sender.identifier is None and self._owners.setdefault(identifier, sender) is sender:
+            sender.identifier = identifier
+        if name != sender.name or identifier != sender.identifier:
+            self.add_violation("identity", f"from {name!r} {identifier}: {self.describe_message(index)}")
+
+    def add_violation(self, promise: str, description: str) -> None:
+        self.line_violations.append(Violation(promise, description))
+
+    def describe_message(self, index: int) -> str:
+        receiver, start = self.receivers[index], self.submit_times[index]
+        return (
+            f"message {index} ({self.lengths[index]} bytes, {self.senders[index].name} -> "
+            f"{self.expected_receivers[index]}, timeout {self.timeouts_ms[index]} ms, "
+            f"sent at {start - self.submit_times[0]:.3f} s; {'/'.join(filter(None, self.outcomes[index]))} "
+            f"after {self.outcome_times[index] - start:.3f} s; delivered to {receiver and receiver.name} "
+            f"after {self.delivery_times[index] - start:.3f} s)"
+        )
