@@ -1,0 +1,84 @@
+//! Errors that name their cause and their fix.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+/// Why a socket, device or namespace could not be set up.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The process may not open packet sockets, so only kernel TCP is possible.
+    #[error(
+        "packet sockets need the CAP_NET_RAW capability; grant it with \
+         `sudo setcap cap_net_raw+ep PROGRAM`, run as root, or use TCP-only mode"
+    )]
+    MissingCapability,
+    /// Another socket listens on the address.
+    #[error(
+        "{0} is already in use; choose another port, or stop the process that \
+         `ss -tlnp sport = :{port}` lists", port = .0.port()
+    )]
+    PortInUse(SocketAddr),
+    /// The port is below `net.ipv4.ip_unprivileged_port_start`.
+    #[error("binding {0} needs the CAP_NET_BIND_SERVICE capability; choose a port above 1023")]
+    PrivilegedPort(SocketAddr),
+    /// No interface has the address.
+    #[error("{0} is not an address of this machine; bind one that `ip address` lists")]
+    AddressNotLocal(IpAddr),
+    /// The address is a wildcard or multicast address.
+    #[error(
+        "cannot bind {0}: an endpoint needs one unicast address; bind one that `ip address` lists"
+    )]
+    AddressNotUnicast(IpAddr),
+    /// No interface has the name.
+    #[error("there is no interface named {0:?}; use one that `ip link` lists")]
+    InterfaceNotFound(String),
+    /// The interface has a link layer other than Ethernet, loopback or plain IP.
+    #[error(
+        "interface {0:?} is neither an Ethernet nor a layer-3 interface; bind an address on \
+         another interface, or use TCP-only mode"
+    )]
+    UnsupportedInterface(String),
+    /// The kernel refused to create a user or network namespace.
+    #[error(
+        "cannot create a network namespace ({0}); run as root, or allow user namespaces \
+         (sysctl user.max_user_namespaces, kernel.unprivileged_userns_clone or \
+         kernel.apparmor_restrict_unprivileged_userns)"
+    )]
+    NamespacesUnavailable(io::Error),
+    /// A parameter is outside its range.
+    #[error("{0}")]
+    InvalidParameter(String),
+    /// A system call failed.
+    #[error("cannot {operation}: {cause}")]
+    System {
+        /// What was attempted.
+        operation: String,
+        /// The kernel's answer.
+        cause: io::Error,
+    },
+}
+
+/// Converts the failure of a system call to [`Error::System`].
+pub(crate) trait Context<T> {
+    fn context(self, operation: impl Into<String>) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> Context<T> for Result<T, E> {
+    fn context(self, operation: impl Into<String>) -> Result<T, Error> {
+        self.map_err(|cause| Error::System {
+            operation: operation.into(),
+            cause: cause.into(),
+        })
+    }
+}
+
+/// Returns an error unless `value` is between 1 and `maximum`.
+pub(crate) fn check_count(parameter: &str, value: usize, maximum: usize) -> Result<(), Error> {
+    if (1..=maximum).contains(&value) {
+        return Ok(());
+    }
+    Err(Error::InvalidParameter(format!(
+        "{parameter} is {value}; use 1 to {maximum}"
+    )))
+}

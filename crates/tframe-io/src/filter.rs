@@ -1,0 +1,232 @@
+//! Classic BPF socket filters that divide a port's packets between the kernel and the engines.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use libc::{
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JA, BPF_JEQ, BPF_JGT, BPF_JMP,
+    BPF_JSET, BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
+};
+use socket2::SockFilter;
+use tframe_proto::wire::SYN_WINDOW;
+
+use crate::headers::{self, ETHERNET_HEADER_BYTES, tcp};
+use crate::interface::{Interface, LinkLayer};
+
+/// The incoming TCP packets that belong to a group of devices.
+pub(crate) struct Selector {
+    /// Destination addresses.
+    pub(crate) subnet: IpNet,
+    /// Destination ports. Empty selects all.
+    pub(crate) ports: Vec<u16>,
+    /// Where the packets arrive.
+    pub(crate) interfaces: Vec<Interface>,
+}
+
+impl Selector {
+    /// Returns the offset in the IP header, the mask and the value of each word of the subnet.
+    pub(crate) fn list_address_words(&self) -> impl Iterator<Item = (usize, u32, u32)> {
+        let offsets = (headers::IpLayout::for_address(self.subnet.addr()).destination..).step_by(4);
+        let [masks, values] =
+            [self.subnet.netmask(), self.subnet.network()].map(headers::list_address_words);
+        offsets
+            .zip(masks)
+            .zip(values)
+            .map(|((offset, mask), value)| (offset, mask, value))
+    }
+}
+
+/// Where a conditional jump goes.
+#[derive(Clone, Copy)]
+enum Target {
+    Skip(usize),
+    Accept,
+    Reject,
+}
+use Target::{Accept, Reject, Skip};
+const NEXT: Target = Skip(0);
+
+/// A program under construction. It accepts the packets that reach its end.
+#[derive(Default)]
+struct Program(Vec<(u32, u32, [Target; 2])>);
+
+impl Program {
+    fn emit(&mut self, code: u32, operand: u32) -> &mut Self {
+        self.0.push((code, operand, [NEXT; 2]));
+        self
+    }
+
+    fn load(&mut self, size: u32, offset: usize) -> &mut Self {
+        self.emit(BPF_LD | size | BPF_ABS, offset as u32)
+    }
+
+    fn load_metadata(&mut self, field: libc::c_int) -> &mut Self {
+        self.emit(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + field) as u32)
+    }
+
+    fn jump(
+        &mut self,
+        test: u32,
+        operand: impl Into<u32>,
+        if_true: Target,
+        if_false: Target,
+    ) -> &mut Self {
+        self.0
+            .push((BPF_JMP | test, operand.into(), [if_true, if_false]));
+        self
+    }
+
+    fn require_equal(&mut self, operand: impl Into<u32>) -> &mut Self {
+        self.jump(BPF_JEQ, operand, NEXT, Reject)
+    }
+
+    /// Jumps to `target` if the TCP header at `offset` has Linux's timestamp option.
+    fn jump_if_timestamped(&mut self, offset: usize, target: Target) -> &mut Self {
+        self.load(BPF_B, offset + tcp::DATA_OFFSET)
+            .jump(BPF_JGT, 0x7f_u8, NEXT, Skip(2))
+            .load(BPF_W, offset + tcp::OPTIONS)
+            .jump(BPF_JEQ, tcp::TIMESTAMP_PREFIX, target, NEXT)
+    }
+
+    fn assemble(&self) -> Vec<SockFilter> {
+        let instructions = self
+            .0
+            .iter()
+            .enumerate()
+            .map(|(index, &(code, operand, targets))| {
+                let [if_true, if_false] = targets.map(|target| {
+                    let distance = match target {
+                        Skip(count) => count,
+                        Accept => self.0.len() - index - 1,
+                        Reject => self.0.len() - index,
+                    };
+                    u8::try_from(distance)
+                        .expect("the port limit keeps jumps below 256 instructions")
+                });
+                SockFilter::new(code as u16, if_true, if_false, operand)
+            });
+        instructions
+            .chain([build_return(u32::MAX), build_return(0)])
+            .collect()
+    }
+}
+
+fn build_return(length: u32) -> SockFilter {
+    SockFilter::new(BPF_RET as u16, 0, 0, length)
+}
+
+/// Returns the filter of a dial port's listener, which drops everything.
+pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
+    vec![build_return(0)]
+}
+
+/// Returns the filter of the endpoint's listener. It passes what a kernel handshake needs and no
+/// framed packet other than RST, so the kernel never answers a framed flow.
+pub(crate) fn build_listener_filter() -> Vec<SockFilter> {
+    Program::default()
+        .load(BPF_B, tcp::FLAGS)
+        .jump(BPF_JSET, tcp::SYN, NEXT, Skip(3))
+        .jump(BPF_JSET, tcp::PSH | tcp::ACK, Reject, NEXT)
+        .load(BPF_H, tcp::WINDOW)
+        .jump(BPF_JEQ, SYN_WINDOW, Reject, Accept)
+        .jump_if_timestamped(0, Accept)
+        .load(BPF_B, tcp::FLAGS)
+        .jump(BPF_JSET, tcp::PSH, Reject, NEXT)
+        // The header length equals the segment length if there is no payload.
+        .load(BPF_B, tcp::DATA_OFFSET)
+        .emit(BPF_ALU | BPF_AND, 0xf0)
+        .emit(BPF_ALU | BPF_RSH, 2)
+        .emit(BPF_LDX | BPF_W | BPF_LEN, 0)
+        .jump(BPF_JEQ | BPF_X, 0_u8, Accept, Reject)
+        .assemble()
+}
+
+/// Returns the fanout program that computes the sum of [`crate::ring::select_queue`].
+pub(crate) fn build_address_sum(address: IpAddr) -> Vec<SockFilter> {
+    let layout = headers::IpLayout::for_address(address);
+    Program::default()
+        .load(BPF_W, layout.destination - 4)
+        .emit(BPF_MISC | BPF_TAX, 0)
+        .load(BPF_W, layout.header_bytes - 4)
+        .emit(BPF_ALU | BPF_ADD | BPF_X, 0)
+        .emit(BPF_RET | BPF_A, 0)
+        .assemble()
+}
+
+/// Returns the filter of a packet socket. It skips packets with timestamps, which are kernel TCP.
+pub(crate) fn build_device_filter(selector: &Selector) -> Vec<SockFilter> {
+    let interfaces = &selector.interfaces;
+    // Loads at fixed offsets are compiled inline, so each link layer has its own copy of the tests.
+    let ethernet_tests = build_packet_tests(ETHERNET_HEADER_BYTES, selector);
+    let ip_tests = build_packet_tests(0, selector);
+    let mut dispatch = Program::default();
+    dispatch.load_metadata(libc::SKF_AD_IFINDEX);
+    for (index, interface) in interfaces.iter().enumerate() {
+        // The remaining tests of the dispatch, and its two return instructions.
+        let mut distance = 2 * (interfaces.len() - index);
+        if interface.link_layer == LinkLayer::Ip {
+            distance += ethernet_tests.len();
+        }
+        let mismatch = if index + 1 == interfaces.len() {
+            Reject
+        } else {
+            Skip(1)
+        };
+        dispatch
+            .jump(BPF_JEQ, interface.index, NEXT, mismatch)
+            .emit(BPF_JMP | BPF_JA, distance as u32);
+    }
+    dispatch
+        .assemble()
+        .into_iter()
+        .chain(ethernet_tests)
+        .chain(ip_tests)
+        .collect()
+}
+
+fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> {
+    let (address, ports) = (selector.subnet.addr(), &selector.ports);
+    let layout = headers::IpLayout::for_address(address);
+    let tcp_offset = ip_offset + layout.header_bytes;
+    let mut program = Program::default();
+    // The port comes first, because it rejects most of the other traffic.
+    program.load(BPF_H, tcp_offset + tcp::DESTINATION_PORT);
+    for (index, &port) in ports.iter().enumerate() {
+        let remaining = ports.len() - index - 1;
+        program.jump(
+            BPF_JEQ,
+            port,
+            Skip(remaining),
+            if remaining == 0 { Reject } else { NEXT },
+        );
+    }
+    program
+        .load_metadata(libc::SKF_AD_PROTOCOL)
+        .require_equal(layout.ethertype);
+    program
+        .load(BPF_B, ip_offset + layout.protocol)
+        .require_equal(headers::PROTOCOL_TCP);
+    for (offset, mask, value) in selector.list_address_words() {
+        program
+            .load(BPF_W, ip_offset + offset)
+            .emit(BPF_ALU | BPF_AND, mask)
+            .require_equal(value);
+    }
+    if address.is_ipv4() {
+        program
+            .load(BPF_B, ip_offset)
+            .require_equal(headers::IPV4_WITHOUT_OPTIONS);
+        program.load(BPF_H, ip_offset + headers::IPV4_FRAGMENT);
+        program.jump(BPF_JSET, headers::IPV4_FRAGMENT_MASK, Reject, NEXT);
+    }
+    program
+        .load_metadata(libc::SKF_AD_PKTTYPE)
+        .require_equal(libc::PACKET_HOST)
+        // A packet with a VLAN ID belongs to the VLAN's interface, where it appears untagged.
+        .load_metadata(libc::SKF_AD_VLAN_TAG_PRESENT)
+        .jump(BPF_JEQ, 0_u8, Skip(2), NEXT)
+        .load_metadata(libc::SKF_AD_VLAN_TAG)
+        .jump(BPF_JSET, 0xfff_u16, Reject, NEXT)
+        .jump_if_timestamped(tcp_offset, Reject)
+        .assemble()
+}

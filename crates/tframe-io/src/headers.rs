@@ -1,0 +1,258 @@
+//! The parts of Ethernet, IP, TCP and virtio headers that devices handle.
+
+use std::net::{IpAddr, SocketAddr};
+
+use internet_checksum::Checksum;
+use tframe_proto::Packet;
+
+pub(crate) const ETHERNET_HEADER_BYTES: usize = 14;
+pub(crate) const VIRTIO_HEADER_BYTES: usize = 10;
+/// An IPv6 header with the largest payload.
+pub(crate) const MAX_PACKET_BYTES: usize = 40 + 65_535;
+pub(crate) const PROTOCOL_TCP: u8 = 6;
+/// The first byte of a 20-byte IPv4 header.
+pub(crate) const IPV4_WITHOUT_OPTIONS: u8 = 0x45;
+/// Offset of the IPv4 flags and fragment offset, and the bits that mark a fragment.
+pub(crate) const IPV4_FRAGMENT: usize = 6;
+pub(crate) const IPV4_FRAGMENT_MASK: u16 = 0x3fff;
+const IPV4_CHECKSUM: usize = 10;
+
+/// Offsets and flags of the TCP header.
+pub(crate) mod tcp {
+    pub(crate) const SOURCE_PORT: usize = 0;
+    pub(crate) const DESTINATION_PORT: usize = 2;
+    pub(crate) const SEQUENCE: usize = 4;
+    pub(crate) const DATA_OFFSET: usize = 12;
+    pub(crate) const FLAGS: usize = 13;
+    pub(crate) const WINDOW: usize = 14;
+    pub(crate) const CHECKSUM: usize = 16;
+    pub(crate) const OPTIONS: usize = 20;
+
+    pub(crate) const FIN: u8 = 0x01;
+    pub(crate) const SYN: u8 = 0x02;
+    pub(crate) const PSH: u8 = 0x08;
+    pub(crate) const ACK: u8 = 0x10;
+
+    /// NOP, NOP, timestamp kind and length: how Linux starts the options after the handshake.
+    pub(crate) const TIMESTAMP_PREFIX: u32 = 0x0101_080a;
+}
+
+/// Field offsets of an IP header without options.
+pub(crate) struct IpLayout {
+    pub(crate) ethertype: u16,
+    pub(crate) header_bytes: usize,
+    pub(crate) protocol: usize,
+    pub(crate) source: usize,
+    pub(crate) destination: usize,
+    length: usize,
+    /// Bytes of the packet that the length field does not count.
+    uncounted_bytes: usize,
+}
+
+const IPV4: IpLayout = IpLayout {
+    ethertype: libc::ETH_P_IP as u16,
+    header_bytes: 20,
+    protocol: 9,
+    source: 12,
+    destination: 16,
+    length: 2,
+    uncounted_bytes: 0,
+};
+const IPV6: IpLayout = IpLayout {
+    ethertype: libc::ETH_P_IPV6 as u16,
+    header_bytes: 40,
+    protocol: 6,
+    source: 8,
+    destination: 24,
+    length: 4,
+    uncounted_bytes: 40,
+};
+
+impl IpLayout {
+    #[inline]
+    pub(crate) fn for_address(address: IpAddr) -> &'static Self {
+        if address.is_ipv4() { &IPV4 } else { &IPV6 }
+    }
+
+    #[inline]
+    fn for_packet(packet: &[u8]) -> &'static Self {
+        if packet.first().is_some_and(|byte| byte >> 4 == 6) {
+            &IPV6
+        } else {
+            &IPV4
+        }
+    }
+
+    #[inline]
+    fn is_ipv4(&self) -> bool {
+        self.ethertype == IPV4.ethertype
+    }
+}
+
+#[inline]
+fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+    u16::from_be_bytes([bytes[offset], bytes[offset + 1]])
+}
+
+/// Returns the 32-bit words of an address, most significant first.
+pub(crate) fn list_address_words(address: IpAddr) -> Vec<u32> {
+    match address {
+        IpAddr::V4(address) => vec![address.to_bits()],
+        IpAddr::V6(address) => (0..4)
+            .rev()
+            .map(|index| (address.to_bits() >> (32 * index)) as u32)
+            .collect(),
+    }
+}
+
+/// Returns the source and destination of a TCP packet that has no IP options.
+#[inline]
+pub(crate) fn parse_flow(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
+    let layout = IpLayout::for_packet(packet);
+    let ports = packet.get(layout.header_bytes..layout.header_bytes + 4)?;
+    let parse = |offset: usize, port_offset| {
+        let address = match layout.is_ipv4() {
+            true => IpAddr::from(*packet[offset..].first_chunk::<4>()?),
+            false => IpAddr::from(*packet[offset..].first_chunk::<16>()?),
+        };
+        Some(SocketAddr::new(address, read_u16(ports, port_offset)))
+    };
+    Some((
+        parse(layout.source, tcp::SOURCE_PORT)?,
+        parse(layout.destination, tcp::DESTINATION_PORT)?,
+    ))
+}
+
+/// Removes the padding that follows an IP packet in a short Ethernet frame.
+#[inline]
+pub(crate) fn trim_padding(packet: &[u8]) -> &[u8] {
+    let layout = IpLayout::for_packet(packet);
+    if packet.len() < layout.header_bytes {
+        return packet;
+    }
+    let length = usize::from(read_u16(packet, layout.length)) + layout.uncounted_bytes;
+    packet.get(..length).unwrap_or(packet)
+}
+
+/// Writes the length and all checksums of a TCP packet.
+fn finish_segment(packet: &mut [u8]) {
+    let layout = IpLayout::for_packet(packet);
+    let length = (packet.len() - layout.uncounted_bytes) as u16;
+    let ip_header = &mut packet[..layout.header_bytes];
+    ip_header[layout.length..][..2].copy_from_slice(&length.to_be_bytes());
+    if layout.is_ipv4() {
+        ip_header[IPV4_CHECKSUM..][..2].fill(0);
+        let checksum = internet_checksum::checksum(ip_header);
+        ip_header[IPV4_CHECKSUM..][..2].copy_from_slice(&checksum);
+    }
+    let (sum, offset) = sum_pseudo_header(packet);
+    packet[offset..][..2].copy_from_slice(&sum);
+    complete_checksum(packet);
+}
+
+/// Turns the pseudo-header sum in the checksum field of a TCP packet into its checksum.
+#[inline]
+pub(crate) fn complete_checksum(packet: &mut [u8]) {
+    let tcp_offset = IpLayout::for_packet(packet).header_bytes;
+    let segment = &mut packet[tcp_offset..];
+    let checksum = internet_checksum::checksum(segment);
+    segment[tcp::CHECKSUM..][..2].copy_from_slice(&checksum);
+}
+
+/// Does the work of segmentation and checksum offload, and passes each segment to `handler`.
+pub(crate) fn segment_packet(
+    packet: &Packet<'_>,
+    buffer: &mut Vec<u8>,
+    mut handler: impl FnMut(&[u8]),
+) {
+    let payload = packet.payload.as_slice();
+    let segment_size = packet
+        .segment_size
+        .map_or(payload.len(), usize::from)
+        .max(1);
+    let tcp_offset = IpLayout::for_packet(packet.headers).header_bytes;
+    for start in (0..payload.len().max(1)).step_by(segment_size) {
+        let end = payload.len().min(start + segment_size);
+        buffer.clear();
+        buffer.extend_from_slice(packet.headers);
+        buffer.extend_from_slice(&payload[start..end]);
+        let header = &mut buffer[tcp_offset..];
+        let sequence = header[tcp::SEQUENCE..]
+            .first_chunk_mut()
+            .expect("headers hold a TCP header");
+        *sequence = u32::from_be_bytes(*sequence)
+            .wrapping_add(start as u32)
+            .to_be_bytes();
+        if end < payload.len() {
+            header[tcp::FLAGS] &= !(tcp::PSH | tcp::FIN);
+        }
+        finish_segment(buffer);
+        handler(buffer);
+    }
+}
+
+/// The kernel's `virtio_net_hdr`, in native byte order.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct VirtioHeader(pub(crate) [u8; VIRTIO_HEADER_BYTES]);
+
+impl VirtioHeader {
+    const NEEDS_CHECKSUM: u8 = 1;
+    const GSO_TCPV4: u8 = 1;
+    const GSO_TCPV6: u8 = 4;
+
+    /// Returns the header that requests checksum offload and, with `segment_size`, segmentation of
+    /// a TCP packet that follows `link_header_bytes`. Returns `None` if `packet` is not TCP.
+    #[inline]
+    pub(crate) fn request_offload(
+        link_header_bytes: usize,
+        packet: &[u8],
+        segment_size: Option<u16>,
+    ) -> Option<Self> {
+        let layout = IpLayout::for_packet(packet);
+        let tcp_header_bytes =
+            usize::from(packet.get(layout.header_bytes + tcp::DATA_OFFSET)? >> 4) * 4;
+        if packet[layout.protocol] != PROTOCOL_TCP {
+            return None;
+        }
+        let tcp_offset = link_header_bytes + layout.header_bytes;
+        let segmentation = match segment_size {
+            None => 0,
+            Some(_) if layout.is_ipv4() => Self::GSO_TCPV4,
+            Some(_) => Self::GSO_TCPV6,
+        };
+        let fields = [
+            u16::from_ne_bytes([Self::NEEDS_CHECKSUM, segmentation]),
+            (tcp_offset + tcp_header_bytes) as u16,
+            segment_size.unwrap_or(0),
+            tcp_offset as u16,
+            tcp::CHECKSUM as u16,
+        ];
+        let mut header = Self::default();
+        header
+            .0
+            .copy_from_slice(fields.map(u16::to_ne_bytes).as_flattened());
+        Some(header)
+    }
+
+    pub(crate) fn needs_checksum(self) -> bool {
+        self.0[0] & Self::NEEDS_CHECKSUM != 0
+    }
+
+    pub(crate) fn get_segment_size(self) -> Option<u16> {
+        (self.0[1] != 0).then(|| u16::from_ne_bytes([self.0[4], self.0[5]]))
+    }
+}
+
+/// Returns the uncomplemented pseudo-header sum of a TCP packet that has no IP options, and the
+/// offset of the checksum field.
+pub(crate) fn sum_pseudo_header(packet: &[u8]) -> ([u8; 2], usize) {
+    let layout = IpLayout::for_packet(packet);
+    let mut checksum = Checksum::new();
+    checksum.add_bytes(&packet[layout.source..layout.header_bytes]);
+    checksum.add_bytes(&[0, PROTOCOL_TCP]);
+    checksum.add_bytes(&((packet.len() - layout.header_bytes) as u16).to_be_bytes());
+    (
+        checksum.checksum().map(|byte| !byte),
+        layout.header_bytes + tcp::CHECKSUM,
+    )
+}

@@ -1,0 +1,226 @@
+//! Facts about network interfaces.
+
+use std::io;
+use std::net::IpAddr;
+
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::address::{AddressAttribute, AddressMessage};
+use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+
+use crate::error::{Context, Error};
+use crate::ethtool::{self, Offloads};
+use crate::netlink::Netlink;
+
+pub(crate) const LOOPBACK_INDEX: u32 = 1;
+/// The kernel segments in software a frame that is not shorter than the interface's limit.
+const BURST_MARGIN_BYTES: usize = 32;
+/// Drivers of PCI devices that hypervisors emulate or rate-limit. Their speed is nominal.
+const VIRTUAL_DRIVERS: [&str; 7] = [
+    "8139cp", "e1000", "ena", "gve", "mana", "pcnet32", "vmxnet3",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LinkLayer {
+    /// Ethernet with this hardware address. The loopback interface is one.
+    Ethernet([u8; 6]),
+    /// IP packets without a link header.
+    Ip,
+    Unsupported,
+}
+
+/// A network interface in the calling thread's namespace.
+#[derive(Clone, Debug)]
+pub struct Interface {
+    /// The name, such as `eth0`.
+    pub name: String,
+    /// The kernel's interface index.
+    pub index: u32,
+    /// Largest IP packet on the wire.
+    pub mtu: usize,
+    /// Largest IP packet that the kernel hands to the driver unsegmented.
+    pub max_burst_bytes: usize,
+    /// The rate of the physical link. `None` for a virtual interface, whose speed is nominal.
+    pub link_bits_per_second: Option<u64>,
+    /// Receive queues in use.
+    pub receive_queue_count: usize,
+    pub(crate) link_layer: LinkLayer,
+    pub(crate) flags: LinkFlags,
+    kind: Option<InfoKind>,
+    /// Whether a bond or bridge takes the packets that arrive here.
+    is_port: bool,
+    is_on_pci_bus: bool,
+    /// The interface below a VLAN or MACVLAN, if it is in the same namespace.
+    lower_index: Option<u32>,
+}
+
+impl Interface {
+    /// Returns the interface that has `address`.
+    pub fn find_by_address(address: IpAddr) -> Result<Self, Error> {
+        let replies = Netlink::open()
+            .and_then(|netlink| {
+                netlink.dump(RouteNetlinkMessage::GetAddress(AddressMessage::default()))
+            })
+            .context("list the addresses")?;
+        let owner = replies.iter().find_map(|reply| match reply {
+            RouteNetlinkMessage::NewAddress(message)
+                if get_local_address(message) == Some(address) =>
+            {
+                Some(message.header.index)
+            }
+            _ => None,
+        });
+        let index = owner.or(address.is_loopback().then_some(LOOPBACK_INDEX));
+        Self::find(|interface| Some(interface.index) == index)?
+            .ok_or(Error::AddressNotLocal(address))
+    }
+
+    /// Returns the interface called `name`.
+    pub fn find_by_name(name: &str) -> Result<Self, Error> {
+        Self::find(|interface| interface.name == name)?
+            .ok_or_else(|| Error::InterfaceNotFound(name.into()))
+    }
+
+    /// Returns the offloads that are turned on.
+    pub fn get_offloads(&self) -> Result<Offloads, Error> {
+        ethtool::get_offloads(&self.name).context(format!("read the offloads of {}", self.name))
+    }
+
+    /// Returns the queue of each entry of the RSS indirection table, if the driver has one.
+    pub fn get_rss_table(&self) -> Option<Vec<u32>> {
+        ethtool::get_rss_table(&self.name)
+    }
+
+    /// Returns the name of the driver.
+    pub fn get_driver_name(&self) -> Option<String> {
+        ethtool::get_driver_name(&self.name)
+    }
+
+    /// Returns the interfaces on which packets to `address`, an address of this interface, are
+    /// accepted. The loopback interface comes last.
+    pub(crate) fn list_ingress_interfaces(&self, address: IpAddr) -> Result<Vec<Self>, Error> {
+        // An address on a loopback or dummy interface is routed to the machine over its uplinks.
+        let is_routed = !address.is_loopback()
+            && (self.index == LOOPBACK_INDEX || self.kind == Some(InfoKind::Dummy));
+        let mut interfaces = Self::list_all()?;
+        interfaces.retain(|other| {
+            let is_uplink = !other.is_port && other.flags.contains(LinkFlags::Up);
+            other.link_layer != LinkLayer::Unsupported
+                && (other.index == self.index
+                    || other.index == LOOPBACK_INDEX
+                    || (is_routed && is_uplink))
+        });
+        interfaces.sort_by_key(|interface| interface.index == LOOPBACK_INDEX);
+        Ok(interfaces)
+    }
+
+    /// Lists the interfaces without querying their drivers.
+    pub(crate) fn dump(netlink: &Netlink) -> io::Result<Vec<Self>> {
+        let replies = netlink.dump(RouteNetlinkMessage::GetLink(LinkMessage::default()))?;
+        let links = replies.into_iter().filter_map(|reply| match reply {
+            RouteNetlinkMessage::NewLink(message) => Some(Self::parse(message)),
+            _ => None,
+        });
+        Ok(links.collect())
+    }
+
+    fn list_all() -> Result<Vec<Self>, Error> {
+        Netlink::open()
+            .and_then(|netlink| Self::dump(&netlink))
+            .context("list the interfaces")
+    }
+
+    fn find(predicate: impl Fn(&Self) -> bool) -> Result<Option<Self>, Error> {
+        let interfaces = Self::list_all()?;
+        Ok(interfaces
+            .iter()
+            .find(|interface| predicate(interface))
+            .map(|interface| Self {
+                link_bits_per_second: interface.find_link_rate(&interfaces),
+                receive_queue_count: ethtool::get_receive_queue_count(&interface.name).unwrap_or(1),
+                ..interface.clone()
+            }))
+    }
+
+    fn find_link_rate(&self, interfaces: &[Self]) -> Option<u64> {
+        if matches!(
+            self.kind,
+            Some(InfoKind::Vlan | InfoKind::MacVlan | InfoKind::IpVlan)
+        ) {
+            let lower = interfaces
+                .iter()
+                .find(|other| Some(other.index) == self.lower_index)?;
+            return lower.find_link_rate(interfaces);
+        }
+        let is_physical =
+            self.is_on_pci_bus && !VIRTUAL_DRIVERS.contains(&self.get_driver_name()?.as_str());
+        is_physical.then(|| ethtool::get_speed(&self.name))?
+    }
+
+    fn parse(message: LinkMessage) -> Self {
+        let hardware_type = u16::from(message.header.link_layer_type);
+        let is_ethernet = matches!(hardware_type, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
+        let is_ip = matches!(
+            hardware_type,
+            libc::ARPHRD_NONE | libc::ARPHRD_TUNNEL | libc::ARPHRD_SIT
+        );
+        let mut interface = Self {
+            name: String::new(),
+            index: message.header.index,
+            mtu: 0,
+            max_burst_bytes: 65_536 - BURST_MARGIN_BYTES,
+            link_bits_per_second: None,
+            receive_queue_count: 1,
+            link_layer: if is_ip {
+                LinkLayer::Ip
+            } else {
+                LinkLayer::Unsupported
+            },
+            flags: message.header.flags,
+            kind: None,
+            is_port: false,
+            is_on_pci_bus: false,
+            lower_index: None,
+        };
+        let mut is_lower_foreign = false;
+        for attribute in message.attributes {
+            match attribute {
+                LinkAttribute::IfName(name) => interface.name = name,
+                LinkAttribute::Mtu(mtu) => interface.mtu = mtu as usize,
+                LinkAttribute::Address(bytes) if is_ethernet => {
+                    interface.link_layer = bytes
+                        .try_into()
+                        .map_or(LinkLayer::Unsupported, LinkLayer::Ethernet);
+                }
+                LinkAttribute::GsoMaxSize(size) | LinkAttribute::GsoIpv4MaxSize(size) => {
+                    let limit = (size as usize).saturating_sub(BURST_MARGIN_BYTES);
+                    interface.max_burst_bytes = interface.max_burst_bytes.min(limit);
+                }
+                LinkAttribute::Controller(_) => interface.is_port = true,
+                LinkAttribute::ParentDevBusName(bus) => interface.is_on_pci_bus = bus == "pci",
+                LinkAttribute::Link(index) => interface.lower_index = Some(index),
+                LinkAttribute::LinkNetNsId(_) => is_lower_foreign = true,
+                LinkAttribute::LinkInfo(entries) => {
+                    interface.kind = entries.into_iter().find_map(|entry| match entry {
+                        LinkInfo::Kind(kind) => Some(kind),
+                        _ => None,
+                    });
+                }
+                _ => {}
+            }
+        }
+        interface.lower_index.take_if(|_| is_lower_foreign);
+        interface
+    }
+}
+
+/// On a point-to-point link `IFA_ADDRESS` is the peer's address, so `IFA_LOCAL` has precedence.
+fn get_local_address(message: &AddressMessage) -> Option<IpAddr> {
+    message
+        .attributes
+        .iter()
+        .fold(None, |found, attribute| match *attribute {
+            AddressAttribute::Local(address) => Some(address),
+            AddressAttribute::Address(address) => found.or(Some(address)),
+            _ => found,
+        })
+}

@@ -1,0 +1,87 @@
+//! Synchronous rtnetlink requests.
+
+use std::io;
+use std::net::IpAddr;
+
+use netlink_packet_core::{
+    Emitable, NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
+};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use netlink_sys::Socket;
+
+const HEADER_BYTES: usize = 16;
+
+/// A request socket in the network namespace of the thread that opened it.
+pub(crate) struct Netlink(Socket);
+
+impl Netlink {
+    pub(crate) fn open() -> io::Result<Self> {
+        Ok(Self(Socket::new(libc::NETLINK_ROUTE)?))
+    }
+
+    /// Returns all objects of the kind that `message` asks for.
+    pub(crate) fn dump(
+        &self,
+        message: RouteNetlinkMessage,
+    ) -> io::Result<Vec<RouteNetlinkMessage>> {
+        self.exchange(message, NLM_F_DUMP)
+    }
+
+    /// Sends `message` and returns the replies that precede its acknowledgement.
+    pub(crate) fn request(
+        &self,
+        message: RouteNetlinkMessage,
+        flags: u16,
+    ) -> io::Result<Vec<RouteNetlinkMessage>> {
+        self.exchange(message, flags | NLM_F_ACK)
+    }
+
+    fn exchange(
+        &self,
+        message: RouteNetlinkMessage,
+        flags: u16,
+    ) -> io::Result<Vec<RouteNetlinkMessage>> {
+        let mut header = NetlinkHeader::default();
+        header.flags = NLM_F_REQUEST | flags;
+        let mut request = Vec::new();
+        NetlinkMessage::new(header, message.into())
+            .emit(&mut request)
+            .map_err(io::Error::other)?;
+        self.0.send(&request, 0)?;
+        let mut replies = Vec::new();
+        loop {
+            for payload in parse_messages(&self.0.recv_from_full()?.0) {
+                match payload {
+                    Some(NetlinkPayload::InnerMessage(reply)) => replies.push(reply),
+                    Some(NetlinkPayload::Error(error)) if !error.is_ack() => {
+                        return Err(error.to_io());
+                    }
+                    Some(NetlinkPayload::Error(_) | NetlinkPayload::Done(_)) => return Ok(replies),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+/// Splits a datagram into messages. One that cannot be decoded yields `None`.
+pub(crate) fn parse_messages(
+    mut datagram: &[u8],
+) -> impl Iterator<Item = Option<NetlinkPayload<RouteNetlinkMessage>>> {
+    std::iter::from_fn(move || {
+        let length = (u32::from_ne_bytes(*datagram.first_chunk()?) as usize).max(HEADER_BYTES);
+        let message = NetlinkMessage::deserialize(datagram.get(..length)?);
+        datagram = datagram
+            .get(length.next_multiple_of(4)..)
+            .unwrap_or_default();
+        Some(message.ok().map(|message| message.payload))
+    })
+}
+
+pub(crate) fn get_family(address: IpAddr) -> AddressFamily {
+    if address.is_ipv4() {
+        AddressFamily::Inet
+    } else {
+        AddressFamily::Inet6
+    }
+}

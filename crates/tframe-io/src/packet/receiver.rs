@@ -1,0 +1,205 @@
+//! The receiving packet socket and its memory-mapped ring.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use libc::{SOL_PACKET, tpacket2_hdr};
+use rustix::net::RecvFlags;
+use socket2::{Domain, SockFilter, Socket};
+
+use crate::error::{Context, Error};
+use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES, VIRTIO_HEADER_BYTES};
+use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
+
+/// Holds the kernel's headers and a 1,500-byte packet. The kernel also puts a larger packet on the
+/// socket's queue, so small frames cost a burst one system call and no extra copy.
+const FRAME_BYTES: usize = 1600;
+const BLOCK_BYTES: usize = 64 << 10;
+const FRAMES_PER_BLOCK: usize = BLOCK_BYTES / FRAME_BYTES;
+const BLOCK_COUNT: usize = 40;
+const FRAME_COUNT: usize = FRAMES_PER_BLOCK * BLOCK_COUNT;
+/// Limit of the socket's queue, which takes memory only while packets wait.
+pub(super) const QUEUE_BYTES: usize = 32 << 20;
+/// Limits of one call to `receive`, which bound the time until the engine transmits again.
+const BATCH_PACKETS: usize = 64;
+const BATCH_BYTES: usize = 256 << 10;
+const FANOUT_FLAG_IGNORE_OUTGOING: u32 = 0x4000;
+
+pub(super) struct Receiver {
+    // Declared first because a mapped ring keeps the socket open.
+    ring: Mapping,
+    socket: Socket,
+    next_frame: usize,
+    burst_buffer: Vec<u8>,
+    dropped_packets: u64,
+}
+
+impl Receiver {
+    /// Opens a socket that receives what `filter` accepts, from all interfaces.
+    pub(super) fn open(filter: &[SockFilter]) -> Result<Self, Error> {
+        let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
+        let ring = set_up_ring(&socket, filter).context("set up the receive ring")?;
+        let burst_buffer = vec![0; VIRTIO_HEADER_BYTES + ETHERNET_HEADER_BYTES + MAX_PACKET_BYTES];
+        Ok(Self {
+            ring,
+            socket,
+            next_frame: 0,
+            burst_buffer,
+            dropped_packets: 0,
+        })
+    }
+
+    /// Makes the kernel give each packet to one of `receivers`, by a `PACKET_FANOUT_*` mode.
+    pub(super) fn join_fanout(receivers: &[Self], mode: u32) -> io::Result<()> {
+        let flags = mode | FANOUT_FLAG_IGNORE_OUTGOING;
+        let first = &receivers[0].socket;
+        sys::set_option(
+            first,
+            SOL_PACKET,
+            libc::PACKET_FANOUT,
+            (flags | libc::PACKET_FANOUT_FLAG_UNIQUEID) << 16,
+        )?;
+        // SAFETY: Every bit pattern is a valid `u32`.
+        let group =
+            unsafe { sys::get_option::<u32>(first, SOL_PACKET, libc::PACKET_FANOUT)? } & 0xffff;
+        receivers[1..].iter().try_for_each(|receiver| {
+            sys::set_option(
+                &receiver.socket,
+                SOL_PACKET,
+                libc::PACKET_FANOUT,
+                flags << 16 | group,
+            )
+        })
+    }
+
+    /// Sets the program of a `PACKET_FANOUT_CBPF` group.
+    pub(super) fn set_fanout_filter(&self, program: &[SockFilter]) -> io::Result<()> {
+        let program = libc::sock_fprog {
+            len: program.len() as u16,
+            filter: program.as_ptr().cast_mut().cast(),
+        };
+        // The kernel only reads the instructions, and `SockFilter` wraps a `sock_filter`.
+        sys::set_option(&self.socket, SOL_PACKET, libc::PACKET_FANOUT_DATA, program)
+    }
+
+    pub(super) fn get_queue_limit(&self) -> io::Result<usize> {
+        self.socket.recv_buffer_size()
+    }
+
+    #[inline]
+    fn get_frame(&self, index: usize) -> *mut u8 {
+        let offset =
+            index / FRAMES_PER_BLOCK * BLOCK_BYTES + index % FRAMES_PER_BLOCK * FRAME_BYTES;
+        self.ring.get_pointer(offset, FRAME_BYTES)
+    }
+
+    #[inline]
+    fn get_status(&self, index: usize) -> &AtomicU32 {
+        // SAFETY: A frame is aligned and starts with `tp_status`, which the kernel accesses atomically.
+        unsafe { AtomicU32::from_ptr(self.get_frame(index).cast()) }
+    }
+
+    #[inline]
+    fn is_filled(&self, index: usize) -> bool {
+        self.get_status(index).load(Ordering::Acquire) & libc::TP_STATUS_USER != 0
+    }
+
+    #[inline]
+    pub(super) fn has_packets(&self) -> bool {
+        self.is_filled(self.next_frame)
+    }
+
+    #[inline]
+    pub(super) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+        let (mut packet_count, mut byte_count) = (0, 0);
+        while packet_count < BATCH_PACKETS && byte_count < BATCH_BYTES && self.has_packets() {
+            let index = self.next_frame;
+            self.next_frame = (index + 1) % FRAME_COUNT;
+            // SAFETY: The frame belongs to this process until its status is reset, and it starts
+            // with an aligned `tpacket2_hdr`.
+            let (header, frame) = unsafe {
+                let frame = self.get_frame(index);
+                (
+                    frame.cast::<tpacket2_hdr>().read(),
+                    std::slice::from_raw_parts(frame, FRAME_BYTES),
+                )
+            };
+            let (link_offset, ip_offset) = (usize::from(header.tp_mac), usize::from(header.tp_net));
+            let packet = if header.tp_status & libc::TP_STATUS_COPY != 0 {
+                let received =
+                    rustix::net::recv(&self.socket, &mut self.burst_buffer[..], RecvFlags::TRUNC);
+                let start = VIRTIO_HEADER_BYTES + ip_offset - link_offset;
+                received
+                    .ok()
+                    .and_then(|(_, length)| self.burst_buffer.get(start..length))
+            } else {
+                let end = link_offset + header.tp_len as usize;
+                sys::prefetch(frame.get(CACHE_LINE_BYTES..end).unwrap_or_default());
+                // A truncated packet for which the socket's queue had no room ends outside the frame.
+                frame.get(ip_offset..end)
+            };
+            sys::prefetch_line(self.get_frame(self.next_frame));
+            match packet {
+                Some(packet) => {
+                    // A checksum that is not ready is that of a local or coalesced packet.
+                    let is_verified = header.tp_status
+                        & (libc::TP_STATUS_CSUM_VALID | libc::TP_STATUS_CSUMNOTREADY)
+                        != 0;
+                    handler(headers::trim_padding(packet), is_verified);
+                    packet_count += 1;
+                }
+                None => self.dropped_packets += 1,
+            }
+            byte_count += header.tp_len as usize;
+            self.get_status(index)
+                .store(libc::TP_STATUS_KERNEL, Ordering::Release);
+        }
+        packet_count
+    }
+
+    /// Returns the packets lost to a full ring or queue since the socket was opened.
+    pub(super) fn count_drops(&mut self) -> u64 {
+        // SAFETY: `tpacket_stats` consists of integers.
+        let statistics = unsafe {
+            sys::get_option::<libc::tpacket_stats>(
+                &self.socket,
+                SOL_PACKET,
+                libc::PACKET_STATISTICS,
+            )
+        };
+        // Reading resets the kernel's counter.
+        self.dropped_packets += statistics.map_or(0, |statistics| u64::from(statistics.tp_drops));
+        self.dropped_packets
+    }
+}
+
+impl AsFd for Receiver {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn set_up_ring(socket: &Socket, filter: &[SockFilter]) -> io::Result<Mapping> {
+    socket.attach_filter(filter)?;
+    sys::set_receive_buffer(socket, QUEUE_BYTES)?;
+    sys::set_option(socket, SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
+    sys::set_option(socket, SOL_PACKET, libc::PACKET_COPY_THRESH, 1)?;
+    // Version 3 hands over a block only when it is full or after a timeout.
+    sys::set_option(
+        socket,
+        SOL_PACKET,
+        libc::PACKET_VERSION,
+        libc::tpacket_versions::TPACKET_V2,
+    )?;
+    let request = libc::tpacket_req {
+        tp_block_size: BLOCK_BYTES as u32,
+        tp_block_nr: BLOCK_COUNT as u32,
+        tp_frame_size: FRAME_BYTES as u32,
+        tp_frame_nr: FRAME_COUNT as u32,
+    };
+    sys::set_option(socket, SOL_PACKET, libc::PACKET_RX_RING, request)?;
+    let ring = Mapping::map_shared(socket, 0, BLOCK_BYTES * BLOCK_COUNT)?;
+    sys::bind_packet_socket(socket, 0)?;
+    Ok(ring)
+}

@@ -1,0 +1,153 @@
+//! The sending packet socket and its batch.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use bytes::Bytes;
+use socket2::{Domain, Socket};
+use tframe_proto::{Packet, PacketPayload};
+
+use crate::error::{Context, Error};
+use crate::headers::{IpLayout, VirtioHeader};
+use crate::route::NextHop;
+use crate::sys;
+
+/// A batch is sent when it reaches either limit, so that a receiver can start on its first packets.
+const BATCH_PACKETS: usize = 32;
+const BATCH_BYTES: usize = 128 << 10;
+/// Limit of the bytes in the interface's queue. At the limit the device has no capacity.
+const QUEUE_BYTES: usize = 2 << 20;
+
+struct QueuedPacket {
+    address: libc::sockaddr_ll,
+    /// The part of `Sender::buffer` with the headers and, unless it is tagged, the payload.
+    range: Range<usize>,
+    tagged_payload: Bytes,
+}
+
+pub(super) struct Sender {
+    socket: Socket,
+    buffer: Vec<u8>,
+    queue: Vec<QueuedPacket>,
+    queued_bytes: usize,
+    pub(super) dropped_packets: u64,
+}
+
+impl Sender {
+    pub(super) fn open() -> Result<Self, Error> {
+        let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
+        sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
+            .and_then(|()| sys::set_send_buffer(&socket, QUEUE_BYTES))
+            .context("set up the sending packet socket")?;
+        Ok(Self {
+            socket,
+            buffer: Vec::new(),
+            queue: Vec::new(),
+            queued_bytes: 0,
+            dropped_packets: 0,
+        })
+    }
+
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn has_capacity(&mut self) -> bool {
+        if self.queue.len() < BATCH_PACKETS && self.queued_bytes < BATCH_BYTES {
+            return true;
+        }
+        self.flush();
+        self.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn queue_packet(&mut self, next_hop: &NextHop, packet: Packet<'_>) {
+        let link_header = next_hop
+            .ethernet_header
+            .as_ref()
+            .map_or(&[][..], |header| header);
+        let offload =
+            VirtioHeader::request_offload(link_header.len(), packet.headers, packet.segment_size);
+        let Some(offload) = offload.filter(|_| self.has_capacity()) else {
+            self.dropped_packets += 1;
+            return;
+        };
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(&offload.0);
+        self.buffer.extend_from_slice(link_header);
+        self.buffer.extend_from_slice(packet.headers);
+        self.queued_bytes += packet.payload.as_slice().len();
+        let tagged_payload = match packet.payload {
+            PacketPayload::Records(bytes) => {
+                self.buffer.extend_from_slice(bytes);
+                Bytes::new()
+            }
+            PacketPayload::Tagged(bytes) => bytes,
+        };
+        let ethertype = IpLayout::for_address(packet.destination).ethertype;
+        self.queue.push(QueuedPacket {
+            address: sys::build_link_address(next_hop.interface_index, ethertype),
+            range: start..self.buffer.len(),
+            tagged_payload,
+        });
+    }
+
+    /// Sends the queued packets, except those for which the socket has no room.
+    pub(super) fn flush(&mut self) {
+        while !self.queue.is_empty() {
+            let finished_count = match self.send_batch() {
+                Ok(count) => count,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(_) => {
+                    self.dropped_packets += 1;
+                    1
+                }
+            };
+            self.queue.drain(..finished_count);
+        }
+        self.buffer.clear();
+        self.queued_bytes = 0;
+    }
+
+    /// Returns the number of packets sent, or the error of the first packet.
+    fn send_batch(&mut self) -> io::Result<usize> {
+        let describe = |bytes: &[u8]| libc::iovec {
+            iov_base: bytes.as_ptr().cast_mut().cast(),
+            iov_len: bytes.len(),
+        };
+        let mut vectors = [[describe(&[]); 2]; BATCH_PACKETS];
+        // SAFETY: All zeros are a valid `mmsghdr`.
+        let mut messages: [libc::mmsghdr; BATCH_PACKETS] = unsafe { std::mem::zeroed() };
+        for ((packet, vector), message) in
+            self.queue.iter_mut().zip(&mut vectors).zip(&mut messages)
+        {
+            *vector = [
+                describe(&self.buffer[packet.range.clone()]),
+                describe(&packet.tagged_payload),
+            ];
+            message.msg_hdr.msg_name = (&raw mut packet.address).cast();
+            message.msg_hdr.msg_namelen = size_of::<libc::sockaddr_ll>() as _;
+            message.msg_hdr.msg_iov = vector.as_mut_ptr();
+            message.msg_hdr.msg_iovlen = if packet.tagged_payload.is_empty() {
+                1
+            } else {
+                2
+            };
+        }
+        let count = self.queue.len().min(BATCH_PACKETS);
+        // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
+        // the call. The kernel writes only to the messages.
+        let status = unsafe {
+            libc::sendmmsg(
+                self.socket.as_raw_fd(),
+                messages.as_mut_ptr(),
+                count as _,
+                0,
+            )
+        };
+        sys::check_status(status).map(|count| count as usize)
+    }
+}

@@ -1,0 +1,240 @@
+//! A single-producer, single-consumer queue of variable-size entries in shared memory.
+//!
+//! Positions count bytes and never wrap. An entry starts on a cache line with an [`EntryHeader`],
+//! and is contiguous: one that starts near the end of the buffer extends into an overflow area.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::RingPacket;
+use crate::headers::MAX_PACKET_BYTES;
+use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
+
+const BUFFER_BYTES: u64 = 2 << 20;
+const HEADER_BYTES: usize = size_of::<EntryHeader>();
+const MAX_ENTRY_BYTES: usize = get_entry_size(MAX_PACKET_BYTES);
+/// The positions are two cache lines apart, because processors fetch lines in pairs.
+const WRITE_POSITION_OFFSET: usize = 0;
+const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
+const BUFFER_OFFSET: usize = 4 * CACHE_LINE_BYTES;
+pub(super) const CHANNEL_BYTES: usize =
+    (BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES).next_multiple_of(4096);
+/// How far each end prefetches beyond the current entry.
+const PREFETCH_BYTES: u64 = 2048;
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct EntryHeader {
+    length: u32,
+    /// 0 for a packet that is not a burst.
+    segment_size: u16,
+    checksum_verified: u16,
+}
+
+const fn get_entry_size(packet_length: usize) -> usize {
+    (HEADER_BYTES + packet_length).next_multiple_of(CACHE_LINE_BYTES)
+}
+
+/// The memory of one channel.
+pub(super) struct Channel {
+    mapping: Arc<Mapping>,
+    offset: usize,
+}
+
+impl Channel {
+    /// `offset` must be aligned to a cache line.
+    pub(super) fn new(mapping: Arc<Mapping>, offset: usize) -> Self {
+        Self { mapping, offset }
+    }
+
+    #[inline]
+    fn get_position(&self, offset: usize) -> &AtomicU64 {
+        // SAFETY: The word is aligned, lives as long as the mapping and is only accessed atomically.
+        unsafe { AtomicU64::from_ptr(self.mapping.get_pointer(self.offset + offset, 8).cast()) }
+    }
+
+    /// Returns a pointer to `MAX_ENTRY_BYTES` bytes, aligned to a cache line.
+    #[inline]
+    fn get_entry(&self, position: u64) -> *mut u8 {
+        let index = (position % BUFFER_BYTES) as usize & !(CACHE_LINE_BYTES - 1);
+        self.mapping
+            .get_pointer(self.offset + BUFFER_OFFSET + index, MAX_ENTRY_BYTES)
+    }
+
+    /// Prefetches from `*position` to `end` and advances `*position`.
+    #[inline]
+    fn prefetch(&self, position: &mut u64, end: u64, prefetch_line: impl Fn(*const u8)) {
+        let buffer = self.get_entry(0);
+        while *position < end {
+            prefetch_line(buffer.wrapping_add((*position % BUFFER_BYTES) as usize));
+            *position += CACHE_LINE_BYTES as u64;
+        }
+    }
+}
+
+pub(super) struct Producer {
+    channel: Channel,
+    position: u64,
+    published_position: u64,
+    prefetched_position: u64,
+    /// The end of the free space when the consumer's position was last read.
+    limit: u64,
+}
+
+impl Producer {
+    pub(super) fn new(channel: Channel) -> Self {
+        let position = channel
+            .get_position(WRITE_POSITION_OFFSET)
+            .load(Ordering::Acquire);
+        Self {
+            channel,
+            position,
+            published_position: position,
+            prefetched_position: position,
+            limit: position,
+        }
+    }
+
+    /// Returns whether a packet of any size fits.
+    #[inline]
+    pub(super) fn has_capacity(&mut self) -> bool {
+        let end = self.position + MAX_ENTRY_BYTES as u64;
+        if end > self.limit {
+            self.limit = self
+                .channel
+                .get_position(READ_POSITION_OFFSET)
+                .load(Ordering::Acquire)
+                + BUFFER_BYTES;
+        }
+        end <= self.limit
+    }
+
+    #[inline]
+    pub(super) fn push(
+        &mut self,
+        parts: &[&[u8]],
+        segment_size: Option<u16>,
+        checksum_verified: bool,
+    ) -> bool {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        assert!(
+            length <= MAX_PACKET_BYTES,
+            "a packet of {length} bytes exceeds the limit of {MAX_PACKET_BYTES}"
+        );
+        if !self.has_capacity() {
+            return false;
+        }
+        let entry = self.channel.get_entry(self.position);
+        self.position += get_entry_size(length) as u64;
+        self.prefetched_position = self.prefetched_position.max(self.position);
+        let end = self.limit.min(self.position + PREFETCH_BYTES);
+        self.channel.prefetch(
+            &mut self.prefetched_position,
+            end,
+            sys::prefetch_line_for_write,
+        );
+        let header = EntryHeader {
+            length: length as u32,
+            segment_size: segment_size.unwrap_or(0),
+            checksum_verified: checksum_verified.into(),
+        };
+        // SAFETY: The entry is aligned and has room for the header and `length` bytes. The
+        // consumer has released it and does not read it before it is published.
+        unsafe {
+            entry.cast::<EntryHeader>().write(header);
+            let mut target = entry.add(HEADER_BYTES);
+            for part in parts {
+                target.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                target = target.add(part.len());
+            }
+        }
+        true
+    }
+
+    #[inline]
+    pub(super) fn count_unpublished_bytes(&self) -> u64 {
+        self.position - self.published_position
+    }
+
+    /// Makes the pushed entries visible to the consumer.
+    #[inline]
+    pub(super) fn publish(&mut self) {
+        self.published_position = self.position;
+        self.channel
+            .get_position(WRITE_POSITION_OFFSET)
+            .store(self.position, Ordering::Release);
+    }
+}
+
+pub(super) struct Consumer {
+    channel: Channel,
+    position: u64,
+    prefetched_position: u64,
+}
+
+impl Consumer {
+    pub(super) fn new(channel: Channel) -> Self {
+        let position = channel
+            .get_position(READ_POSITION_OFFSET)
+            .load(Ordering::Acquire);
+        Self {
+            channel,
+            position,
+            prefetched_position: position,
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_packets(&self) -> bool {
+        self.channel
+            .get_position(WRITE_POSITION_OFFSET)
+            .load(Ordering::Acquire)
+            != self.position
+    }
+
+    /// Passes at most `max_packets` packets to `handler`, in place, and returns their number.
+    #[inline]
+    pub(super) fn pop(
+        &mut self,
+        max_packets: usize,
+        handler: &mut impl FnMut(RingPacket<'_>),
+    ) -> usize {
+        let limit = self
+            .channel
+            .get_position(WRITE_POSITION_OFFSET)
+            .load(Ordering::Acquire);
+        // A batch of bursts ends early, so that the producer gets space back.
+        let batch_end = limit.min(self.position + BUFFER_BYTES / 8);
+        let mut packet_count = 0;
+        while self.position < batch_end && packet_count < max_packets {
+            self.prefetched_position = self.prefetched_position.max(self.position);
+            let end = limit.min(self.position + 2 * PREFETCH_BYTES);
+            self.channel
+                .prefetch(&mut self.prefetched_position, end, sys::prefetch_line);
+            let entry = self.channel.get_entry(self.position);
+            // SAFETY: The producer has published the aligned entry and does not write to it before
+            // it is released. The length is limited to the entry's room.
+            let (header, bytes) = unsafe {
+                let header = entry.cast::<EntryHeader>().read();
+                let length = MAX_PACKET_BYTES.min(header.length as usize);
+                (
+                    header,
+                    std::slice::from_raw_parts(entry.add(HEADER_BYTES), length),
+                )
+            };
+            self.position += get_entry_size(bytes.len()) as u64;
+            packet_count += 1;
+            handler(RingPacket {
+                bytes,
+                segment_size: Some(header.segment_size).filter(|&size| size != 0),
+                checksum_verified: header.checksum_verified != 0,
+            });
+        }
+        if packet_count != 0 {
+            self.channel
+                .get_position(READ_POSITION_OFFSET)
+                .store(self.position, Ordering::Release);
+        }
+        packet_count
+    }
+}

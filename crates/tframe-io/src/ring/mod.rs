@@ -1,0 +1,300 @@
+//! An emulated zero-copy NIC: packet queues in memory that processes share.
+//!
+//! A [`RingLink`] joins a host to the emulator or to another host. Bursts cross it unsegmented
+//! with their segment size. A [`Device`](crate::Device) marks its packets as verified and leaves
+//! the pseudo-header sum in their checksum field, as it would for a NIC with checksum offload.
+
+mod channel;
+mod link;
+
+use std::hash::BuildHasher;
+use std::io::{Read, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{Ordering, fence};
+
+use rustc_hash::FxBuildHasher;
+use tframe_proto::Packet;
+
+use self::channel::{Consumer, Producer};
+use self::link::LinkMemory;
+pub use self::link::RingLink;
+use crate::error::{Context, Error};
+use crate::{DeviceInfo, DeviceKind, headers};
+
+const MTU: usize = 1500;
+const BATCH_PACKETS: usize = 64;
+/// Sent bytes become visible at this count without a flush, so that the receiver works in parallel.
+const PUBLISH_BYTES: u64 = 32 << 10;
+
+/// One end of a [`RingLink`]. The two ends behave alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The host's end.
+    Host,
+    /// The end of the emulator or of the second host.
+    Network,
+}
+
+impl Side {
+    #[inline]
+    fn get_opposite(self) -> Self {
+        match self {
+            Self::Host => Self::Network,
+            Self::Network => Self::Host,
+        }
+    }
+}
+
+/// A received packet, still in the shared memory.
+#[derive(Debug)]
+pub struct RingPacket<'a> {
+    /// The IP packet.
+    pub bytes: &'a [u8],
+    /// Payload bytes per segment if the packet is a burst.
+    pub segment_size: Option<u16>,
+    /// Whether the receiver may skip the TCP checksum.
+    pub checksum_verified: bool,
+}
+
+/// One thread's queue on a [`RingLink`]. Its descriptor is for [`prepare_sleep`](Self::prepare_sleep).
+pub struct RingQueue {
+    memory: Arc<LinkMemory>,
+    side: Side,
+    index: usize,
+    producers: Vec<Producer>,
+    consumers: Vec<Consumer>,
+    next_consumer: usize,
+    /// Bit set of the queues that have been sent to since the last flush.
+    unflushed_queues: u64,
+    is_sleep_announced: bool,
+}
+
+impl RingQueue {
+    /// Opens the queues of one side of the link at `path`. A side can be open only once at a time.
+    pub fn open_all(path: &Path, side: Side) -> Result<Vec<Self>, Error> {
+        let memory =
+            Arc::new(LinkMemory::open(path, side).context(format!("open the ring link {path:?}"))?);
+        let opposite = side.get_opposite();
+        let others = 0..memory.get_queue_count(opposite);
+        let queues = (0..memory.get_queue_count(side)).map(|index| Self {
+            memory: memory.clone(),
+            side,
+            index,
+            producers: others
+                .clone()
+                .map(|other| Producer::new(memory.get_channel(side, index, other)))
+                .collect(),
+            consumers: others
+                .clone()
+                .map(|other| Consumer::new(memory.get_channel(opposite, other, index)))
+                .collect(),
+            next_consumer: 0,
+            unflushed_queues: 0,
+            is_sleep_announced: false,
+        });
+        Ok(queues.collect())
+    }
+
+    /// Copies one IP packet, the concatenation of `parts`, to `queue` of the other side. Returns
+    /// `false` if that queue is full.
+    ///
+    /// # Panics
+    /// If `queue` does not exist or the packet is longer than 65,575 bytes.
+    #[inline]
+    pub fn send(
+        &mut self,
+        queue: usize,
+        parts: &[&[u8]],
+        segment_size: Option<u16>,
+        checksum_verified: bool,
+    ) -> bool {
+        let producer = &mut self.producers[queue];
+        let is_sent = producer.push(parts, segment_size, checksum_verified);
+        if producer.count_unpublished_bytes() >= PUBLISH_BYTES {
+            producer.publish();
+        }
+        self.unflushed_queues |= 1 << queue;
+        is_sent
+    }
+
+    /// Makes the sent packets visible and wakes their receivers.
+    #[inline]
+    pub fn flush(&mut self) {
+        let unflushed_queues = std::mem::take(&mut self.unflushed_queues);
+        if unflushed_queues == 0 {
+            return;
+        }
+        let queues = (0..self.producers.len()).filter(|queue| unflushed_queues >> queue & 1 != 0);
+        queues
+            .clone()
+            .for_each(|queue| self.producers[queue].publish());
+        // With the fence in `prepare_sleep`, the receiver sees the packets or this sees its flag.
+        fence(Ordering::SeqCst);
+        let opposite = self.side.get_opposite();
+        for queue in queues {
+            let flag = self.memory.get_sleep_flag(opposite, queue);
+            if flag.load(Ordering::Relaxed) != 0 && flag.swap(0, Ordering::Relaxed) != 0 {
+                // This fails only if the pipe is full, which also wakes the receiver.
+                let _ = self.memory.get_doorbell(opposite, queue).write(&[0]);
+            }
+        }
+    }
+
+    /// Passes at most `max_packets` packets to `handler` and returns their number.
+    #[inline]
+    pub fn receive(
+        &mut self,
+        max_packets: usize,
+        mut handler: impl FnMut(RingPacket<'_>),
+    ) -> usize {
+        if std::mem::take(&mut self.is_sleep_announced) {
+            self.memory
+                .get_sleep_flag(self.side, self.index)
+                .store(0, Ordering::Relaxed);
+        }
+        let mut packet_count = 0;
+        for _ in 0..self.consumers.len() {
+            packet_count +=
+                self.consumers[self.next_consumer].pop(max_packets - packet_count, &mut handler);
+            self.next_consumer += 1;
+            if self.next_consumer == self.consumers.len() {
+                self.next_consumer = 0;
+            }
+            if packet_count == max_packets {
+                break;
+            }
+        }
+        packet_count
+    }
+
+    /// Makes the descriptor readable when the next packet arrives. Returns `false` if one is
+    /// already waiting.
+    pub fn prepare_sleep(&mut self) -> bool {
+        self.flush();
+        // This fails if the doorbell has not been rung.
+        let _ = self
+            .memory
+            .get_doorbell(self.side, self.index)
+            .read(&mut [0; 64]);
+        self.memory
+            .get_sleep_flag(self.side, self.index)
+            .store(1, Ordering::Relaxed);
+        self.is_sleep_announced = true;
+        fence(Ordering::SeqCst);
+        !self.consumers.iter().any(Consumer::has_packets)
+    }
+
+    /// Returns the queue to which the other side has steered the flow of an IP packet, if any.
+    #[inline]
+    pub fn get_steered_queue(&self, packet: &[u8]) -> Option<usize> {
+        let (source, destination) = headers::parse_flow(packet)?;
+        self.memory.get_steering(
+            self.side.get_opposite(),
+            hash_flow(source, destination.port()),
+        )
+    }
+
+    pub(crate) fn steer_flow(&self, remote: SocketAddr, local_port: u16, queue: Option<usize>) {
+        self.memory
+            .set_steering(self.side, hash_flow(remote, local_port), queue);
+    }
+}
+
+impl AsFd for RingQueue {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.memory.get_doorbell(self.side, self.index).as_fd()
+    }
+}
+
+#[inline]
+fn get_low_bits(address: IpAddr) -> u32 {
+    match address {
+        IpAddr::V4(address) => address.to_bits(),
+        IpAddr::V6(address) => address.to_bits() as u32,
+    }
+}
+
+#[inline]
+fn hash_flow(remote: SocketAddr, local_port: u16) -> u64 {
+    let ports = u64::from(remote.port()) << 16 | u64::from(local_port);
+    FxBuildHasher.hash_one(u64::from(get_low_bits(remote.ip())) << 32 | ports)
+}
+
+/// Returns the queue to which a [`Device`](crate::Device) sends a flow that is not steered: the sum
+/// of the last 32 bits of the addresses, modulo `queue_count`.
+#[inline]
+pub fn select_queue(source: IpAddr, destination: IpAddr, queue_count: usize) -> usize {
+    (get_low_bits(source).wrapping_add(get_low_bits(destination)) % queue_count as u32) as usize
+}
+
+/// A queue in the role of an engine's device.
+pub(crate) struct RingDevice {
+    pub(crate) queue: RingQueue,
+    /// Whether the last capacity check failed. Nothing signals the return of capacity.
+    is_full: bool,
+}
+
+impl RingDevice {
+    pub(crate) fn new(queue: RingQueue) -> Self {
+        Self {
+            queue,
+            is_full: false,
+        }
+    }
+
+    pub(crate) fn open_queues(
+        path: &Path,
+        side: Side,
+        engine_count: usize,
+    ) -> Result<(Vec<RingQueue>, DeviceInfo), Error> {
+        let queues = RingQueue::open_all(path, side)?;
+        if queues.len() != engine_count {
+            return Err(Error::InvalidParameter(format!(
+                "engine_count is {engine_count}, but side {side:?} of the ring link has {0} queues; use {0} engines",
+                queues.len()
+            )));
+        }
+        let info = DeviceInfo {
+            kind: DeviceKind::Ring,
+            interface: path.display().to_string(),
+            mtu: MTU,
+            max_burst_bytes: 65_535,
+            link_bits_per_second: None,
+            description: "shared-memory ring".into(),
+        };
+        Ok((queues, info))
+    }
+
+    #[inline]
+    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+        self.queue.receive(BATCH_PACKETS, |packet| {
+            handler(packet.bytes, packet.checksum_verified)
+        })
+    }
+
+    #[inline]
+    pub(crate) fn has_capacity(&mut self) -> bool {
+        self.is_full = !self.queue.producers.iter_mut().all(Producer::has_capacity);
+        !self.is_full
+    }
+
+    #[inline]
+    pub(crate) fn send_packet(&mut self, packet: &Packet<'_>) -> bool {
+        let queue = match self.queue.producers.len() {
+            1 => Some(0),
+            queue_count => self.queue.get_steered_queue(packet.headers).or_else(|| {
+                let (source, destination) = headers::parse_flow(packet.headers)?;
+                Some(select_queue(source.ip(), destination.ip(), queue_count))
+            }),
+        };
+        let parts = [packet.headers, packet.payload.as_slice()];
+        queue.is_some_and(|queue| self.queue.send(queue, &parts, packet.segment_size, true))
+    }
+
+    pub(crate) fn prepare_sleep(&mut self) -> bool {
+        !std::mem::take(&mut self.is_full) && self.queue.prepare_sleep()
+    }
+}

@@ -1,0 +1,164 @@
+//! Next hops for the packets that bypass the kernel's IP layer.
+//!
+//! Each device has a [`RouteCache`], which one resolver thread per endpoint keeps equal to the
+//! kernel's routing and neighbour tables. A packet without a known next hop goes through the
+//! kernel's IP layer instead of waiting, which also makes the kernel resolve the neighbour.
+
+mod resolver;
+
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+
+use rustc_hash::FxHashMap;
+use rustix::event::{EventfdFlags, eventfd};
+use socket2::{Domain, Socket};
+use tframe_proto::Packet;
+
+use crate::error::{Context, Error};
+use crate::headers::{self, ETHERNET_HEADER_BYTES};
+use crate::sys;
+
+/// Destinations tracked by the resolver. At this count it forgets them all.
+const MAX_DESTINATIONS: usize = 65_536;
+const MAX_QUEUED_REQUESTS: usize = 1024;
+/// Packets that wait in the kernel for neighbours that do not answer count against this.
+const KERNEL_PATH_BUFFER_BYTES: usize = 4 << 20;
+
+/// How to put a packet on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct NextHop {
+    pub(crate) interface_index: u32,
+    /// `None` on a layer-3 interface.
+    pub(crate) ethernet_header: Option<[u8; ETHERNET_HEADER_BYTES]>,
+    /// The neighbour entry is stale. The kernel verifies it when a packet next uses it.
+    is_stale: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Update {
+    Set(IpAddr, Option<NextHop>),
+    Clear,
+}
+
+/// The engines' end of the resolver thread, which exits when this is dropped.
+struct ResolverHandle {
+    requests: Option<SyncSender<IpAddr>>,
+    wake_event: Arc<OwnedFd>,
+    /// A raw IP socket, through which the kernel routes a packet.
+    kernel_path: Socket,
+}
+
+impl ResolverHandle {
+    /// Returns whether the request was queued.
+    fn request_next_hop(&self, destination: IpAddr) -> bool {
+        let is_queued = self
+            .requests
+            .as_ref()
+            .is_some_and(|requests| requests.try_send(destination).is_ok());
+        self.wake_thread();
+        is_queued
+    }
+
+    fn wake_thread(&self) {
+        // This fails only if the counter is at its maximum, which also wakes the thread.
+        let _ = rustix::io::write(&self.wake_event, &1_u64.to_ne_bytes());
+    }
+}
+
+impl Drop for ResolverHandle {
+    fn drop(&mut self) {
+        self.requests = None;
+        self.wake_thread();
+    }
+}
+
+/// One device's copy of the next hops. No method blocks.
+pub(crate) struct RouteCache {
+    next_hops: FxHashMap<IpAddr, Option<NextHop>>,
+    updates: Receiver<Update>,
+    resolver: Arc<ResolverHandle>,
+    source: SocketAddr,
+    segment_buffer: Vec<u8>,
+}
+
+impl RouteCache {
+    /// Starts a resolver for packets from `source` and returns `count` caches that it serves.
+    pub(crate) fn create_group(source: SocketAddr, count: usize) -> Result<Vec<Self>, Error> {
+        let kernel_path = sys::open_raw_socket(Domain::for_address(source), libc::IPPROTO_RAW)?;
+        let mut local = source;
+        local.set_port(0);
+        kernel_path
+            .bind(&local.into())
+            .and_then(|()| sys::set_send_buffer(&kernel_path, KERNEL_PATH_BUFFER_BYTES))
+            .context(format!("bind a raw socket to {}", source.ip()))?;
+        let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let wake_event = Arc::new(wake_event.context("create an eventfd")?);
+        let (request_sender, requests) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
+        let (subscribers, updates): (_, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
+        resolver::start_thread(source, requests, wake_event.clone(), subscribers)
+            .context("start the route resolver")?;
+        let resolver = Arc::new(ResolverHandle {
+            requests: Some(request_sender),
+            wake_event,
+            kernel_path,
+        });
+        let caches = updates.into_iter().map(|updates| Self {
+            next_hops: FxHashMap::default(),
+            updates,
+            resolver: resolver.clone(),
+            source,
+            segment_buffer: Vec::new(),
+        });
+        Ok(caches.collect())
+    }
+
+    /// Applies what the resolver has published.
+    #[inline]
+    pub(crate) fn apply_updates(&mut self) {
+        while let Ok(update) = self.updates.try_recv() {
+            match update {
+                Update::Set(destination, next_hop) => {
+                    self.next_hops.insert(destination, next_hop);
+                }
+                Update::Clear => self.next_hops.clear(),
+            }
+        }
+    }
+
+    /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
+    #[inline]
+    pub(crate) fn find_next_hop(&mut self, packet: &Packet<'_>) -> Option<NextHop> {
+        let Some(entry) = self.next_hops.get_mut(&packet.destination) else {
+            if self.resolver.request_next_hop(packet.destination) {
+                self.next_hops.insert(packet.destination, None);
+            }
+            return None;
+        };
+        let next_hop = entry.as_mut()?;
+        if next_hop.is_stale && packet.segment_size.is_none() {
+            next_hop.is_stale = false;
+            return None;
+        }
+        Some(*next_hop)
+    }
+
+    /// Sends `packet` through the kernel's IP layer. Returns whether all of it was accepted.
+    #[cold]
+    pub(crate) fn send_through_kernel(&mut self, packet: &Packet<'_>) -> bool {
+        // A copy of the source keeps the scope of a link-local address.
+        let mut destination = self.source;
+        destination.set_ip(packet.destination);
+        destination.set_port(0);
+        let mut is_sent = true;
+        headers::segment_packet(packet, &mut self.segment_buffer, |segment| {
+            is_sent &= self
+                .resolver
+                .kernel_path
+                .send_to(segment, &destination.into())
+                .is_ok();
+        });
+        is_sent
+    }
+}

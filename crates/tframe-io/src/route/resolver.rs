@@ -1,0 +1,321 @@
+//! The thread that follows the kernel's interfaces, routes and neighbours.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::time::Duration;
+
+use netlink_packet_core::NetlinkPayload;
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::link::LinkFlags;
+use netlink_packet_route::neighbour::{
+    NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
+};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
+};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::{MAX_DESTINATIONS, NextHop, Update};
+use crate::headers::IpLayout;
+use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
+use crate::netlink::{self, Netlink};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An interface index and the address of a neighbour on that interface.
+type NeighbourKey = (u32, IpAddr);
+
+#[derive(Clone, Copy)]
+struct Neighbour {
+    hardware_address: [u8; 6],
+    is_stale: bool,
+}
+
+struct Resolver {
+    source: SocketAddr,
+    netlink: Netlink,
+    notifications: netlink_sys::Socket,
+    subscribers: Vec<Sender<Update>>,
+    interfaces: Vec<Interface>,
+    neighbours: HashMap<NeighbourKey, Neighbour>,
+    /// `None` for a destination that has no route, or a route that only the kernel can use.
+    routes: HashMap<IpAddr, Option<NeighbourKey>>,
+    is_outdated: bool,
+}
+
+/// Starts the thread in the caller's network namespace. It exits when `requests` is disconnected.
+pub(super) fn start_thread(
+    source: SocketAddr,
+    requests: Receiver<IpAddr>,
+    wake_event: Arc<OwnedFd>,
+    subscribers: Vec<Sender<Update>>,
+) -> io::Result<()> {
+    let notifications = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
+    notifications.bind_auto()?;
+    notifications.set_nonblocking(true)?;
+    let [route_group, rule_group] = match source {
+        SocketAddr::V4(_) => [libc::RTNLGRP_IPV4_ROUTE, libc::RTNLGRP_IPV4_RULE],
+        SocketAddr::V6(_) => [libc::RTNLGRP_IPV6_ROUTE, libc::RTNLGRP_IPV6_RULE],
+    };
+    for group in [
+        libc::RTNLGRP_LINK,
+        libc::RTNLGRP_NEIGH,
+        libc::RTNLGRP_NEXTHOP,
+        route_group,
+        rule_group,
+    ] {
+        notifications.add_membership(group)?;
+    }
+    let mut resolver = Resolver {
+        source,
+        netlink: Netlink::open()?,
+        notifications,
+        subscribers,
+        interfaces: Vec::new(),
+        neighbours: HashMap::new(),
+        routes: HashMap::new(),
+        is_outdated: false,
+    };
+    resolver.reload_tables()?;
+    let thread = std::thread::Builder::new().name("tframe-routes".into());
+    thread
+        .spawn(move || resolver.run(&requests, &wake_event))
+        .map(drop)
+}
+
+impl Resolver {
+    fn run(mut self, requests: &Receiver<IpAddr>, wake_event: &OwnedFd) {
+        // Reading the tables needs no capability, and the application cannot drop this thread's.
+        let _ = crate::drop_capabilities();
+        loop {
+            let _ = rustix::io::read(wake_event, &mut [0; 8]);
+            self.read_notifications();
+            if self.is_outdated {
+                self.is_outdated = self.reload_tables().is_err();
+            }
+            loop {
+                match requests.try_recv() {
+                    Ok(destination) => self.track_destination(destination),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => return,
+                }
+            }
+            let retry_timeout = RETRY_INTERVAL.try_into().ok().filter(|_| self.is_outdated);
+            let mut descriptors = [
+                PollFd::new(wake_event, PollFlags::IN),
+                PollFd::new(&self.notifications, PollFlags::IN),
+            ];
+            let _ = poll(&mut descriptors, retry_timeout.as_ref());
+        }
+    }
+
+    fn read_notifications(&mut self) {
+        loop {
+            let datagram = match self.notifications.recv_from_full() {
+                Ok((datagram, _)) => datagram,
+                Err(error) => {
+                    // Any other error means that notifications were lost.
+                    if error.kind() != io::ErrorKind::WouldBlock {
+                        self.is_outdated = true;
+                    }
+                    if error.raw_os_error() == Some(libc::ENOBUFS) {
+                        continue;
+                    }
+                    return;
+                }
+            };
+            for payload in netlink::parse_messages(&datagram) {
+                match payload {
+                    Some(NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewNeighbour(
+                        message,
+                    ))) => {
+                        self.update_neighbour(&message, true);
+                    }
+                    Some(NetlinkPayload::InnerMessage(RouteNetlinkMessage::DelNeighbour(
+                        message,
+                    ))) => {
+                        self.update_neighbour(&message, false);
+                    }
+                    _ => self.is_outdated = true,
+                }
+            }
+        }
+    }
+
+    fn update_neighbour(&mut self, message: &NeighbourMessage, exists: bool) {
+        let Some((key, neighbour)) = parse_neighbour(message) else {
+            return;
+        };
+        match neighbour.filter(|_| exists) {
+            Some(neighbour) => self.neighbours.insert(key, neighbour),
+            None => self.neighbours.remove(&key),
+        };
+        for (&destination, &route) in &self.routes {
+            if route == Some(key) {
+                self.publish(Update::Set(destination, self.build_next_hop(route)));
+            }
+        }
+    }
+
+    /// Reads all tables again and publishes the next hops that have changed.
+    fn reload_tables(&mut self) -> io::Result<()> {
+        let interfaces = Interface::dump(&self.netlink)?;
+        let neighbours = self.netlink.dump(RouteNetlinkMessage::GetNeighbour(
+            NeighbourMessage::default(),
+        ))?;
+        let previous: Vec<_> = self
+            .routes
+            .iter()
+            .map(|(&destination, &route)| (destination, self.build_next_hop(route)))
+            .collect();
+        self.interfaces = interfaces;
+        self.neighbours.clear();
+        for reply in &neighbours {
+            if let RouteNetlinkMessage::NewNeighbour(message) = reply
+                && let Some((key, Some(neighbour))) = parse_neighbour(message)
+            {
+                self.neighbours.insert(key, neighbour);
+            }
+        }
+        for (destination, previous_next_hop) in previous {
+            let next_hop = self.resolve_destination(destination);
+            if next_hop != previous_next_hop {
+                self.publish(Update::Set(destination, next_hop));
+            }
+        }
+        Ok(())
+    }
+
+    fn track_destination(&mut self, destination: IpAddr) {
+        if self.routes.len() >= MAX_DESTINATIONS {
+            self.routes.clear();
+            self.publish(Update::Clear);
+        }
+        let next_hop = self.resolve_destination(destination);
+        self.publish(Update::Set(destination, next_hop));
+    }
+
+    fn resolve_destination(&mut self, destination: IpAddr) -> Option<NextHop> {
+        let route = self.query_route(destination);
+        self.routes.insert(destination, route);
+        self.build_next_hop(route)
+    }
+
+    fn publish(&self, update: Update) {
+        for subscriber in &self.subscribers {
+            // This fails if the device has been closed.
+            let _ = subscriber.send(update);
+        }
+    }
+
+    fn query_route(&self, destination: IpAddr) -> Option<NeighbourKey> {
+        let mut query = RouteMessage::default();
+        let prefix_length = if destination.is_ipv4() { 32 } else { 128 };
+        query.header.address_family = netlink::get_family(destination);
+        query.header.destination_prefix_length = prefix_length;
+        query.header.source_prefix_length = prefix_length;
+        query.attributes = vec![
+            RouteAttribute::Destination(destination.into()),
+            RouteAttribute::Source(self.source.ip().into()),
+        ];
+        if let SocketAddr::V6(source) = self.source {
+            query
+                .attributes
+                .push(RouteAttribute::Oif(source.scope_id()));
+        }
+        let mut replies = self
+            .netlink
+            .request(RouteNetlinkMessage::GetRoute(query), 0)
+            .ok()?;
+        let RouteNetlinkMessage::NewRoute(route) = replies.pop()? else {
+            return None;
+        };
+        match route.header.kind {
+            RouteType::Local => return Some((LOOPBACK_INDEX, destination)),
+            RouteType::Unicast => {}
+            _ => return None,
+        }
+        let (mut interface_index, mut neighbour) = (None, destination);
+        for attribute in route.attributes {
+            match attribute {
+                RouteAttribute::Oif(index) => interface_index = Some(index),
+                RouteAttribute::Gateway(RouteAddress::Inet(gateway)) => neighbour = gateway.into(),
+                RouteAttribute::Gateway(RouteAddress::Inet6(gateway))
+                | RouteAttribute::Via(RouteVia::Inet6(gateway)) => {
+                    neighbour = gateway.into();
+                }
+                RouteAttribute::EncapType(_) => return None,
+                _ => {}
+            }
+        }
+        Some((interface_index?, neighbour))
+    }
+
+    fn build_next_hop(&self, route: Option<NeighbourKey>) -> Option<NextHop> {
+        let key @ (interface_index, _) = route?;
+        let interface = self
+            .interfaces
+            .iter()
+            .find(|interface| interface.index == interface_index)?;
+        let own_address = match interface.link_layer {
+            LinkLayer::Ethernet(address) => address,
+            LinkLayer::Ip => {
+                return Some(NextHop {
+                    interface_index,
+                    ethernet_header: None,
+                    is_stale: false,
+                });
+            }
+            LinkLayer::Unsupported => return None,
+        };
+        // Without ARP the kernel addresses frames to the interface itself.
+        let implicit = Some(Neighbour {
+            hardware_address: own_address,
+            is_stale: false,
+        })
+        .filter(|_| {
+            interface
+                .flags
+                .intersects(LinkFlags::NoArp | LinkFlags::Loopback)
+        });
+        let neighbour = self.neighbours.get(&key).copied().or(implicit)?;
+        let ethertype = IpLayout::for_address(self.source.ip())
+            .ethertype
+            .to_be_bytes();
+        let header = [&neighbour.hardware_address[..], &own_address, &ethertype].concat();
+        Some(NextHop {
+            interface_index,
+            ethernet_header: header.try_into().ok(),
+            is_stale: neighbour.is_stale,
+        })
+    }
+}
+
+/// Returns the key of an IP neighbour, and its entry if the hardware address is known.
+fn parse_neighbour(message: &NeighbourMessage) -> Option<(NeighbourKey, Option<Neighbour>)> {
+    let (mut address, mut hardware_address) = (None, None);
+    for attribute in &message.attributes {
+        match attribute {
+            NeighbourAttribute::Destination(NeighbourAddress::Inet(value)) => {
+                address = Some((*value).into())
+            }
+            NeighbourAttribute::Destination(NeighbourAddress::Inet6(value)) => {
+                address = Some((*value).into())
+            }
+            NeighbourAttribute::LinkLayerAddress(bytes) => {
+                hardware_address = bytes[..].try_into().ok()
+            }
+            _ => {}
+        }
+    }
+    let is_stale = message.header.state.contains(NeighbourState::Stale);
+    let neighbour = hardware_address.map(|hardware_address| Neighbour {
+        hardware_address,
+        is_stale,
+    });
+    Some(((message.header.ifindex, address?), neighbour))
+}

@@ -1,0 +1,192 @@
+//! Wrappers of the system calls and instructions that `rustix` and `socket2` lack.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::ptr::{self, NonNull};
+
+use libc::c_int;
+use rustix::mm::{MapFlags, ProtFlags};
+use socket2::{Domain, Protocol, SockAddr, SockAddrStorage, Socket, Type};
+
+use crate::error::{Context, Error};
+
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+
+/// Converts the C convention of -1 and `errno`.
+pub(crate) fn check_status(status: c_int) -> io::Result<c_int> {
+    if status < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(status)
+    }
+}
+
+/// Sets a socket option. The kernel must not write through pointers in `value`.
+pub(crate) fn set_option<T>(
+    socket: impl AsFd,
+    level: c_int,
+    name: c_int,
+    value: T,
+) -> io::Result<()> {
+    let descriptor = socket.as_fd().as_raw_fd();
+    // SAFETY: The kernel reads at most `size_of::<T>()` bytes of `value`.
+    let status = unsafe {
+        libc::setsockopt(
+            descriptor,
+            level,
+            name,
+            (&raw const value).cast(),
+            size_of::<T>() as _,
+        )
+    };
+    check_status(status).map(drop)
+}
+
+/// Reads a socket option.
+///
+/// # Safety
+/// Every bit pattern must be a valid `T`.
+pub(crate) unsafe fn get_option<T>(socket: impl AsFd, level: c_int, name: c_int) -> io::Result<T> {
+    let descriptor = socket.as_fd().as_raw_fd();
+    let mut length = size_of::<T>() as libc::socklen_t;
+    // SAFETY: The kernel writes at most `length` bytes, and any bytes are a valid `T`.
+    unsafe {
+        let mut value: T = std::mem::zeroed();
+        check_status(libc::getsockopt(
+            descriptor,
+            level,
+            name,
+            (&raw mut value).cast(),
+            &mut length,
+        ))?;
+        Ok(value)
+    }
+}
+
+/// Limits a socket's receive buffer to `bytes`. Without `CAP_NET_ADMIN` the kernel also limits it
+/// to twice `net.core.rmem_max`.
+pub(crate) fn set_receive_buffer(socket: impl AsFd, bytes: usize) -> io::Result<()> {
+    set_buffer(socket, [libc::SO_RCVBUFFORCE, libc::SO_RCVBUF], bytes)
+}
+
+/// Like [`set_receive_buffer`], for the send buffer and `net.core.wmem_max`.
+pub(crate) fn set_send_buffer(socket: impl AsFd, bytes: usize) -> io::Result<()> {
+    set_buffer(socket, [libc::SO_SNDBUFFORCE, libc::SO_SNDBUF], bytes)
+}
+
+fn set_buffer(socket: impl AsFd, [forced, limited]: [c_int; 2], bytes: usize) -> io::Result<()> {
+    // The kernel doubles the value.
+    let value = (bytes / 2) as c_int;
+    set_option(&socket, libc::SOL_SOCKET, forced, value)
+        .or_else(|_| set_option(&socket, libc::SOL_SOCKET, limited, value))
+}
+
+/// Opens a non-blocking socket of a kind that needs `CAP_NET_RAW`.
+pub(crate) fn open_raw_socket(domain: Domain, protocol: c_int) -> Result<Socket, Error> {
+    match Socket::new(
+        domain,
+        Type::RAW.nonblocking(),
+        Some(Protocol::from(protocol)),
+    ) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Err(Error::MissingCapability)
+        }
+        result => result.context("open a raw socket"),
+    }
+}
+
+/// Returns the packet-socket address of an interface. Index 0 stands for all interfaces.
+pub(crate) fn build_link_address(interface_index: u32, ethertype: u16) -> libc::sockaddr_ll {
+    libc::sockaddr_ll {
+        sll_family: libc::AF_PACKET as u16,
+        sll_protocol: ethertype.to_be(),
+        sll_ifindex: interface_index as c_int,
+        sll_hatype: 0,
+        sll_pkttype: 0,
+        sll_halen: 0,
+        sll_addr: [0; 8],
+    }
+}
+
+/// Makes a packet socket receive all incoming packets of an interface.
+pub(crate) fn bind_packet_socket(socket: &Socket, interface_index: u32) -> io::Result<()> {
+    set_option(socket, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, 1)?;
+    let mut storage = SockAddrStorage::zeroed();
+    // SAFETY: The storage holds a complete `sockaddr_ll`, and the length is that of the type.
+    let address = unsafe {
+        *storage.view_as() = build_link_address(interface_index, libc::ETH_P_ALL as u16);
+        SockAddr::new(storage, size_of::<libc::sockaddr_ll>() as _)
+    };
+    socket.bind(&address)
+}
+
+/// Readable and writable memory that is shared with the kernel or with other processes.
+#[derive(Debug)]
+pub(crate) struct Mapping {
+    start: NonNull<u8>,
+    length: usize,
+}
+
+// SAFETY: A mapping only hands out raw pointers, whose users synchronize their accesses.
+unsafe impl Send for Mapping {}
+// SAFETY: As for `Send`.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// Maps `length` bytes of a file or socket.
+    pub(crate) fn map_shared(file: impl AsFd, offset: u64, length: usize) -> io::Result<Self> {
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::SHARED | MapFlags::POPULATE;
+        // SAFETY: The kernel chooses the address, so no existing memory is replaced.
+        let start =
+            unsafe { rustix::mm::mmap(ptr::null_mut(), length, protection, flags, file, offset)? };
+        let start = NonNull::new(start.cast()).expect("mmap does not return address 0");
+        Ok(Self { start, length })
+    }
+
+    /// Returns a pointer to `length` bytes at `offset`. Panics unless they are inside the mapping.
+    #[inline]
+    pub(crate) fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
+        assert!(offset <= self.length && length <= self.length - offset);
+        self.start.as_ptr().wrapping_add(offset)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: The range is this mapping, and its users hold it while they use its pointers.
+        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), self.length) };
+    }
+}
+
+/// Starts loading `bytes` into the cache.
+#[inline]
+pub fn prefetch(bytes: &[u8]) {
+    for line in bytes.chunks(CACHE_LINE_BYTES) {
+        prefetch_line(line.as_ptr());
+    }
+}
+
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline]
+pub(crate) fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch does not fault and has no visible effect.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+/// Like [`prefetch_line`], and takes the line from other cores' caches.
+#[inline]
+pub(crate) fn prefetch_line_for_write(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch does not fault and has no visible effect.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

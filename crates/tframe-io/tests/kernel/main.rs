@@ -1,0 +1,7 @@
+//! Tests against the real kernel. Each one runs in its own network namespace.
+
+mod packet;
+mod ports;
+mod ring;
+mod routes;
+mod support;

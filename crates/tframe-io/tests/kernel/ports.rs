@@ -1,0 +1,207 @@
+//! Port reservation and fallback streams.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use tframe_io::lab::{self, TunQueue};
+use tframe_io::{Error, Ports, limit_stream_window, reset_stream};
+use tframe_proto::wire::SYN_WINDOW;
+
+use crate::support::*;
+
+fn accept_blocking(ports: &Ports) -> (TcpStream, SocketAddr) {
+    let (stream, remote) = wait_until(|| ports.accept_stream().unwrap());
+    stream.set_nonblocking(false).unwrap();
+    (stream, remote)
+}
+
+fn disable_kernel_option(name: &str) {
+    std::fs::write(format!("/proc/sys/net/ipv4/{name}"), "0").unwrap();
+}
+
+#[test]
+fn kernel_does_not_answer_framed_packets() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    let mut receiver = Host::open(IPV4[0]);
+    let mut sender = peer.run(|| Host::open(IPV4[1])).unwrap();
+    for port in [receiver.address.port(), receiver.ports.get_dial_ports()[0]] {
+        let destination = (receiver.address.ip(), port).into();
+        let create = |length, window, [syn, ack, psh, fin, rst]: [u8; 5]| {
+            Segment::new(sender.address, destination, length).with_header(|header| {
+                header.window_size = window;
+                [header.syn, header.ack, header.psh, header.fin, header.rst] =
+                    [syn, ack, psh, fin, rst].map(|flag| flag == 1);
+            })
+        };
+        for segment in [
+            create(0, SYN_WINDOW, [1, 0, 0, 0, 0]),
+            create(0, 1000, [1, 0, 1, 0, 0]),
+            create(0, SYN_WINDOW, [1, 1, 1, 0, 0]),
+            create(0, 0x8000, [0, 1, 1, 0, 0]),
+            create(0, 0x8000, [0, 1, 1, 1, 0]),
+            create(1, 0x8000, [0, 1, 0, 0, 0]),
+            create(1400, 0x9001, [0, 1, 0, 0, 0]),
+            create(1400, 100, [0, 1, 1, 0, 0]),
+            create(0, 0, [0, 0, 0, 0, 1]),
+        ] {
+            segment.send(&mut sender.device, None);
+            assert_eq!(receive_segments(&mut receiver.device), [segment]);
+        }
+    }
+    // The kernel does answer on a port that is not reserved, which also orders the check.
+    Segment::new(sender.address, (receiver.address.ip(), 9).into(), 1)
+        .send(&mut sender.device, None);
+    let answers = receive_segments(&mut sender.device);
+    assert!(
+        matches!(&answers[..], [answer] if answer.header.rst && answer.source.port() == 9),
+        "{answers:?}"
+    );
+    assert_eq!(read_kernel_counter("Tcp:", "OutSegs"), 1);
+}
+
+/// Transfers data both ways between two endpoints and returns the largest window field seen.
+fn transfer_over_fallback(disabled_options: &[&str]) -> u16 {
+    let peer = create_link(IPV4, 1500);
+    disabled_options
+        .iter()
+        .for_each(|name| disable_kernel_option(name));
+    let server = Host::open(IPV4[0]);
+    let client = peer.run(|| Host::open(IPV4[1])).unwrap();
+    let captures = [
+        TunQueue::open_packet_socket("eth0").unwrap(),
+        peer.run(|| TunQueue::open_packet_socket("eth0"))
+            .unwrap()
+            .unwrap(),
+    ];
+    let dial_port = client.ports.get_dial_ports()[0];
+    let connect = || {
+        peer.run(|| client.ports.connect_stream(server.address, Some(dial_port)))
+            .unwrap()
+            .unwrap()
+    };
+    let mut outgoing = connect();
+    let (mut incoming, remote) = accept_blocking(&server.ports);
+    assert_eq!(remote.port(), dial_port);
+    outgoing.set_nonblocking(false).unwrap();
+    incoming.write_all(b"a").unwrap();
+    outgoing.read_exact(&mut [0]).unwrap();
+    limit_stream_window(&outgoing).unwrap();
+
+    let payload = generate_payload(200_000);
+    let (mut buffer, mut largest_window) = (vec![0; 200_000], 0);
+    for index in 0..100 {
+        let (mut writer, mut reader) = if index % 2 == 0 {
+            (&outgoing, &incoming)
+        } else {
+            (&incoming, &outgoing)
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| writer.write_all(&payload).unwrap());
+            reader.read_exact(&mut buffer).unwrap();
+        });
+        assert!(buffer == payload);
+        for capture in &captures {
+            while let Some(packet) = capture.receive(&mut buffer).unwrap() {
+                if buffer[12..14] == [8, 0] {
+                    let header = Segment::decode(&buffer[14..packet.length], true).header;
+                    largest_window =
+                        largest_window.max(if header.syn { 0 } else { header.window_size });
+                }
+            }
+        }
+    }
+    // The 4-tuple is in use, so another connection takes another port.
+    assert_ne!(connect().local_addr().unwrap().port(), dial_port);
+    reset_stream(outgoing);
+    assert_eq!(
+        incoming.read(&mut [0]).unwrap_err().kind(),
+        ErrorKind::ConnectionReset
+    );
+    assert_eq!(connect().local_addr().unwrap().port(), dial_port);
+    largest_window
+}
+
+#[test]
+fn fallback_window_does_not_look_like_a_tag() {
+    if lab::isolate_test() {
+        assert!((1..32_768).contains(&transfer_over_fallback(&[])));
+    }
+}
+
+#[test]
+fn fallback_works_without_tcp_options() {
+    if lab::isolate_test() {
+        assert!((1..32_768).contains(&transfer_over_fallback(&[
+            "tcp_timestamps",
+            "tcp_window_scaling"
+        ])));
+    }
+}
+
+#[test]
+fn health_checks_succeed_and_restart_is_immediate() {
+    if !lab::isolate_test() {
+        return;
+    }
+    for address in ["127.0.0.1:7000", "[::1]:7000", "127.0.0.1:7000"] {
+        let address = address.parse().unwrap();
+        let ports = Ports::reserve(address, 4).unwrap();
+        let mut check = TcpStream::connect_timeout(&address, TIMEOUT).unwrap();
+        // Closing first leaves a connection in TIME_WAIT on the port.
+        drop(accept_blocking(&ports));
+        assert_eq!(check.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+#[test]
+fn errors_name_the_cause() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let reserve = |address: &str| Ports::reserve(address.parse().unwrap(), 1);
+    let ports = reserve("127.0.0.1:7000").unwrap();
+    assert!(matches!(
+        reserve("127.0.0.1:7000"),
+        Err(Error::PortInUse(_))
+    ));
+    assert!(matches!(
+        reserve(&format!("127.0.0.1:{}", ports.get_dial_ports()[0])),
+        Err(Error::PortInUse(_))
+    ));
+    assert!(matches!(
+        reserve("10.0.0.1:7000"),
+        Err(Error::AddressNotLocal(_))
+    ));
+    assert!(matches!(
+        reserve("0.0.0.0:7001"),
+        Err(Error::AddressNotUnicast(_))
+    ));
+    tframe_io::drop_capabilities().unwrap();
+    assert!(matches!(
+        reserve("127.0.0.1:80"),
+        Err(Error::PrivilegedPort(_))
+    ));
+    let mut refused = ports
+        .connect_stream("127.0.0.1:7002".parse().unwrap(), None)
+        .unwrap();
+    wait_until(|| {
+        (refused.read(&mut [0]).unwrap_err().kind() == ErrorKind::ConnectionRefused).then_some(())
+    });
+}
+
+#[test]
+fn baseline_counters_match_the_transfer() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let ports = Ports::reserve("127.0.0.1:0".parse().unwrap(), 0).unwrap();
+    let mut client = TcpStream::connect(ports.get_address()).unwrap();
+    let (mut server, _) = accept_blocking(&ports);
+    client.write_all(&[0; 1234]).unwrap();
+    server.read_exact(&mut [0; 1234]).unwrap();
+    let (sent_bytes, retransmitted_bytes) = lab::get_tcp_byte_counts(&client).unwrap();
+    assert_eq!(sent_bytes - retransmitted_bytes, 1234);
+}
