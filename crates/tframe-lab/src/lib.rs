@@ -1,5 +1,6 @@
 //! Emulator, simulator, workloads and baselines for tframe.
 pub mod transport;
 
+pub mod rate;
 pub mod report;
 pub mod workload;

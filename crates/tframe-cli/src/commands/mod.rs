@@ -3,6 +3,7 @@
 
 mod fleet;
 mod pipe;
+mod rate;
 
 /// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
 macro_rules! declare_commands {
@@ -27,4 +28,5 @@ macro_rules! declare_commands {
 declare_commands! {
     Pipe => pipe,
     Fleet => fleet,
+    Rate => rate,
 }

@@ -152,7 +152,7 @@ pub struct TransportStats {
     pub connected_peers: usize,
     /// Peers of `framed` that are on kernel TCP.
     pub fallback_sessions: usize,
-    /// Packets on the wire, after segmentation.
+    /// Packets on the wire, after segmentation. The TCP baselines leave it at 0.
     pub packets_sent: u64,
     /// Transport payload bytes sent, with retransmissions.
     pub bytes_sent: u64,

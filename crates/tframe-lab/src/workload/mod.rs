@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use application::{Application, Outgoing, Received};
 pub use payload::Body;
+pub(crate) use payload::get_expected_content;
 pub use profile::WorkloadName;
 pub use trace::{Trace, TraceRow};
 

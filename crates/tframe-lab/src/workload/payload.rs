@@ -117,6 +117,6 @@ pub(super) fn read_fingerprint(data: &[u8]) -> u16 {
 }
 
 /// Returns the unlabelled message with this fingerprint, cut at [`MAX_MESSAGE_BYTES`].
-pub(super) fn get_expected_content(fingerprint: u16, length: u32) -> &'static [u8] {
+pub(crate) fn get_expected_content(fingerprint: u16, length: u32) -> &'static [u8] {
     &PATTERN[usize::from(fingerprint) * 8..][..length.min(MAX_MESSAGE_BYTES) as usize]
 }

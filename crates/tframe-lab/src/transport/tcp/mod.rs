@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use socket2::{Domain, Socket, Type};
+use tframe_io::lab::get_tcp_byte_counts;
 
 use self::framing::{FrameKind, Header, Hello, Reader, Writer};
 use self::tuning::{SHORT_CHANNEL, Tuning};
@@ -497,9 +498,16 @@ impl Transport for TcpTransport {
             let mut channels = self.pairs[*key].channels.iter();
             channels.all(|channel| channel.is_established && !channel.is_closing)
         };
-        TransportStats {
+        let mut totals = TransportStats {
             connected_peers: self.routes.list_connections().filter(is_connected).count(),
             ..TransportStats::default()
+        };
+        let channels = self.pairs.values().flat_map(|pair| &pair.channels);
+        for (socket, _) in channels.filter_map(|channel| channel.socket.as_ref()) {
+            let (sent, retransmitted) = get_tcp_byte_counts(socket).unwrap_or_default();
+            totals.bytes_sent += sent;
+            totals.bytes_retransmitted += retransmitted;
         }
+        totals
     }
 }

@@ -1,0 +1,245 @@
+//! The closed loop of one application thread: which call is next, and the check of its reply.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use tframe::{FailureReason, Nanos};
+
+use super::SizeRange;
+use crate::report::Distribution;
+use crate::workload::get_expected_content;
+
+/// Payloads start at one of this many offsets of the pattern, which keeps short ones in the cache.
+const FINGERPRINT_COUNT: u16 = 512;
+/// One call in this many enters the round-trip histogram.
+const SAMPLING_INTERVAL: u64 = 7;
+
+/// One outstanding call of a peer.
+struct Slot {
+    peer: SocketAddr,
+    /// Counts the slot's calls. It is part of the tag, so a second reply to a call is detected.
+    sequence: u32,
+    request: &'static [u8],
+    start_time: Nanos,
+}
+
+pub(super) struct Request {
+    pub peer: SocketAddr,
+    pub payload: Bytes,
+    pub tag: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Totals {
+    /// Calls completed in all.
+    pub call_count: u64,
+    /// Calls completed in the measured interval, and the bytes of their requests.
+    pub measured_calls: u64,
+    pub measured_bytes: u64,
+    pub round_trips: Distribution,
+    /// Measured time during which a polling thread had nothing to do.
+    pub idle_ns: Nanos,
+}
+
+impl Totals {
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.call_count += other.call_count;
+        self.measured_calls += other.measured_calls;
+        self.measured_bytes += other.measured_bytes;
+        self.round_trips.merge(&other.round_trips);
+        self.idle_ns += other.idle_ns;
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Plan {
+    pub depth: u32,
+    pub sizes: SizeRange,
+    /// Limit on outstanding calls. Peers take turns if it is below peers × depth.
+    pub max_outstanding: usize,
+    /// The measured interval; no call starts after its end. With `None`, each slot calls once.
+    pub interval: Option<Range<Nanos>>,
+}
+
+pub(super) struct CallLoop {
+    plan: Plan,
+    slots: Vec<Slot>,
+    ready: VecDeque<u32>,
+    outstanding_count: usize,
+    random: fastrand::Rng,
+    pub totals: Totals,
+}
+
+impl CallLoop {
+    pub(super) fn new(peers: &[SocketAddr], plan: Plan) -> Self {
+        let create_slot = |&peer| Slot {
+            peer,
+            sequence: 0,
+            request: &[],
+            start_time: 0,
+        };
+        let slots: Vec<_> = (0..plan.depth)
+            .flat_map(|_| peers.iter().map(create_slot))
+            .collect();
+        Self {
+            plan,
+            ready: (0..slots.len() as u32).collect(),
+            slots,
+            outstanding_count: 0,
+            random: fastrand::Rng::new(),
+            totals: Totals::default(),
+        }
+    }
+
+    /// Returns how many calls can be outstanding at once.
+    pub(super) fn get_concurrency(&self) -> usize {
+        self.slots.len().min(self.plan.max_outstanding)
+    }
+
+    #[inline]
+    pub(super) fn is_measuring(&self, now: Nanos) -> bool {
+        self.plan
+            .interval
+            .as_ref()
+            .is_some_and(|interval| interval.contains(&now))
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.outstanding_count == 0 && self.ready.is_empty()
+    }
+
+    /// Returns the next request, if one is due.
+    #[inline]
+    pub(super) fn start_call(&mut self, now: Nanos) -> Option<Request> {
+        if self
+            .plan
+            .interval
+            .as_ref()
+            .is_some_and(|interval| now >= interval.end)
+        {
+            self.ready.clear();
+        }
+        if self.outstanding_count >= self.plan.max_outstanding {
+            return None;
+        }
+        let index = self.ready.pop_front()?;
+        self.outstanding_count += 1;
+        let slot = &mut self.slots[index as usize];
+        let SizeRange { min, max } = self.plan.sizes;
+        let bits = self.random.u64(..);
+        let length = min + (((bits >> 32) * u64::from(max - min + 1)) >> 32) as u32;
+        slot.request = get_expected_content(bits as u16 % FINGERPRINT_COUNT, length);
+        slot.start_time = now;
+        Some(Request {
+            peer: slot.peer,
+            payload: Bytes::from_static(slot.request),
+            tag: u64::from(slot.sequence) << 32 | u64::from(index),
+        })
+    }
+
+    /// Takes back a request that the transport refused for backpressure.
+    pub(super) fn defer_call(&mut self, tag: u64) {
+        self.outstanding_count -= 1;
+        self.ready.push_back(tag as u32);
+    }
+
+    /// Checks the outcome of a call. Any failure or wrong reply ends the trial.
+    #[inline]
+    pub(super) fn finish_call(
+        &mut self,
+        now: Nanos,
+        tag: u64,
+        outcome: Result<&[u8], FailureReason>,
+    ) -> Result<()> {
+        let is_measuring = self.is_measuring(now);
+        let slot = &mut self.slots[tag as u32 as usize];
+        let peer = slot.peer;
+        ensure!(
+            u64::from(slot.sequence) == tag >> 32,
+            "a call to {peer} had two outcomes"
+        );
+        match outcome {
+            Ok(reply) => ensure!(
+                reply == slot.request,
+                "a reply from {peer} differs from its request"
+            ),
+            Err(reason) => bail!("a call to {peer} failed: {}", reason.as_str()),
+        }
+        slot.sequence = slot.sequence.wrapping_add(1);
+        self.outstanding_count -= 1;
+        self.totals.call_count += 1;
+        if is_measuring {
+            if self.totals.measured_calls.is_multiple_of(SAMPLING_INTERVAL) {
+                self.totals.round_trips.record(now - slot.start_time);
+            }
+            self.totals.measured_calls += 1;
+            self.totals.measured_bytes += slot.request.len() as u64;
+        }
+        if self.plan.interval.is_some() {
+            self.ready.push_back(tag as u32);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_loop(max_outstanding: usize) -> CallLoop {
+        let peers = ["10.0.0.1:1", "10.0.0.2:1"].map(|text| text.parse().unwrap());
+        let sizes = SizeRange {
+            min: 200,
+            max: 1000,
+        };
+        CallLoop::new(
+            &peers,
+            Plan {
+                depth: 1,
+                sizes,
+                max_outstanding,
+                interval: Some(10..20),
+            },
+        )
+    }
+
+    #[test]
+    fn corrupt_duplicate_and_failed_outcomes_are_errors() {
+        let mut calls = create_loop(2);
+        let Request { payload, tag, .. } = calls.start_call(0).unwrap();
+        let mut corrupt = payload.to_vec();
+        corrupt[199] ^= 1;
+        assert!(calls.finish_call(1, tag, Ok(&corrupt)).is_err());
+        assert!(calls.finish_call(1, tag, Ok(&payload[..199])).is_err());
+        assert!(
+            calls
+                .finish_call(1, tag, Err(FailureReason::Timeout))
+                .is_err()
+        );
+        calls.finish_call(1, tag, Ok(&payload)).unwrap();
+        assert!(calls.finish_call(1, tag, Ok(&payload)).is_err());
+    }
+
+    #[test]
+    fn peers_take_turns_and_only_the_interval_is_measured() {
+        let mut calls = create_loop(1);
+        let mut peers = Vec::new();
+        for now in [4, 9, 14, 19] {
+            let request = calls.start_call(now).unwrap();
+            assert!(calls.start_call(now).is_none());
+            calls
+                .finish_call(now + 1, request.tag, Ok(&request.payload))
+                .unwrap();
+            peers.push(request.peer.ip().to_string());
+        }
+        assert_eq!(peers, ["10.0.0.1", "10.0.0.2", "10.0.0.1", "10.0.0.2"]);
+        assert!(calls.start_call(20).is_none() && calls.is_finished());
+        assert_eq!(
+            (calls.totals.call_count, calls.totals.measured_calls),
+            (4, 2)
+        );
+    }
+}

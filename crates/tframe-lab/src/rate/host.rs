@@ -1,0 +1,322 @@
+//! The process of the host under test: it builds the network, starts the peers and measures.
+
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::process::{Child, ChildStdout};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::time::{ClockId, clock_gettime};
+use tframe::{Endpoint, Monitor, Nanos, read_clock};
+use tframe_io::lab::{self, Namespace};
+use tframe_io::ring::RingLink;
+
+use super::call_loop::{CallLoop, Plan, Totals};
+use super::callers::{BlockingCaller, Caller, PollCaller, TokioCaller};
+use super::report::IdleCost;
+use super::trial::{
+    GATEWAY, HOST_ADDRESS, PEER_PREFIX_LENGTH, PEER_SUBNET, Role, Trial, run_pinned,
+};
+use super::{Device, Interface, Measurement, SizeRange, raw};
+use crate::transport::framed::{FramedTransport, bind_pollers};
+use crate::transport::{TransportConfig, TransportKind, open_transports};
+use crate::workload::get_expected_content;
+
+const HOST_INTERFACE: &str = "host";
+const PEER_INTERFACE: &str = "peers";
+/// Handshakes in progress per core.
+const CONNECT_CONCURRENCY: usize = 16;
+/// Limit on the bytes of outstanding requests, which is tframe's default limit for one peer.
+const MAX_OUTSTANDING_BYTES: usize = 128 << 20;
+/// Time for the last receipts and acknowledgments before the idle host is observed.
+const SETTLE_TIME: Duration = Duration::from_millis(100);
+
+/// The peers' process. It prints a line when it is ready, and the number of requests that it has
+/// served when its input is closed.
+struct Peers {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Peers {
+    fn start(trial: &Trial) -> Result<Self> {
+        let namespace = Namespace::create()?;
+        lab::create_veth(
+            HOST_INTERFACE,
+            PEER_INTERFACE,
+            &namespace,
+            trial.options.cores,
+        )?;
+        lab::set_link_up(HOST_INTERFACE, 1500)?;
+        lab::add_address(HOST_INTERFACE, HOST_ADDRESS.ip(), 24)?;
+        let mut child = namespace.run(|| -> Result<Child> {
+            lab::set_link_up(PEER_INTERFACE, 1500)?;
+            lab::add_address(PEER_INTERFACE, GATEWAY, 24)?;
+            Ok(trial.build_command(Role::Peers)?.spawn()?)
+        })??;
+        lab::add_route(
+            HOST_INTERFACE,
+            PEER_SUBNET.into(),
+            PEER_PREFIX_LENGTH,
+            Some(GATEWAY),
+        )?;
+        let output = BufReader::new(
+            child
+                .stdout
+                .take()
+                .context("the peers have no output pipe")?,
+        );
+        let mut peers = Self { child, output };
+        peers.read_line()?;
+        Ok(peers)
+    }
+
+    fn read_line(&mut self) -> Result<String> {
+        let mut line = String::new();
+        ensure!(
+            self.output.read_line(&mut line)? > 0,
+            "the peers' process ended early"
+        );
+        Ok(line)
+    }
+
+    fn stop(mut self) -> Result<u64> {
+        self.child.stdin.take();
+        let request_count = self.read_line()?.trim().parse()?;
+        self.child.wait()?;
+        Ok(request_count)
+    }
+}
+
+pub(super) fn run_host(mut trial: Trial) -> Result<Measurement> {
+    let ring = (trial.uses_device() && trial.options.device == Device::Ring)
+        .then(|| RingLink::create(trial.options.cores as usize, trial.peer_cpus.len()))
+        .transpose()?;
+    trial.ring = ring.as_ref().map(RingLink::get_path);
+    check_descriptor_limit(&trial)?;
+    let peers = Peers::start(&trial)?;
+    let Some(kind) = trial.subject.get_transport() else {
+        let measurement = raw::measure_device(&trial)?;
+        peers.stop()?;
+        return Ok(measurement);
+    };
+    let mut host = Host::open(&trial, kind)?;
+    let (measurement, call_count) = host.measure()?;
+    let request_count = peers.stop()?;
+    ensure!(
+        request_count == call_count,
+        "the peers received {request_count} requests for {call_count} calls"
+    );
+    Ok(measurement)
+}
+
+fn check_descriptor_limit(trial: &Trial) -> Result<()> {
+    let per_peer = match trial.subject.get_transport() {
+        _ if trial.uses_device() => 0,
+        Some(TransportKind::Quic) => 1,
+        _ => 5,
+    };
+    let needed = u64::from(trial.options.peers) * per_peer + 256;
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    ensure!(
+        limit.is_none_or(|limit| needed <= limit),
+        "the peers need {needed} descriptors; lower --peers or raise the hard limit of `ulimit -n`"
+    );
+    Ok(())
+}
+
+/// Returns the measured interval of a trial that starts now.
+pub(super) fn plan_interval(trial: &Trial) -> Range<Nanos> {
+    let duration = trial.options.duration_ms * 1_000_000;
+    let start = read_clock() + duration / 4;
+    start..start + duration
+}
+
+struct Host<'a> {
+    trial: &'a Trial,
+    callers: Vec<Box<dyn Caller>>,
+    /// Present for the framed transport.
+    monitor: Option<Monitor>,
+}
+
+impl<'a> Host<'a> {
+    fn open(trial: &'a Trial, kind: TransportKind) -> Result<Self> {
+        let (cores, shares_cpus) = (trial.options.cores as usize, trial.shares_cpus);
+        let mut config = TransportConfig {
+            host_index: trial.options.peers,
+            core_count: cores,
+            ring: trial.ring.clone(),
+            ..trial.build_transport_config(kind, HOST_ADDRESS)
+        };
+        config.framed.cores = trial.host_cpus[cores..].to_vec();
+        if kind != TransportKind::Framed {
+            let wrap = |transport| {
+                Box::new(PollCaller {
+                    transport,
+                    shares_cpus,
+                }) as _
+            };
+            let callers = open_transports(&config)?.into_iter().map(wrap).collect();
+            return Ok(Self {
+                trial,
+                callers,
+                monitor: None,
+            });
+        }
+        let pollers = bind_pollers(&config)?;
+        let monitor = Some(pollers[0].get_monitor());
+        let callers = if trial.options.interface == Interface::Poll {
+            // The concrete type lets the compiler inline the poll API, as it would in an application.
+            let wrap = |poller| {
+                let transport = Box::new(FramedTransport::new(poller, config.timeout));
+                Box::new(PollCaller {
+                    transport,
+                    shares_cpus,
+                }) as _
+            };
+            pollers.into_iter().map(wrap).collect()
+        } else {
+            let endpoint = Endpoint::start(pollers)?.with_timeout(config.timeout);
+            let wrap = |_| match trial.options.interface {
+                Interface::Blocking => Box::new(BlockingCaller(endpoint.clone())) as _,
+                _ => Box::new(TokioCaller(endpoint.clone())) as _,
+            };
+            (0..cores).map(wrap).collect()
+        };
+        Ok(Self {
+            trial,
+            callers,
+            monitor,
+        })
+    }
+
+    /// Returns the measurement and the number of calls made in all.
+    fn measure(&mut self) -> Result<(Measurement, u64)> {
+        let (trial, options) = (self.trial, &self.trial.options);
+        // Builds the payload pattern, which is not memory of the transport.
+        get_expected_content(0, 0);
+        let initial_memory = read_anonymous_memory()?;
+        let plan = Plan {
+            depth: 1,
+            sizes: SizeRange {
+                min: options.size.min.min(1000),
+                max: options.size.max.min(1000),
+            },
+            max_outstanding: CONNECT_CONCURRENCY,
+            interval: None,
+        };
+        let (first_calls, ()) = self.run_calls(&plan, || Ok(()))?;
+        let idle = self.observe_idleness(initial_memory)?;
+
+        let interval = plan_interval(trial);
+        let outstanding_bytes = MAX_OUTSTANDING_BYTES / self.callers.len();
+        let plan = Plan {
+            depth: options.depth,
+            sizes: options.size,
+            max_outstanding: (outstanding_bytes / options.size.max.max(1) as usize).max(1),
+            interval: Some(interval.clone()),
+        };
+        let monitor = self.monitor.clone().filter(|_| trial.uses_device());
+        let (totals, packet_count) = self.run_calls(&plan, || {
+            sleep_until(interval.start);
+            let start_count = count_packets(monitor.as_ref())?;
+            sleep_until(interval.end);
+            Ok(count_packets(monitor.as_ref())? - start_count)
+        })?;
+        ensure!(
+            totals.measured_calls > 0,
+            "no call completed in the measured interval; raise --duration-ms"
+        );
+        let device = match &self.monitor {
+            Some(monitor) if trial.uses_device() => &monitor.get_info().device,
+            _ => "socket",
+        };
+        let measurement = Measurement::new(trial, device, &totals, packet_count, Some(idle));
+        Ok((measurement, first_calls.call_count + totals.call_count))
+    }
+
+    fn observe_idleness(&mut self, initial_memory: u64) -> Result<IdleCost> {
+        let duration = Duration::from_millis(self.trial.options.idle_ms);
+        let memory_bytes_per_peer = |bytes: u64| bytes / u64::from(self.trial.options.peers);
+        let deadline = read_clock() + (SETTLE_TIME + duration).as_nanos() as Nanos;
+        let run_idle = |caller: &mut Box<dyn Caller>| {
+            while let Some(remaining) = deadline.checked_sub(read_clock()) {
+                caller.run_idle(Duration::from_nanos(remaining))?;
+            }
+            Ok(())
+        };
+        let (_, cpu_time) = run_pinned(&self.trial.host_cpus, &mut self.callers, run_idle, || {
+            std::thread::sleep(SETTLE_TIME);
+            let start_time = read_cpu_time()?;
+            sleep_until(deadline);
+            Ok(read_cpu_time()? - start_time)
+        })?;
+        Ok(IdleCost {
+            memory_bytes_per_peer: memory_bytes_per_peer(
+                read_anonymous_memory()?.saturating_sub(initial_memory),
+            ),
+            core_share: cpu_time.div_duration_f64(duration),
+        })
+    }
+
+    /// Runs `plan` on every core, for the peers that the core owns.
+    fn run_calls<T>(
+        &mut self,
+        plan: &Plan,
+        supervise: impl FnOnce() -> Result<T>,
+    ) -> Result<(Totals, T)> {
+        let core_count = self.callers.len();
+        let mut peers: Vec<Vec<SocketAddr>> = vec![Vec::new(); core_count];
+        for index in 0..self.trial.options.peers {
+            let address = self.trial.get_peer_address(index);
+            let owner = self.callers[0].get_owner(address);
+            peers[owner.unwrap_or(index as usize % core_count)].push(address);
+        }
+        // A core keeps polling until the others and the supervisor are done, as they may need it.
+        let running_count = AtomicUsize::new(core_count + 1);
+        let run_core = |(caller, peers): (&mut Box<dyn Caller>, &Vec<SocketAddr>)| {
+            let result = caller.run_calls(CallLoop::new(peers, plan.clone()));
+            running_count.fetch_sub(1, Ordering::Relaxed);
+            while running_count.load(Ordering::Relaxed) > 0 {
+                caller.run_idle(Duration::from_millis(1))?;
+            }
+            Ok(result?.totals)
+        };
+        let cores = self.callers.iter_mut().zip(&peers);
+        let (results, supervision) = run_pinned(&self.trial.host_cpus, cores, run_core, || {
+            let result = supervise();
+            running_count.fetch_sub(1, Ordering::Relaxed);
+            result
+        })?;
+        let mut totals = Totals::default();
+        results.iter().for_each(|result| totals.merge(result));
+        Ok((totals, supervision))
+    }
+}
+
+fn sleep_until(time: Nanos) {
+    std::thread::sleep(Duration::from_nanos(time.saturating_sub(read_clock())));
+}
+
+/// Returns the packets that the host has sent and received. A burst counts once.
+fn count_packets(monitor: Option<&Monitor>) -> Result<u64> {
+    if let Some(status) = monitor.map(Monitor::get_status) {
+        return Ok(status.sum_counter("packets_sent") + status.sum_counter("packets_received"));
+    }
+    let devices = procfs::net::dev_status()?;
+    let device = devices
+        .get(HOST_INTERFACE)
+        .context("/proc/net/dev lacks the veth interface")?;
+    Ok(device.sent_packets + device.recv_packets)
+}
+
+fn read_anonymous_memory() -> Result<u64> {
+    let status = procfs::process::Process::myself()?.status()?;
+    Ok(status.rssanon.context("/proc/self/status lacks RssAnon")? * 1024)
+}
+
+fn read_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ProcessCPUTime).try_into()?)
+}
