@@ -93,6 +93,9 @@ pub fn open_devices(
     choice: &DeviceChoice,
     engine_count: usize,
 ) -> Result<(Vec<Device>, DeviceInfo), Error> {
+    if !ports.is_filtered && !matches!(choice, DeviceChoice::Ring { .. }) {
+        return Err(Error::MissingCapability);
+    }
     let address = ports.get_address();
     open_group(
         address,

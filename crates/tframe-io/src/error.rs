@@ -7,10 +7,10 @@ use std::net::{IpAddr, SocketAddr};
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// The process may not open packet sockets, so only kernel TCP is possible.
+    /// The process may not open packet sockets or filter TCP sockets, so only kernel TCP is possible.
     #[error(
-        "packet sockets need the CAP_NET_RAW capability; grant it with \
-         `sudo setcap cap_net_raw+ep PROGRAM`, run as root, or use TCP-only mode"
+        "TCP framing needs the CAP_NET_RAW and CAP_NET_ADMIN capabilities; grant them with \
+         `sudo setcap cap_net_raw,cap_net_admin+ep PROGRAM`, run as root, or use TCP-only mode"
     )]
     MissingCapability,
     /// Another socket listens on the address.

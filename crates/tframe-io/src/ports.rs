@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use socket2::{Domain, SockFilter, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::error::{Context, Error};
 use crate::{filter, sys};
@@ -28,6 +28,8 @@ pub struct Ports {
     address: SocketAddr,
     listener: Socket,
     dial_listeners: Vec<(u16, Socket)>,
+    /// Whether the kernel accepted the filters, for which recent versions require `CAP_NET_ADMIN`.
+    pub(crate) is_filtered: bool,
 }
 
 impl Ports {
@@ -42,11 +44,23 @@ impl Ports {
                 "dial_port_count is {dial_port_count}; use at most {MAX_DIAL_PORTS}"
             )));
         }
-        let (port, listener) = open_listener(address, &filter::build_listener_filter())?;
+        let (port, listener) = bind_socket(address)?;
+        let is_filtered = match listener.attach_filter(&filter::build_listener_filter()) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
+            result => result
+                .map(|()| true)
+                .context("attach the listener's filter")?,
+        };
+        describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let dial_listeners = (0..dial_port_count)
             .map(|_| {
-                let (port, listener) =
-                    open_listener(replace_port(address, 0), &filter::build_dial_filter())?;
+                let (port, listener) = bind_socket(replace_port(address, 0))?;
+                if is_filtered {
+                    listener
+                        .attach_filter(&filter::build_dial_filter())
+                        .and_then(|()| listener.listen(0))
+                        .context("listen on a dial port")?;
+                }
                 // Set after the bind, which must not select a port that another socket shares.
                 listener.set_reuse_port(true).context("share a dial port")?;
                 Ok((port, listener))
@@ -56,6 +70,7 @@ impl Ports {
             address: replace_port(address, port),
             listener,
             dial_listeners,
+            is_filtered,
         })
     }
 
@@ -86,7 +101,9 @@ impl Ports {
                 result => break result?,
             }
         };
-        socket.detach_filter()?;
+        if self.is_filtered {
+            socket.detach_filter()?;
+        }
         let stream = socket.into();
         limit_stream_window(&stream)?;
         Ok(Some((
@@ -184,22 +201,24 @@ fn open_stream_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-fn open_listener(address: SocketAddr, filter: &[SockFilter]) -> Result<(u16, Socket), Error> {
-    let listen = || -> io::Result<_> {
+fn bind_socket(address: SocketAddr) -> Result<(u16, Socket), Error> {
+    let bind = || {
         let socket = open_stream_socket(address)?;
         // Connections of a previous process must not delay a restart. A listener still conflicts.
+        // An ephemeral port must not be one that such connections use.
         socket.set_reuse_address(address.port() != 0)?;
-        socket.attach_filter(filter)?;
         socket.bind(&address.into())?;
         socket.set_reuse_address(true)?;
-        socket.listen(ACCEPT_BACKLOG)?;
         let bound = socket
             .local_addr()?
             .as_socket()
             .ok_or(ErrorKind::InvalidData)?;
         Ok((bound.port(), socket))
     };
-    let result = listen();
+    describe_failure(bind(), address)
+}
+
+fn describe_failure<T>(result: io::Result<T>, address: SocketAddr) -> Result<T, Error> {
     match result.as_ref().map_err(io::Error::kind) {
         Err(ErrorKind::AddrInUse) if address.port() != 0 => Err(Error::PortInUse(address)),
         Err(ErrorKind::AddrNotAvailable) => Err(Error::AddressNotLocal(address.ip())),

@@ -95,7 +95,6 @@ impl PacketDevice {
 
     #[inline]
     pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
-        self.routes.apply_updates();
         self.receiver.receive(handler)
     }
 
@@ -117,6 +116,7 @@ impl PacketDevice {
 
     #[inline]
     pub(crate) fn flush(&mut self) {
+        self.routes.apply_updates();
         if !self.sender.is_empty() {
             self.sender.flush();
         }

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use rustc_hash::FxHashMap;
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
-use tframe_proto::Packet;
+use tframe_proto::{Nanos, Packet};
 
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
@@ -23,8 +23,8 @@ use crate::sys;
 /// Destinations tracked by the resolver. At this count it forgets them all.
 const MAX_DESTINATIONS: usize = 65_536;
 const MAX_QUEUED_REQUESTS: usize = 1024;
-/// Packets that wait in the kernel for neighbours that do not answer count against this.
-const KERNEL_PATH_BUFFER_BYTES: usize = 4 << 20;
+const KERNEL_PATH_BUFFER_BYTES: usize = 8 << 20;
+const PROBE_INTERVAL_NS: Nanos = 1_000_000_000;
 
 /// How to put a packet on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +46,11 @@ enum Update {
 struct ResolverHandle {
     requests: Option<SyncSender<IpAddr>>,
     wake_event: Arc<OwnedFd>,
-    /// A raw IP socket, through which the kernel routes a packet.
-    kernel_path: Socket,
+    /// Raw IP sockets, through which the kernel routes a packet. Packets to dead neighbours wait
+    /// in the kernel and fill a socket's buffer, so `probe_socket` takes only one packet per
+    /// destination and `PROBE_INTERVAL_NS`, and `bulk_socket` takes the rest.
+    probe_socket: Socket,
+    bulk_socket: Socket,
 }
 
 impl ResolverHandle {
@@ -77,6 +80,7 @@ impl Drop for ResolverHandle {
 /// One device's copy of the next hops. No method blocks.
 pub(crate) struct RouteCache {
     next_hops: FxHashMap<IpAddr, Option<NextHop>>,
+    next_probe_times: FxHashMap<IpAddr, Nanos>,
     updates: Receiver<Update>,
     resolver: Arc<ResolverHandle>,
     source: SocketAddr,
@@ -86,13 +90,7 @@ pub(crate) struct RouteCache {
 impl RouteCache {
     /// Starts a resolver for packets from `source` and returns `count` caches that it serves.
     pub(crate) fn create_group(source: SocketAddr, count: usize) -> Result<Vec<Self>, Error> {
-        let kernel_path = sys::open_raw_socket(Domain::for_address(source), libc::IPPROTO_RAW)?;
-        let mut local = source;
-        local.set_port(0);
-        kernel_path
-            .bind(&local.into())
-            .and_then(|()| sys::set_send_buffer(&kernel_path, KERNEL_PATH_BUFFER_BYTES))
-            .context(format!("bind a raw socket to {}", source.ip()))?;
+        let (probe_socket, bulk_socket) = (open_kernel_path(source)?, open_kernel_path(source)?);
         let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let wake_event = Arc::new(wake_event.context("create an eventfd")?);
         let (request_sender, requests) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
@@ -102,10 +100,12 @@ impl RouteCache {
         let resolver = Arc::new(ResolverHandle {
             requests: Some(request_sender),
             wake_event,
-            kernel_path,
+            probe_socket,
+            bulk_socket,
         });
         let caches = updates.into_iter().map(|updates| Self {
             next_hops: FxHashMap::default(),
+            next_probe_times: FxHashMap::default(),
             updates,
             resolver: resolver.clone(),
             source,
@@ -151,14 +151,34 @@ impl RouteCache {
         let mut destination = self.source;
         destination.set_ip(packet.destination);
         destination.set_port(0);
+        if self.next_probe_times.len() >= MAX_DESTINATIONS {
+            self.next_probe_times.clear();
+        }
+        let now = crate::get_time();
+        let next_probe_time = self
+            .next_probe_times
+            .entry(packet.destination)
+            .or_insert(now);
         let mut is_sent = true;
         headers::segment_packet(packet, &mut self.segment_buffer, |segment| {
-            is_sent &= self
-                .resolver
-                .kernel_path
-                .send_to(segment, &destination.into())
-                .is_ok();
+            let socket = if *next_probe_time <= now {
+                *next_probe_time = now + PROBE_INTERVAL_NS;
+                &self.resolver.probe_socket
+            } else {
+                &self.resolver.bulk_socket
+            };
+            is_sent &= socket.send_to(segment, &destination.into()).is_ok();
         });
         is_sent
     }
+}
+
+fn open_kernel_path(mut source: SocketAddr) -> Result<Socket, Error> {
+    let socket = sys::open_raw_socket(Domain::for_address(source), libc::IPPROTO_RAW)?;
+    source.set_port(0);
+    socket
+        .bind(&source.into())
+        .and_then(|()| sys::set_send_buffer(&socket, KERNEL_PATH_BUFFER_BYTES))
+        .context(format!("bind a raw socket to {}", source.ip()))?;
+    Ok(socket)
 }

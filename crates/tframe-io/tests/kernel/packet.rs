@@ -386,6 +386,8 @@ fn needs_a_capability_only_to_open() {
     tframe_io::drop_capabilities().unwrap();
     sender.resolve_next_hop(&mut receiver);
     receiver.check_delivery(&mut sender, 10);
+    let _client = std::net::TcpStream::connect(sender.address).unwrap();
+    wait_until(|| sender.ports.accept_stream().unwrap());
     let ports = Ports::reserve("127.0.0.1:0".parse().unwrap(), 1).unwrap();
     let error = open_devices(&ports, &DeviceChoice::Auto, 1).err().unwrap();
     assert!(matches!(error, Error::MissingCapability) && error.to_string().contains("setcap"));

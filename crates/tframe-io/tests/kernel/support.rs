@@ -49,7 +49,9 @@ pub fn create_link(addresses: [&str; 2], mtu: u32) -> Namespace {
 
 /// Returns a counter of `/proc/net/snmp`, such as `Tcp:` `OutRsts`, in the thread's namespace.
 pub fn read_kernel_counter(group: &str, name: &str) -> u64 {
-    let text = std::fs::read_to_string("/proc/thread-self/net/snmp").unwrap();
+    let text = ["snmp", "netstat"]
+        .map(|file| std::fs::read_to_string(format!("/proc/thread-self/net/{file}")).unwrap())
+        .concat();
     let lines: Vec<_> = text
         .lines()
         .filter(|line| line.starts_with(group))
@@ -292,12 +294,12 @@ impl Host {
     }
 }
 
-/// Returns the number of packets that have passed the IP output path of the thread's namespace.
+/// Returns the number of bytes that have passed the IP output path of the thread's namespace.
 fn count_ip_output() -> u64 {
     let text = std::fs::read_to_string("/proc/thread-self/net/snmp6").unwrap();
     let line = text
         .lines()
-        .find_map(|line| line.strip_prefix("Ip6OutRequests"))
+        .find_map(|line| line.strip_prefix("Ip6OutOctets"))
         .unwrap();
-    line.trim().parse::<u64>().unwrap() + read_kernel_counter("Ip:", "OutRequests")
+    line.trim().parse::<u64>().unwrap() + read_kernel_counter("IpExt:", "OutOctets")
 }
