@@ -30,6 +30,7 @@ mod nat;
 mod network;
 mod nic;
 mod options;
+mod output;
 mod packet;
 mod partition;
 mod port;
@@ -46,9 +47,10 @@ pub use network::{
 };
 pub use nic::{Burst, Coalescer, Rss, segment_packet};
 pub use options::TcpOptions;
+pub use output::{Delivery, Outbox, Output, Transit};
 pub use packet::{
     Checksum, Header, MAX_HEADER_LEN, Packet, ParseError, Payload, Protocol, Stage, flags,
 };
-pub use partition::{Delivery, Outbox, Output, Partition, Transit};
+pub use partition::Partition;
 pub use stats::{DropCount, DropReason, Stats};
 pub use validation::ConfigError;

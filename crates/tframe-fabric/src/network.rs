@@ -78,6 +78,12 @@ impl Topology {
         self.host_count + self.rack_count + self.spine_count
     }
 
+    /// Returns the node and the port index of the switch port that leads to `host`.
+    pub(crate) fn get_downlink(&self, host: usize) -> (usize, usize) {
+        let (rack, port_index) = self.locations[host];
+        (self.host_count + usize::from(rack), usize::from(port_index))
+    }
+
     /// Returns the time from a packet's last bit leaving the transmit queue to its arrival at the
     /// egress queue of the first switch.
     pub(crate) fn get_uplink_delay_ns(&self) -> u64 {

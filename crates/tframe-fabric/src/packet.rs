@@ -353,8 +353,6 @@ pub struct Packet<P = Bytes> {
     pub(crate) source_host: u16,
     /// Known once the packet has passed or bypassed the middleboxes.
     pub(crate) destination_host: u16,
-    /// The node that the packet's pending event is for.
-    pub(crate) next_node: u16,
     /// Queueing delay at each [`Stage`], in units of `1 << WAIT_SHIFT` nanoseconds.
     waits: [u16; 4],
 }
@@ -370,7 +368,6 @@ impl<P: Payload> Packet<P> {
             payload_len,
             source_host: 0,
             destination_host: 0,
-            next_node: 0,
             waits: [0; 4],
         }
     }

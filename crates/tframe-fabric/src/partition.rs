@@ -4,96 +4,46 @@
 //! with several racks. The middleboxes add no delay: they sit halfway along the fixed delay from
 //! the sender's NIC to its rack switch.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
 
-use crate::event_queue::{Event, EventQueue, get_time};
+use crate::event_queue::EventQueue;
 use crate::faults::Faults;
 use crate::middlebox::Middleboxes;
 use crate::network::Topology;
 use crate::port::Port;
 use crate::switch::{SharedBuffer, hash_flow};
-use crate::{Change, DropReason, Network, Packet, Payload, Scope, Stage, Stats, segment_packet};
+use crate::{
+    Change, Delivery, DropReason, Network, Output, Packet, Payload, Scope, Stage, Stats, Transit,
+    segment_packet,
+};
 
-// The lower half of an event holds the origin node, its sequence number and a reference. The
-// first two order simultaneous events in the same way in every layout and on any thread.
-const NODE_SHIFT: u32 = 50;
-const SEQUENCE_SHIFT: u32 = 28;
-const SEQUENCE_MASK: u32 = (1 << (NODE_SHIFT - SEQUENCE_SHIFT)) - 1;
-/// Set if the reference is a port of the origin node to serve. Otherwise it is a packet's slot.
-const SERVICE_BIT: u64 = 1 << (SEQUENCE_SHIFT - 1);
-
-/// A packet that reaches a host.
-#[derive(Debug)]
-pub struct Delivery<P = Bytes> {
-    /// When it enters the receive queue. This never decreases for one host.
-    pub time_ns: u64,
-    /// The receiving host.
-    pub host: usize,
-    /// The RSS queue.
-    pub queue: usize,
-    /// The RSS hash.
-    pub hash: u32,
-    /// The packet.
-    pub packet: Packet<P>,
-}
-
-/// A packet on its way to another partition.
-#[derive(Debug)]
-pub struct Transit<P = Bytes> {
-    time_ns: u64,
-    sequence: u32,
-    origin: u16,
-    packet: Packet<P>,
-}
-
-impl<P> Transit<P> {
-    /// Returns when it arrives.
-    pub fn get_time_ns(&self) -> u64 {
-        self.time_ns
-    }
-}
-
-/// Where a partition writes.
-pub trait Output<P = Bytes> {
-    /// Takes a packet for a host, ahead of its time.
-    fn deliver(&mut self, delivery: Delivery<P>);
-
-    /// Takes a packet for [`Partition::receive`] of the partition with index `partition`.
-    fn forward(&mut self, partition: usize, transit: Transit<P>);
-}
-
-/// An [`Output`] that collects.
-#[derive(Debug)]
-pub struct Outbox<P = Bytes> {
-    /// Packets for hosts.
-    pub deliveries: Vec<Delivery<P>>,
-    /// Packets for other partitions, with the partition's index.
-    pub transits: Vec<(usize, Transit<P>)>,
-}
-
-impl<P> Default for Outbox<P> {
-    fn default() -> Self {
-        Self {
-            deliveries: Vec::new(),
-            transits: Vec::new(),
-        }
-    }
-}
-
-impl<P> Output<P> for Outbox<P> {
-    #[inline]
-    fn deliver(&mut self, delivery: Delivery<P>) {
-        self.deliveries.push(delivery);
-    }
-
-    #[inline]
-    fn forward(&mut self, partition: usize, transit: Transit<P>) {
-        self.transits.push((partition, transit));
-    }
+/// Where a packet goes next. The models decide this on a reference to the packet, so that the
+/// packet itself moves once per hop.
+#[derive(Clone, Copy)]
+enum Hop {
+    /// Nowhere. A drop has been counted already.
+    End,
+    /// To the low-class queue of a busy port.
+    Wait {
+        arrival: u64,
+        node: u16,
+        port_index: u16,
+    },
+    /// To the random faults of its sender's link.
+    Faults { departure: u64 },
+    /// To another node.
+    Node {
+        arrival: u64,
+        origin: u16,
+        target: u16,
+    },
+    /// To its destination host.
+    Host { arrival: u64 },
 }
 
 /// A NIC (one port), a switch, or the middleboxes (no port).
@@ -101,7 +51,6 @@ struct Node<P> {
     /// A rack switch has its hosts' ports first, then one per spine. A spine has one per rack.
     ports: Vec<Port<P>>,
     buffer: SharedBuffer,
-    sequence: u32,
     rng: Rng,
     hash_seed: u64,
 }
@@ -119,10 +68,10 @@ pub struct Partition<P = Bytes> {
     middlebox_output: Vec<Packet<P>>,
     faults: Faults,
     is_firewall_global: bool,
-    events: EventQueue,
-    /// Each packet that has an event.
-    slots: Vec<Option<Packet<P>>>,
-    free_slots: Vec<u32>,
+    events: EventQueue<Transit<P>>,
+    /// The time, node and port index of each port that has waiting packets to serve.
+    services: BinaryHeap<Reverse<(u64, u16, u16)>>,
+    lookahead_ns: u64,
     /// Sorted by time.
     changes: VecDeque<(u64, Change)>,
     stats: Stats,
@@ -164,7 +113,6 @@ impl<P: Payload> Partition<P> {
                 Node {
                     ports,
                     buffer: SharedBuffer::new(&config.switch),
-                    sequence: 0,
                     hash_seed: rng.u64(..),
                     rng: rng.fork(),
                 }
@@ -179,9 +127,9 @@ impl<P: Payload> Partition<P> {
             network: network.clone(),
             index,
             node_partitions,
-            events: EventQueue::new(),
-            slots: Vec::new(),
-            free_slots: Vec::new(),
+            events: EventQueue::new(network.get_lookahead_ns()),
+            services: BinaryHeap::new(),
+            lookahead_ns: network.get_lookahead_ns(),
             changes: VecDeque::new(),
             stats: Stats::default(),
         }
@@ -196,78 +144,42 @@ impl<P: Payload> Partition<P> {
         &mut self,
         time: u64,
         host: usize,
-        mut packet: Packet<P>,
+        packet: Packet<P>,
         segment_size: Option<u16>,
         output: &mut impl Output<P>,
     ) {
         self.apply_changes(time);
-        packet.source_host = host as u16;
         self.serve_port(time, host, 0, output);
-        segment_packet(packet, segment_size.map_or(0, usize::from), |segment| {
-            let config = self.network.get_config();
-            let wire_len = segment.get_wire_len();
-            let queue_bytes = self.nodes[host].ports[0].get_queue_bytes(time, segment.header.tos);
-            if segment.get_ip_len() > config.mtu {
-                self.count_drop(DropReason::Oversized, segment.get_payload_len());
-            } else if queue_bytes + wire_len > config.nic.tx_queue_bytes {
-                self.count_drop(DropReason::TxQueueFull, segment.get_payload_len());
-            } else {
-                self.stats.sent_packets += 1;
-                self.stats.sent_wire_bytes += wire_len;
-                if let Some((departure, segment)) = self.transmit(time, host, 0, segment) {
-                    self.leave_nic(departure, segment, output);
-                }
-            }
-        });
+        segment_packet(
+            packet,
+            segment_size.map_or(0, usize::from),
+            #[inline(always)]
+            |mut segment| {
+                let hop = self.enter_nic(time, host, &mut segment);
+                self.move_packet(hop, segment, output);
+            },
+        );
     }
 
-    /// Takes a packet that another partition forwarded. The order of calls has no effect.
+    /// Takes a packet that another partition forwarded. Packets from one partition must keep their
+    /// order; the order among partitions has no effect.
     #[inline]
     pub fn receive(&mut self, transit: Transit<P>) {
-        let entry = Some(transit.packet);
-        let slot = match self.free_slots.pop() {
-            Some(slot) => {
-                self.slots[slot as usize] = entry;
-                u64::from(slot)
-            }
-            None => {
-                self.slots.push(entry);
-                assert!(
-                    self.slots.len() as u64 <= SERVICE_BIT,
-                    "more than 2^27 packets in flight"
-                );
-                self.slots.len() as u64 - 1
-            }
-        };
-        let order =
-            u64::from(transit.origin) << NODE_SHIFT | u64::from(transit.sequence) << SEQUENCE_SHIFT;
-        self.events
-            .push(Event::from(transit.time_ns) << 64 | Event::from(order | slot));
+        self.events.push(transit);
     }
 
     /// Runs every event whose time is before `until`.
     pub fn advance(&mut self, until: u64, output: &mut impl Output<P>) {
-        let middlebox_node = self.network.get_topology().get_middlebox_node();
-        while let Some(event) = self.events.pop_before(until) {
-            let now = get_time(event);
-            self.apply_changes(now);
-            let reference = (event as u64 & (SERVICE_BIT - 1)) as usize;
-            if event as u64 & SERVICE_BIT != 0 {
-                let node = (event as u64 >> NODE_SHIFT) as usize;
-                self.nodes[node].ports[reference].handle_service_event();
-                self.serve_port(now, node, reference, output);
-                self.schedule_service(node, reference);
-                continue;
-            }
-            let packet = self.slots[reference]
-                .take()
-                .expect("an event owns its slot");
-            self.free_slots.push(reference as u32);
-            let target = usize::from(packet.next_node);
-            if target == middlebox_node {
-                self.cross_middleboxes(now, packet, output);
+        loop {
+            // Serving a port creates events, but none before this time.
+            let limit = until.min(self.get_service_time().saturating_add(self.lookahead_ns));
+            if let Some(mut batch) = self.events.start_batch(limit) {
+                batch.handle_events(|event| self.handle_arrival(event, output));
+                self.events.finish_batch(batch);
+            } else if self.get_service_time() < limit {
+                self.run_service(output);
             } else {
-                self.enter_switch(now, target, packet, output);
+                break;
             }
         }
         if until != u64::MAX {
@@ -280,12 +192,39 @@ impl<P: Payload> Partition<P> {
 
     /// Returns the time of the earliest event.
     pub fn get_next_event_time(&self) -> Option<u64> {
-        self.events.get_next_time()
+        let service_time = self.services.peek().map(|service| service.0.0);
+        self.events
+            .get_next_time()
+            .into_iter()
+            .chain(service_time)
+            .min()
     }
 
     /// Returns how long after `time` a host's NIC will have sent all that it holds.
     pub fn get_tx_backlog_ns(&self, host: usize, time: u64) -> u64 {
         self.nodes[host].ports[0].get_backlog_ns(time)
+    }
+
+    /// Returns the link time that this partition's packets have taken on a host's uplink and on
+    /// its downlink. Replicas of a [`Layout::Single`](crate::Layout) partition that each carry
+    /// some of the flows share the links by passing increments to [`Self::add_link_work`].
+    pub fn get_link_work_ps(&self, host: usize) -> [u64; 2] {
+        let (switch, port_index) = self.network.get_topology().get_downlink(host);
+        [
+            self.nodes[host].ports[0].get_work_ps(),
+            self.nodes[switch].ports[port_index].get_work_ps(),
+        ]
+    }
+
+    /// Occupies a host's uplink and downlink from `time` with another replica's traffic.
+    pub fn add_link_work(&mut self, time: u64, host: usize, work_ps: [u64; 2]) {
+        let downlink = self.network.get_topology().get_downlink(host);
+        for ((node, port_index), work_ps) in [(host, 0), downlink].into_iter().zip(work_ps) {
+            if work_ps > 0 {
+                self.nodes[node].ports[port_index].add_foreign_work(time, work_ps);
+                self.nodes[node].buffer.invalidate_bound();
+            }
+        }
     }
 
     /// Schedules a change that [`Network::validate_change`] accepts. Call it on every partition.
@@ -338,34 +277,110 @@ impl<P: Payload> Partition<P> {
         }
     }
 
-    /// Returns the packet and its departure time, unless it has to wait in the port's queue.
-    #[inline]
-    fn transmit(
-        &mut self,
-        now: u64,
-        node: usize,
-        port_index: usize,
-        mut packet: Packet<P>,
-    ) -> Option<(u64, Packet<P>)> {
-        let port = &mut self.nodes[node].ports[port_index];
-        if port.must_wait(now, packet.header.tos) {
-            port.enqueue(now, packet);
-            self.schedule_service(node, port_index);
-            return None;
+    #[inline(always)]
+    fn handle_arrival(&mut self, event: &mut Option<Transit<P>>, output: &mut impl Output<P>) {
+        let Some(Transit {
+            time_ns: now,
+            target,
+            packet,
+            ..
+        }) = event
+        else {
+            return;
+        };
+        let (now, mut node) = (*now, usize::from(*target));
+        while self.get_service_time() <= now {
+            self.run_service(output);
         }
-        Some((port.transmit(now, &mut packet), packet))
+        self.apply_changes(now);
+        let hop = 'hop: {
+            if node == self.nodes.len() - 1 {
+                if !self.cross_middleboxes(now, packet, output) {
+                    break 'hop Hop::End;
+                }
+                let topology = self.network.get_topology();
+                if topology.rack_count > 1 {
+                    break 'hop self.leave_middleboxes(now, packet);
+                }
+                node = topology.host_count;
+            }
+            self.enter_switch(now, node, packet)
+        };
+        if let Some(transit) = event.take() {
+            self.move_packet(hop, transit.packet, output);
+        }
     }
 
-    fn schedule_service(&mut self, node: usize, port_index: usize) {
-        if let Some(time) = self.nodes[node].ports[port_index].request_service() {
-            let reference = (node as u64) << NODE_SHIFT | SERVICE_BIT | port_index as u64;
-            self.events
-                .push(Event::from(time) << 64 | Event::from(reference));
+    #[inline(always)]
+    fn move_packet(&mut self, hop: Hop, packet: Packet<P>, output: &mut impl Output<P>) {
+        match hop {
+            Hop::Node {
+                arrival,
+                origin,
+                target,
+            } => {
+                let transit = Transit {
+                    time_ns: arrival,
+                    origin,
+                    target,
+                    packet,
+                };
+                match self.node_partitions[usize::from(target)] {
+                    partition if partition == self.index => self.events.push(transit),
+                    partition => output.forward(usize::from(partition), transit),
+                }
+            }
+            Hop::Host { arrival } => {
+                let rss = self.network.get_rss();
+                let hash = rss.get_hash(packet.header.source, packet.header.destination);
+                let (host, queue) = (usize::from(packet.destination_host), rss.get_queue(hash));
+                output.deliver(Delivery {
+                    time_ns: arrival,
+                    host,
+                    queue,
+                    hash,
+                    packet,
+                });
+            }
+            Hop::Wait {
+                arrival,
+                node,
+                port_index,
+            } => {
+                self.nodes[usize::from(node)].ports[usize::from(port_index)]
+                    .enqueue(arrival, packet);
+                self.schedule_service(node, port_index);
+            }
+            Hop::Faults { departure } => self.apply_uplink_faults(departure, packet, output),
+            Hop::End => {}
         }
+    }
+
+    #[inline]
+    fn get_service_time(&self) -> u64 {
+        self.services.peek().map_or(u64::MAX, |service| service.0.0)
+    }
+
+    #[inline]
+    fn schedule_service(&mut self, node: u16, port_index: u16) {
+        let port = &mut self.nodes[usize::from(node)].ports[usize::from(port_index)];
+        if let Some(time) = port.request_service() {
+            self.services.push(Reverse((time, node, port_index)));
+        }
+    }
+
+    fn run_service(&mut self, output: &mut impl Output<P>) {
+        let Some(Reverse((now, node, port_index))) = self.services.pop() else {
+            return;
+        };
+        self.apply_changes(now);
+        self.nodes[usize::from(node)].ports[usize::from(port_index)].handle_service_event();
+        self.serve_port(now, node.into(), port_index.into(), output);
+        self.schedule_service(node, port_index);
     }
 
     /// Sends the waiting packets whose transmission starts by `now`.
-    #[inline]
+    #[inline(always)]
     fn serve_port(
         &mut self,
         now: u64,
@@ -373,36 +388,82 @@ impl<P: Payload> Partition<P> {
         port_index: usize,
         output: &mut impl Output<P>,
     ) {
-        while let Some((departure, packet)) = self.nodes[node].ports[port_index].dequeue(now) {
-            if node < self.network.get_host_count() {
-                self.leave_nic(departure, packet, output);
-            } else {
-                self.leave_switch(departure, node, port_index, packet, output);
-            }
+        while self.nodes[node].ports[port_index].can_dequeue(now) {
+            self.serve_packet(node, port_index, output);
         }
     }
 
-    #[inline]
-    fn leave_nic(&mut self, departure: u64, packet: Packet<P>, output: &mut impl Output<P>) {
-        if !self.faults.has_uplink_faults() {
-            return self.route_from_nic(departure, packet, output);
+    #[inline(never)]
+    fn serve_packet(&mut self, node: usize, port_index: usize, output: &mut impl Output<P>) {
+        let Some((departure, mut packet)) = self.nodes[node].ports[port_index].dequeue() else {
+            return;
+        };
+        let hop = if node < self.network.get_host_count() {
+            self.leave_nic(departure, &mut packet)
+        } else {
+            self.leave_switch(departure, node, port_index, &packet)
+        };
+        self.move_packet(hop, packet, output);
+    }
+
+    #[cold]
+    fn drop_packet(&mut self, reason: DropReason, packet: &Packet<P>) -> Hop {
+        self.stats.count_drop(reason, packet.get_payload_len());
+        Hop::End
+    }
+
+    #[inline(always)]
+    fn enter_nic(&mut self, now: u64, host: usize, packet: &mut Packet<P>) -> Hop {
+        let config = self.network.get_config();
+        let port = &mut self.nodes[host].ports[0];
+        let wire_len = packet.get_wire_len();
+        if packet.get_ip_len() > config.mtu {
+            return self.drop_packet(DropReason::Oversized, packet);
         }
+        if port.get_queue_bytes(now, packet.header.tos) + wire_len > config.nic.tx_queue_bytes {
+            return self.drop_packet(DropReason::TxQueueFull, packet);
+        }
+        self.stats.sent_packets += 1;
+        self.stats.sent_wire_bytes += wire_len;
+        packet.source_host = host as u16;
+        if port.must_wait(now, packet.header.tos) {
+            return Hop::Wait {
+                arrival: now,
+                node: host as u16,
+                port_index: 0,
+            };
+        }
+        let departure = port.transmit(now, packet);
+        self.leave_nic(departure, packet)
+    }
+
+    #[inline(always)]
+    fn leave_nic(&mut self, departure: u64, packet: &mut Packet<P>) -> Hop {
+        if self.faults.has_uplink_faults() {
+            return Hop::Faults { departure };
+        }
+        self.route_from_nic(departure, packet)
+    }
+
+    #[inline(never)]
+    fn apply_uplink_faults(
+        &mut self,
+        departure: u64,
+        packet: Packet<P>,
+        output: &mut impl Output<P>,
+    ) {
         let rng = &mut self.nodes[packet.get_source_host()].rng;
         let copies = self
             .faults
             .apply_uplink_faults(packet, rng, &mut self.stats);
-        for (delay_ns, copy) in copies.into_iter().flatten() {
-            self.route_from_nic(departure + delay_ns, copy, output);
+        for (delay_ns, mut copy) in copies.into_iter().flatten() {
+            let hop = self.route_from_nic(departure + delay_ns, &mut copy);
+            self.move_packet(hop, copy, output);
         }
     }
 
-    #[inline]
-    fn route_from_nic(
-        &mut self,
-        departure: u64,
-        mut packet: Packet<P>,
-        output: &mut impl Output<P>,
-    ) {
+    #[inline(always)]
+    fn route_from_nic(&mut self, departure: u64, packet: &mut Packet<P>) -> Hop {
         let network = &self.network;
         let topology = network.get_topology();
         let host = packet.get_source_host();
@@ -415,7 +476,7 @@ impl<P: Payload> Partition<P> {
             .filter(|_| bypasses_middleboxes)
         {
             Some(destination_host) if self.faults.is_partitioned(host, destination_host) => {
-                return self.count_drop(DropReason::Partitioned, packet.get_payload_len());
+                return self.drop_packet(DropReason::Partitioned, packet);
             }
             Some(destination_host) => {
                 packet.destination_host = destination_host as u16;
@@ -428,84 +489,101 @@ impl<P: Payload> Partition<P> {
                 topology.get_middlebox_node()
             }
         };
-        self.dispatch(departure + delay_ns, host, target, packet, output);
+        Hop::Node {
+            arrival: departure + delay_ns,
+            origin: host as u16,
+            target: target as u16,
+        }
     }
 
-    #[inline]
-    fn cross_middleboxes(&mut self, now: u64, mut packet: Packet<P>, output: &mut impl Output<P>) {
+    /// Returns whether `packet` continues. Sends on any other packet that the middleboxes emit.
+    #[inline(always)]
+    fn cross_middleboxes(
+        &mut self,
+        now: u64,
+        packet: &mut Packet<P>,
+        output: &mut impl Output<P>,
+    ) -> bool {
         let middleboxes = self
             .middleboxes
             .as_mut()
             .expect("the transit is for this partition");
         let extra = &mut self.middlebox_output;
-        if middleboxes.process(now, &mut packet, &self.faults, &mut self.stats, extra) {
-            return self.leave_middleboxes(now, packet, output);
+        let continues = middleboxes.process(now, packet, &self.faults, &mut self.stats, extra);
+        if !continues {
+            self.flush_middlebox_output(now, output);
         }
-        let mut extra = std::mem::take(extra);
-        extra
-            .drain(..)
-            .for_each(|packet| self.leave_middleboxes(now, packet, output));
-        self.middlebox_output = extra;
+        continues
+    }
+
+    #[inline(never)]
+    fn flush_middlebox_output(&mut self, now: u64, output: &mut impl Output<P>) {
+        let mut packets = std::mem::take(&mut self.middlebox_output);
+        for mut packet in packets.drain(..) {
+            let hop = match self.network.get_topology() {
+                &Topology {
+                    rack_count: 1,
+                    host_count,
+                    ..
+                } => self.enter_switch(now, host_count, &mut packet),
+                _ => self.leave_middleboxes(now, &packet),
+            };
+            self.move_packet(hop, packet, output);
+        }
+        self.middlebox_output = packets;
     }
 
     #[inline]
-    fn leave_middleboxes(&mut self, now: u64, packet: Packet<P>, output: &mut impl Output<P>) {
+    fn leave_middleboxes(&self, now: u64, packet: &Packet<P>) -> Hop {
         let topology = self.network.get_topology();
-        let switch = topology.host_count + self.network.get_rack(packet.get_source_host());
-        if topology.rack_count == 1 {
-            return self.enter_switch(now, switch, packet, output);
+        Hop::Node {
+            arrival: now + topology.get_uplink_delay_ns().div_ceil(2),
+            origin: topology.get_middlebox_node() as u16,
+            target: (topology.host_count + self.network.get_rack(packet.get_source_host())) as u16,
         }
-        let arrival = now + topology.get_uplink_delay_ns().div_ceil(2);
-        self.dispatch(
-            arrival,
-            topology.get_middlebox_node(),
-            switch,
-            packet,
-            output,
-        );
     }
 
-    #[inline]
-    fn enter_switch(
-        &mut self,
-        now: u64,
-        node: usize,
-        mut packet: Packet<P>,
-        output: &mut impl Output<P>,
-    ) {
+    #[inline(always)]
+    fn enter_switch(&mut self, now: u64, node: usize, packet: &mut Packet<P>) -> Hop {
         let topology = self.network.get_topology();
+        let Node {
+            ports,
+            buffer,
+            hash_seed,
+            ..
+        } = &mut self.nodes[node];
         let switch_index = node - topology.host_count;
         let (rack, rack_port) = topology.locations[usize::from(packet.destination_host)];
         let port_index = if switch_index == usize::from(rack) {
             usize::from(rack_port)
         } else if switch_index < topology.rack_count {
-            let spine = hash_flow(
-                &packet.header,
-                self.nodes[node].hash_seed,
-                topology.spine_count,
-            );
-            topology.config.rack_size + spine
+            topology.config.rack_size + hash_flow(&packet.header, *hash_seed, topology.spine_count)
         } else {
             usize::from(rack)
         };
-        self.serve_port(now, node, port_index, output);
-        let Node { ports, buffer, .. } = &mut self.nodes[node];
-        if buffer.admit(now, ports, port_index, &mut packet, &mut self.stats)
-            && let Some((departure, packet)) = self.transmit(now, node, port_index, packet)
-        {
-            self.leave_switch(departure, node, port_index, packet, output);
+        if !buffer.admit(now, ports, port_index, packet, &mut self.stats) {
+            return Hop::End;
         }
+        let port = &mut ports[port_index];
+        if port.must_wait(now, packet.header.tos) {
+            return Hop::Wait {
+                arrival: now,
+                node: node as u16,
+                port_index: port_index as u16,
+            };
+        }
+        let departure = port.transmit(now, packet);
+        self.leave_switch(departure, node, port_index, packet)
     }
 
-    #[inline]
+    #[inline(always)]
     fn leave_switch(
         &mut self,
         departure: u64,
         node: usize,
         port_index: usize,
-        packet: Packet<P>,
-        output: &mut impl Output<P>,
-    ) {
+        packet: &Packet<P>,
+    ) -> Hop {
         let topology = self.network.get_topology();
         let first_spine = topology.host_count + topology.rack_count;
         let target = if node >= first_spine {
@@ -513,51 +591,19 @@ impl<P: Payload> Partition<P> {
         } else if let Some(spine) = port_index.checked_sub(topology.config.rack_size) {
             first_spine + spine
         } else if self.faults.draw_downlink_loss(&mut self.nodes[node].rng) {
-            return self.count_drop(DropReason::Loss, packet.get_payload_len());
+            return self.drop_packet(DropReason::Loss, packet);
         } else {
             self.stats.delivered_packets += 1;
             self.stats.delivered_wire_bytes += packet.get_wire_len();
-            let hash = topology
-                .rss
-                .get_hash(packet.header.source, packet.header.destination);
-            return output.deliver(Delivery {
-                time_ns: departure + topology.get_downlink_delay_ns(),
-                host: usize::from(packet.destination_host),
-                queue: topology.rss.get_queue(hash),
-                hash,
-                packet,
-            });
+            return Hop::Host {
+                arrival: departure + topology.get_downlink_delay_ns(),
+            };
         };
-        self.dispatch(
-            departure + topology.get_hop_delay_ns(),
-            node,
-            target,
-            packet,
-            output,
-        );
-    }
-
-    #[inline]
-    fn dispatch(
-        &mut self,
-        time_ns: u64,
-        origin: usize,
-        target: usize,
-        mut packet: Packet<P>,
-        output: &mut impl Output<P>,
-    ) {
-        let sequence = (self.nodes[origin].sequence + 1) & SEQUENCE_MASK;
-        self.nodes[origin].sequence = sequence;
-        packet.next_node = target as u16;
-        let transit = Transit {
-            time_ns,
-            sequence,
-            origin: origin as u16,
-            packet,
-        };
-        match self.node_partitions[target] {
-            partition if partition == self.index => self.receive(transit),
-            partition => output.forward(usize::from(partition), transit),
+        let arrival = departure + topology.get_hop_delay_ns();
+        Hop::Node {
+            arrival,
+            origin: node as u16,
+            target: target as u16,
         }
     }
 }

@@ -14,14 +14,15 @@ const PS_PER_NS: u64 = 1000;
 pub(crate) struct Rate {
     /// Picoseconds per byte, with 12 fractional bits.
     scaled_ps_per_byte: u64,
-    bytes_per_ps: f64,
+    /// Bytes per picosecond, with 64 fractional bits.
+    scaled_bytes_per_ps: u64,
 }
 
 impl Rate {
     pub(crate) fn from_gbps(gbps: f64) -> Self {
         Self {
             scaled_ps_per_byte: (8000.0 * 4096.0 / gbps).round() as u64,
-            bytes_per_ps: gbps / 8000.0,
+            scaled_bytes_per_ps: (gbps / 8000.0 * u64::MAX as f64) as u64,
         }
     }
 
@@ -36,6 +37,8 @@ pub(crate) struct Port<P> {
     stage: Stage,
     /// When the last packet with a departure time has left.
     busy_until_ps: u64,
+    /// Link time that this port's own packets have taken.
+    work_ps: u64,
     /// Packets whose TOS byte is below this value are in the low class. 0 on a FIFO port.
     min_high_tos: u8,
     is_service_scheduled: bool,
@@ -50,6 +53,7 @@ impl<P> Port<P> {
             rate,
             stage,
             busy_until_ps: 0,
+            work_ps: 0,
             min_high_tos: match config.switch.kind {
                 SwitchKind::Fifo => 0,
                 SwitchKind::Priority => config.switch.priority_dscp << 2,
@@ -63,7 +67,7 @@ impl<P> Port<P> {
     #[inline]
     fn get_committed_bytes(&self, now: u64) -> u64 {
         let remaining_ps = self.busy_until_ps.saturating_sub(now * PS_PER_NS);
-        (remaining_ps as i64 as f64 * self.rate.bytes_per_ps) as i64 as u64
+        ((u128::from(remaining_ps) * u128::from(self.rate.scaled_bytes_per_ps)) >> 64) as u64
     }
 
     /// Returns the bytes of both classes that have not left at `now`.
@@ -88,7 +92,7 @@ impl<P> Port<P> {
     }
 
     /// Returns whether a packet that arrives at `now` must go to [`Self::enqueue`] rather than to
-    /// [`Self::transmit`]. Call [`Self::dequeue`] until it returns `None` first.
+    /// [`Self::transmit`]. The port must have been served up to `now`.
     #[inline]
     pub(crate) fn must_wait(&self, now: u64, tos: u8) -> bool {
         tos < self.min_high_tos && self.busy_until_ps > now * PS_PER_NS
@@ -99,8 +103,19 @@ impl<P> Port<P> {
     pub(crate) fn transmit(&mut self, arrival: u64, packet: &mut Packet<P>) -> u64 {
         let start_ps = self.busy_until_ps.max(arrival * PS_PER_NS);
         packet.set_wait_ns(self.stage, start_ps / PS_PER_NS - arrival);
-        self.busy_until_ps = start_ps + self.rate.get_duration_ps(packet.get_wire_len());
+        let duration_ps = self.rate.get_duration_ps(packet.get_wire_len());
+        self.work_ps += duration_ps;
+        self.busy_until_ps = start_ps + duration_ps;
         self.busy_until_ps.div_ceil(PS_PER_NS)
+    }
+
+    pub(crate) fn get_work_ps(&self) -> u64 {
+        self.work_ps
+    }
+
+    /// Occupies the link with traffic that does not pass through this port.
+    pub(crate) fn add_foreign_work(&mut self, now: u64, work_ps: u64) {
+        self.busy_until_ps = self.busy_until_ps.max(now * PS_PER_NS) + work_ps;
     }
 
     pub(crate) fn enqueue(&mut self, now: u64, packet: Packet<P>) {
@@ -108,12 +123,15 @@ impl<P> Port<P> {
         self.waiting.push_back((now, packet));
     }
 
-    /// Returns a waiting packet whose transmission starts by `now`, and when its last bit leaves.
+    /// Returns whether a waiting packet's transmission starts by `now`.
     #[inline]
-    pub(crate) fn dequeue(&mut self, now: u64) -> Option<(u64, Packet<P>)> {
-        if self.waiting_bytes == 0 || self.busy_until_ps > now * PS_PER_NS {
-            return None;
-        }
+    pub(crate) fn can_dequeue(&self, now: u64) -> bool {
+        self.waiting_bytes > 0 && self.busy_until_ps <= now * PS_PER_NS
+    }
+
+    /// Transmits the first waiting packet and returns when its last bit leaves.
+    #[inline]
+    pub(crate) fn dequeue(&mut self) -> Option<(u64, Packet<P>)> {
         let (arrival, mut packet) = self.waiting.pop_front()?;
         self.waiting_bytes -= packet.get_wire_len();
         Some((self.transmit(arrival, &mut packet), packet))

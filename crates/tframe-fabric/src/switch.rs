@@ -29,6 +29,11 @@ impl SharedBuffer {
         }
     }
 
+    /// Makes the next admission sum the ports, after their backlog has grown without one.
+    pub(crate) fn invalidate_bound(&mut self) {
+        self.used_bound_bytes = self.capacity_bytes;
+    }
+
     #[inline]
     fn has_room(&self, queue_bytes: u64, wire_len: u64) -> bool {
         let free_bytes = self.capacity_bytes.saturating_sub(self.used_bound_bytes);

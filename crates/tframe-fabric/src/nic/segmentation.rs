@@ -6,7 +6,7 @@ use crate::{Packet, Payload, Protocol, flags};
 /// segment, PSH and FIN stay on the last, and every other field is copied.
 ///
 /// A payload of at most `segment_size` bytes, or a `segment_size` of 0, gives one segment.
-#[inline]
+#[inline(always)]
 pub fn segment_packet<P: Payload>(
     burst: Packet<P>,
     segment_size: usize,
