@@ -167,7 +167,7 @@ impl RateReport {
         [
             trial.get_label(),
             trial.cores_used.to_string(),
-            format(Some(trial.messages_per_second_per_core / 1e6), 3),
+            format(Some(trial.messages_per_second_per_core), 0),
             format(Some(ratio), 2),
             format(Some(trial.calls_per_second), 0),
             format(Some(trial.gbps_per_core), 2),
@@ -197,8 +197,18 @@ impl fmt::Display for RateReport {
         )?;
         let headings = [
             [
-                "", "", "M msg/s", "first", "", "Gb/s", "RTT p50", "RTT p99", "packets", "waiting",
-                "idle B", "idle",
+                "",
+                "",
+                "messages/s",
+                "first",
+                "",
+                "Gb/s",
+                "RTT p50",
+                "RTT p99",
+                "packets",
+                "waiting",
+                "idle B",
+                "idle",
             ],
             [
                 "", "cores", "per core", "÷ this", "calls/s", "per core", "µs", "µs", "per msg",

@@ -15,6 +15,9 @@ use rustc_hash::FxHashMap;
 use super::settings::MAX_STREAM_LIMIT;
 use crate::transport::baseline::MAX_MESSAGE_BYTES;
 
+/// A message that has grown past this gets the largest buffer, so that it is not moved again.
+const RESERVE_THRESHOLD_BYTES: usize = 128 << 10;
+
 /// A stream that has been read to its end.
 pub(super) enum Received {
     Hello(SocketAddr),
@@ -220,6 +223,9 @@ impl Connection {
         match end {
             Ok(_) => return Some(earlier.into()),
             Err(ReadError::Blocked) if earlier.len() <= MAX_MESSAGE_BYTES => {
+                if earlier.len() > RESERVE_THRESHOLD_BYTES {
+                    earlier.reserve_exact(MAX_MESSAGE_BYTES - earlier.len());
+                }
                 self.receiving.insert(id, earlier);
             }
             Err(_) => drop(stream.stop(0u32.into())),
