@@ -3,4 +3,5 @@ pub mod transport;
 
 pub mod rate;
 pub mod report;
+pub mod sim;
 pub mod workload;

@@ -1,9 +1,11 @@
 //! The subcommands. Each module has an `Args` struct, whose doc comment is the command's help
 //! text, and a `run` function.
 
+mod faults;
 mod fleet;
 mod pipe;
 mod rate;
+mod sim;
 
 /// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
 macro_rules! declare_commands {
@@ -29,4 +31,6 @@ declare_commands! {
     Pipe => pipe,
     Fleet => fleet,
     Rate => rate,
+    Sim => sim,
+    Faults => faults,
 }

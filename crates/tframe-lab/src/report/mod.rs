@@ -6,6 +6,7 @@ mod recorder;
 mod summary;
 
 pub use distribution::Distribution;
+pub(crate) use options::get_default_args;
 pub use options::{RunOptions, SwitchKind};
 pub use recorder::{Envelope, Recorder, Window};
 pub use summary::{

@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tframe_fabric::NetworkConfig;
 
 use super::Window;
-use crate::workload::{Parameters, Trace, Workload, WorkloadName};
+use crate::workload::{Parameters, Trace, Workload, WorkloadName, read_text_file};
 
 /// The queueing of the switches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -69,10 +70,14 @@ pub struct RunOptions {
 
 impl Default for RunOptions {
     fn default() -> Self {
-        use clap::{Args, FromArgMatches};
-        let matches = Self::augment_args(clap::Command::new("run")).get_matches_from(["run"]);
-        Self::from_arg_matches(&matches).expect("every option has a default")
+        get_default_args()
     }
+}
+
+/// Returns the options of an empty command line.
+pub(crate) fn get_default_args<T: clap::Args>() -> T {
+    let matches = T::augment_args(clap::Command::new("run")).get_matches_from(["run"]);
+    T::from_arg_matches(&matches).expect("every option has a default")
 }
 
 fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
@@ -88,6 +93,22 @@ fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
 }
 
 impl RunOptions {
+    /// Returns the reference network, changed by `--network` and then by the other options.
+    pub fn create_network_config(&self) -> Result<NetworkConfig> {
+        let mut config = match &self.network {
+            Some(path) => NetworkConfig::from_toml(&read_text_file(path)?)
+                .with_context(|| format!("invalid network file {path:?}"))?,
+            None => NetworkConfig::default(),
+        };
+        config.link_gbps = self.link_gbps.unwrap_or(config.link_gbps);
+        config.switch.kind = match self.switch {
+            Some(SwitchKind::Fifo) => tframe_fabric::SwitchKind::Fifo,
+            Some(SwitchKind::Priority) => tframe_fabric::SwitchKind::Priority,
+            None => config.switch.kind,
+        };
+        Ok(config)
+    }
+
     /// Returns the traffic and its measured interval, for links of `link_gbps` that each carry
     /// `endpoints_per_host` sources.
     pub fn create_workload(

@@ -19,6 +19,7 @@ pub use application::{Application, Outgoing, Received};
 pub use payload::Body;
 pub(crate) use payload::get_expected_content;
 pub use profile::WorkloadName;
+pub(crate) use trace::read_text_file;
 pub use trace::{Trace, TraceRow};
 
 use crate::report::Window;
@@ -29,7 +30,7 @@ pub const MAX_MESSAGE_BYTES: u32 = 4 << 20;
 
 /// Returns the bytes that a message adds to the load: its payload and 78 bytes per segment.
 pub fn get_load_bytes(length: u32) -> u64 {
-    u64::from(length) + 78 * u64::from(length.div_ceil(1460).max(1))
+    tframe_fabric::get_wire_bytes(length.into())
 }
 
 /// The role of a message, which every transport carries.

@@ -90,8 +90,7 @@ impl Trace {
 
     /// Reads a CSV file with the columns `time_ns,source,destination,request_bytes,reply_bytes`.
     pub fn read_file(path: &Path, host_count: u32) -> Result<Self> {
-        let bytes = std::fs::read(path).with_context(|| format!("cannot read trace {path:?}"))?;
-        Self::parse_csv(&encoding_rs::UTF_8.decode(&bytes).0, host_count)
+        Self::parse_csv(&read_text_file(path)?, host_count)
             .with_context(|| format!("invalid trace {path:?}"))
     }
 
@@ -155,6 +154,12 @@ impl Trace {
 }
 
 const MAX_HEADER_ROW: usize = 100;
+
+/// Reads UTF-8, or UTF-16 with a byte order mark.
+pub(crate) fn read_text_file(path: &Path) -> Result<String> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+}
 
 /// Returns a reader whose next record is the header, and the index of each of [`COLUMNS`].
 fn find_header(text: &str, delimiter: u8) -> Option<(csv::Reader<&[u8]>, [usize; 5])> {

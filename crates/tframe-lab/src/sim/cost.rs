@@ -1,0 +1,84 @@
+//! The CPU time that a simulated core is charged.
+
+use serde::Serialize;
+
+/// The packet device whose costs are charged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Device {
+    /// Shared-memory ring, standing in for a zero-copy NIC queue
+    #[default]
+    Ring,
+    /// AF_PACKET
+    Packet,
+    /// AF_XDP in copy mode
+    Xdp,
+    /// No CPU cost, to see the network and the protocol alone
+    Free,
+}
+
+/// CPU costs of the engine and its device. A burst or a coalesced packet counts as one packet.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct CostTable {
+    /// The device that the costs were measured on.
+    pub device: Device,
+    /// One pass through the driver's loop.
+    pub poll_ns: u64,
+    /// Sending a packet.
+    pub transmit_packet_ns: u64,
+    /// Receiving a packet.
+    pub receive_packet_ns: u64,
+    /// Accepting a send or delivering a message.
+    pub message_ns: u64,
+    /// Sending or receiving 1,000 payload bytes.
+    pub kilobyte_ns: u64,
+    /// Reading or writing a fallback socket.
+    pub stream_call_ns: u64,
+    /// Delay until a core sees work that another core has handed to it. Neither is busy for it.
+    pub handoff_ns: u64,
+}
+
+impl CostTable {
+    /// Returns the costs of `device`. `docs/simulator.md` says how they were measured.
+    pub fn new(device: Device) -> Self {
+        let ring = Self {
+            device,
+            poll_ns: 20,
+            transmit_packet_ns: 60,
+            receive_packet_ns: 60,
+            message_ns: 40,
+            kilobyte_ns: 50,
+            stream_call_ns: 3000,
+            handoff_ns: 300,
+        };
+        match device {
+            Device::Ring => ring,
+            Device::Packet => Self {
+                transmit_packet_ns: 3500,
+                receive_packet_ns: 250,
+                kilobyte_ns: 150,
+                ..ring
+            },
+            Device::Xdp => Self {
+                transmit_packet_ns: 2200,
+                receive_packet_ns: 250,
+                kilobyte_ns: 150,
+                ..ring
+            },
+            Device::Free => Self {
+                device,
+                poll_ns: 0,
+                transmit_packet_ns: 0,
+                receive_packet_ns: 0,
+                message_ns: 0,
+                kilobyte_ns: 0,
+                stream_call_ns: 0,
+                handoff_ns: 0,
+            },
+        }
+    }
+
+    pub(super) fn get_byte_cost(&self, length: usize) -> u64 {
+        length as u64 * self.kilobyte_ns / 1000
+    }
+}

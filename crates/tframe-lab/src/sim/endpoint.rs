@@ -1,0 +1,403 @@
+//! A process that runs engines and a program, and the faults that can hit it.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use tframe_fabric::{Delivery, DropReason, Network, SERVICE_PORT};
+use tframe_proto::{Action, Config, Counters, Engine, Link, Nanos};
+
+use super::core::Core;
+use super::cost::CostTable;
+use super::host::Nic;
+use super::kernel::{Kernel, StreamEvent};
+use super::queueing::Queueing;
+use super::tcp::{TIMESTAMP, find_option};
+
+pub(super) const MAX_ENGINES: usize = 4;
+const DIAL_PORT_COUNT: usize = 4;
+const EPHEMERAL_PORTS: Range<u16> = 32768..60992;
+
+/// The application of a simulated endpoint. It outlives the endpoint's incarnations.
+pub(super) trait Program: Send {
+    /// Returns when `handle_timer` is due.
+    fn get_next_time(&self) -> Nanos;
+
+    /// Assigns due work to cores and returns their set, one bit each. `cores` is empty while the
+    /// process is down.
+    fn handle_timer(&mut self, now: Nanos, cores: &mut [Core]) -> u32;
+
+    /// Handles the core's events and assigned work. Returns whether work remains.
+    fn poll(&mut self, core: &mut Core) -> bool;
+
+    /// Reports a change that has just been applied to the process.
+    fn handle_control(&mut self, now: Nanos, control: Control, cores: &mut [Core]);
+
+    /// Returns whether the program has nothing more to send and awaits no outcome.
+    fn is_done(&self) -> bool;
+}
+
+/// Something done to a process from outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Control {
+    /// Starts a new incarnation with this number.
+    Start(u64),
+    /// The process exits, and its kernel resets its connections.
+    Kill,
+    /// The machine loses power and answers nothing.
+    PowerOff,
+    /// The process stops running while its kernel continues.
+    Pause,
+    Resume,
+}
+
+/// Returns the index of the endpoint, among `endpoint_count` on a host, that may bind `port`.
+pub(super) fn get_port_owner(port: u16, endpoint_count: usize) -> usize {
+    usize::from(port.wrapping_sub(SERVICE_PORT)) % endpoint_count
+}
+
+/// Draws the ephemeral ports of one endpoint.
+pub(super) struct PortAllocator {
+    rng: Rng,
+    index: usize,
+    endpoint_count: usize,
+}
+
+impl PortAllocator {
+    pub fn draw_port(&mut self) -> u16 {
+        std::iter::repeat_with(|| self.rng.u16(EPHEMERAL_PORTS))
+            .find(|&port| get_port_owner(port, self.endpoint_count) == self.index)
+            .expect("the iterator is infinite")
+    }
+}
+
+/// What an endpoint is built from.
+#[derive(Clone)]
+pub(super) struct EndpointSetup {
+    /// `Start` fills in the incarnation, the seed and the dial ports.
+    pub config: Config,
+    pub costs: CostTable,
+    /// Whether the device obeys [`Action::Steer`].
+    pub can_steer: bool,
+    /// Core load and queueing are recorded in this interval.
+    pub measured: Range<Nanos>,
+    /// Number of endpoints on the host.
+    pub endpoint_count: usize,
+}
+
+impl EndpointSetup {
+    /// Returns the setup of the endpoint with this index on `host`, whose link is `link`.
+    pub fn new(network: &Network, host: usize, index: usize, name: String, link: Link) -> Self {
+        let port = SERVICE_PORT + index as u16;
+        let address = SocketAddr::from((network.get_host_address(host), port));
+        let mut config = Config::new(name, address, 0, 0);
+        config.advertised_address = network.get_forwarded_address(host, port).map(Into::into);
+        config.mtu = network.get_config().mtu;
+        config.link = link;
+        Self {
+            config,
+            costs: CostTable::new(super::Device::Ring),
+            can_steer: false,
+            measured: 0..0,
+            endpoint_count: 1,
+        }
+    }
+}
+
+/// Returns the link of one host of `network`.
+pub(super) fn create_link(network: &Network) -> Link {
+    Link::new(Some((network.get_config().link_gbps * 1e9) as u64))
+}
+
+/// What an endpoint has counted over all its incarnations.
+#[derive(Default)]
+pub(super) struct EndpointTotals {
+    /// Counters of the engines that have exited.
+    counters: Counters,
+    /// Busy time of each core in the measured interval.
+    pub busy_ns: [Nanos; MAX_ENGINES],
+    /// Longest run of passes in which an engine claimed pending work and did nothing.
+    pub max_idle_passes: u32,
+    pub queueing: Queueing,
+}
+
+pub(super) struct Endpoint<P> {
+    /// When each core next runs.
+    wake_times: [Nanos; MAX_ENGINES],
+    /// The first of the program's, the kernel's and the controls' times.
+    timer: Nanos,
+    is_paused: bool,
+    /// Empty while the process is down.
+    pub cores: Vec<Core>,
+    pub program: P,
+    pub totals: EndpointTotals,
+    setup: EndpointSetup,
+    kernel: Kernel,
+    woken: Arc<AtomicU32>,
+    steering: FxHashMap<(SocketAddr, u16), usize>,
+    controls: VecDeque<(Nanos, Control)>,
+    ports: PortAllocator,
+}
+
+impl<P: Program> Endpoint<P> {
+    /// Returns an endpoint that is down until the first `Start` in `controls`.
+    pub fn new(
+        setup: EndpointSetup,
+        program: P,
+        mut controls: Vec<(Nanos, Control)>,
+        seed: u64,
+    ) -> Self {
+        controls.sort_by_key(|&(time, _)| time);
+        let address = setup.config.address;
+        let mut rng = Rng::with_seed(seed);
+        Self {
+            wake_times: [Nanos::MAX; MAX_ENGINES],
+            timer: 0,
+            is_paused: false,
+            cores: Vec::new(),
+            program,
+            totals: EndpointTotals::default(),
+            kernel: Kernel::new(get_ipv4(address), setup.config.mtu, rng.fork()),
+            woken: Arc::default(),
+            steering: FxHashMap::default(),
+            controls: controls.into(),
+            ports: PortAllocator {
+                rng,
+                index: usize::from(address.port() - SERVICE_PORT),
+                endpoint_count: setup.endpoint_count,
+            },
+            setup,
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.controls.is_empty() && self.program.is_done()
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        let mut counters = self.totals.counters.clone();
+        for core in &self.cores {
+            counters += core.engine.get_counters();
+        }
+        counters
+    }
+
+    pub fn get_next_time(&self) -> Nanos {
+        self.wake_times.into_iter().fold(self.timer, Nanos::min)
+    }
+
+    /// Makes the cores in `set` run at `time`, or when they finish their current pass.
+    fn wake_cores(&mut self, mut set: u32, time: Nanos) {
+        while set != 0 && !self.is_paused {
+            let index = set.trailing_zeros() as usize;
+            set &= set - 1;
+            if let Some(core) = self.cores.get(index) {
+                self.wake_times[index] = self.wake_times[index].min(time.max(core.now));
+            }
+        }
+    }
+
+    fn update_timer(&mut self, now: Nanos) {
+        let control_time = self.controls.front().map_or(Nanos::MAX, |&(time, _)| time);
+        self.timer = control_time.min(self.kernel.get_next_time());
+        if !self.is_paused {
+            self.timer = self.timer.min(self.program.get_next_time());
+        }
+        self.timer = self.timer.max(now);
+    }
+
+    /// Gives an arriving packet to the kernel and to the packet device.
+    pub fn receive_packet(&mut self, delivery: Delivery, nic: &mut Nic) {
+        let now = delivery.time_ns;
+        let (header, payload) = (&delivery.packet.header, &delivery.packet.payload);
+        let (local_port, payload_len) = (header.destination.port(), payload.len());
+        if self.kernel.receive_segment(now, header, payload, nic) {
+            self.wake_cores(self.kernel.get_ready_engines(), now);
+            self.update_timer(now);
+        }
+        if find_option(header, TIMESTAMP).is_some() || !self.kernel.is_bound(local_port) {
+            return;
+        }
+        let steered = self.steering.get(&(header.source.into(), local_port));
+        let index = steered
+            .copied()
+            .unwrap_or(delivery.queue % self.cores.len());
+        if !self.cores[index].push_packet(delivery) {
+            nic.scratch
+                .partition
+                .count_drop(DropReason::RxQueueFull, payload_len);
+        }
+        self.wake_cores(1 << index, now);
+    }
+
+    /// Runs the event at `now`, which is the time that `get_next_time` returned.
+    pub fn run_step(&mut self, now: Nanos, nic: &mut Nic) {
+        if self.timer <= now {
+            while let Some((_, control)) = self.controls.pop_front_if(|next| next.0 <= now) {
+                self.apply_control(now, control, nic);
+            }
+            self.kernel.handle_timers(now, nic);
+            if !self.is_paused && self.program.get_next_time() <= now {
+                let set = self.program.handle_timer(now, &mut self.cores);
+                self.wake_cores(set, now);
+            }
+            self.wake_cores(self.kernel.get_ready_engines(), now);
+        } else {
+            let index = self.wake_times.iter().position(|&time| time == now);
+            self.run_pass(now, index.expect("a core is due"), nic);
+        }
+        self.update_timer(now);
+    }
+
+    fn apply_control(&mut self, now: Nanos, control: Control, nic: &mut Nic) {
+        self.is_paused = control == Control::Pause;
+        self.wake_times = [Nanos::MAX; MAX_ENGINES];
+        match control {
+            Control::Start(incarnation) => self.start_process(now, incarnation),
+            Control::Kill | Control::PowerOff => {
+                self.totals.counters = self.get_counters();
+                self.cores.clear();
+                self.steering.clear();
+                self.kernel.close_all(now, control == Control::Kill, nic);
+            }
+            Control::Pause | Control::Resume => {}
+        }
+        self.program.handle_control(now, control, &mut self.cores);
+        self.wake_cores(u32::MAX, now);
+    }
+
+    fn start_process(&mut self, now: Nanos, incarnation: u64) {
+        let mut config = self.setup.config.clone();
+        config.incarnation = incarnation;
+        config.seed = self.ports.rng.u64(..);
+        while config.dial_ports.len() < DIAL_PORT_COUNT {
+            let port = self.ports.draw_port();
+            if !config.dial_ports.contains(&port) {
+                config.dial_ports.push(port);
+            }
+        }
+        self.kernel.bind(config.address.port(), &config.dial_ports);
+        self.cores = (Engine::create_group(config, now).into_iter().enumerate())
+            .map(|(index, engine)| Core::new(engine, index, self.setup.costs, self.woken.clone()))
+            .collect();
+    }
+
+    /// One pass through the driver's loop.
+    fn run_pass(&mut self, start: Nanos, index: usize, nic: &mut Nic) {
+        let is_measured = self.setup.measured.contains(&start);
+        let core = &mut self.cores[index];
+        core.now = start + core.costs.poll_ns;
+        let mut has_worked = core.has_packets();
+        if has_worked {
+            let queueing = &mut self.totals.queueing;
+            core.receive_packets(nic.scratch, |delivery| {
+                if is_measured {
+                    queueing.record_arrival(start, delivery);
+                }
+            });
+        }
+        while let Some(event) = self.kernel.poll_event(self.cores[index].now, index, nic) {
+            self.handle_stream_event(index, event, nic);
+            self.run_actions(index, nic);
+            has_worked = true;
+        }
+        let core = &mut self.cores[index];
+        core.engine.handle_timers(core.now);
+        let has_more = self.program.poll(core) || core.has_packets();
+        has_worked |= core.transmit(nic, &mut self.kernel);
+        self.run_actions(index, nic);
+
+        let core = &mut self.cores[index];
+        let end = core.now;
+        let deadline = core.engine.get_next_deadline();
+        let is_stuck = deadline <= start && !has_worked && !has_more;
+        core.idle_pass_count = if is_stuck {
+            core.idle_pass_count + 1
+        } else {
+            0
+        };
+        self.totals.max_idle_passes = self.totals.max_idle_passes.max(core.idle_pass_count);
+        self.wake_times[index] = if has_more {
+            end
+        } else if is_stuck {
+            // Polling would repeat this pass, so the repetitions are thinned out.
+            end + (16 << core.idle_pass_count.min(16))
+        } else {
+            deadline.max(end)
+        };
+        if is_measured {
+            self.totals.busy_ns[index] += end - start;
+        }
+        if self.woken.load(Relaxed) != 0 {
+            self.wake_cores(
+                self.woken.swap(0, Relaxed),
+                end + self.setup.costs.handoff_ns,
+            );
+        }
+        self.wake_cores(self.kernel.get_ready_engines(), end);
+    }
+
+    fn handle_stream_event(&mut self, index: usize, event: StreamEvent, nic: &mut Nic) {
+        let core = &mut self.cores[index];
+        core.now += core.costs.stream_call_ns;
+        match event {
+            StreamEvent::Accepted { local_port, remote } => {
+                let stream = core.engine.accept_stream(core.now, remote.into());
+                self.kernel
+                    .finish_accept(core.now, local_port, remote, stream, nic);
+            }
+            StreamEvent::Data(stream, bytes) => {
+                core.now += core.costs.get_byte_cost(bytes.len());
+                core.engine.handle_stream_data(core.now, stream, &bytes);
+            }
+            StreamEvent::Writable(stream) => core.engine.handle_stream_writable(core.now, stream),
+            StreamEvent::Closed { stream, refused } => {
+                core.engine.handle_stream_closed(core.now, stream, refused);
+            }
+        }
+    }
+
+    fn run_actions(&mut self, index: usize, nic: &mut Nic) {
+        let core = &mut self.cores[index];
+        while let Some(action) = core.engine.poll_action() {
+            match action {
+                Action::Connect {
+                    stream,
+                    remote,
+                    local_port,
+                } => {
+                    core.now += core.costs.stream_call_ns;
+                    let remote = std::net::SocketAddrV4::new(get_ipv4(remote), remote.port());
+                    let ports = std::iter::repeat_with(|| self.ports.draw_port());
+                    let ports = local_port.into_iter().chain(ports);
+                    self.kernel
+                        .connect(core.now, (stream, index), remote, ports, nic);
+                }
+                Action::Close { stream, reset } => self.kernel.close(core.now, stream, reset, nic),
+                Action::Transfer { stream, engine } => self.kernel.transfer(stream, engine),
+                Action::Steer {
+                    remote,
+                    local_port,
+                    engine,
+                } if self.setup.can_steer => {
+                    match engine {
+                        Some(engine) => self.steering.insert((remote, local_port), engine),
+                        None => self.steering.remove(&(remote, local_port)),
+                    };
+                }
+                Action::Steer { .. } => {}
+            }
+        }
+    }
+}
+
+fn get_ipv4(address: SocketAddr) -> Ipv4Addr {
+    match address {
+        SocketAddr::V4(address) => *address.ip(),
+        SocketAddr::V6(_) => unreachable!("the simulated network is IPv4"),
+    }
+}

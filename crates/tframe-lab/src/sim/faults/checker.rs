@@ -1,0 +1,359 @@
+//! Checks what the applications saw against the promises. It knows nothing of the protocol.
+
+use std::ops::Range;
+
+use tframe_proto::{Delivery, FailureReason, Nanos, PathKind, SHORT_MESSAGE_BYTES, SendError};
+
+use super::SeedResult;
+use super::plan::{FaultKind, Plan};
+use super::program::{Observation, Outcome, Record};
+use super::workload::{Expectation, Operation, PlannedMessage, Route};
+use crate::sim::endpoint::Control;
+use crate::sim::{MILLISECOND, SECOND};
+use crate::workload::Role;
+
+/// How long after its timeout an outcome may be reported.
+const TIMEOUT_SLACK_NS: Nanos = 20 * MILLISECOND;
+/// The driver spaces idle passes by up to 1 ms, so this is about 100 ms of spinning.
+const MAX_IDLE_PASSES: u32 = 120;
+
+/// What a violation breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// The engine does not panic.
+    NoPanic,
+    /// A delivered message is whole, from its stated sender and at its destination.
+    Integrity,
+    /// No message is delivered twice.
+    AtMostOnce,
+    /// Success is reported only after the receiving application has the message.
+    SuccessIsTrue,
+    /// A refused message, or one that failed with delivery `no`, is never delivered.
+    FailureIsTrue,
+    /// An accepted send has exactly one outcome, by its timeout.
+    OneOutcome,
+    /// Nothing from a previous incarnation is delivered.
+    Incarnation,
+    /// Nothing fails unless a fault excuses it.
+    NoNeedlessFailure,
+    /// A single middlebox fault delays a short message by less than a second.
+    FallbackInTime,
+    /// A restarted receiver fails unconfirmed messages back within a second of being ready.
+    RestartInTime,
+    /// After the faults end, every pair exchanges messages again.
+    Liveness,
+    /// After the faults end, every session returns to framing.
+    FramingResumes,
+    /// An engine does not claim pending work while it has none.
+    NoBusyLoop,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The message and the times involved.
+    pub detail: String,
+}
+
+/// One incarnation of an endpoint.
+struct Lifetime {
+    endpoint: usize,
+    incarnation: u64,
+    start: Nanos,
+    ready: Nanos,
+    exit: Nanos,
+}
+
+/// The records about one message.
+#[derive(Clone, Default)]
+struct Trail<'a> {
+    sent: Option<(&'a Record, Result<(), SendError>)>,
+    delivered: Option<&'a Record>,
+    stored_time: Option<Nanos>,
+    outcome: Option<(Nanos, Outcome)>,
+}
+
+struct Checker<'a> {
+    plan: &'a Plan,
+    trails: Vec<Trail<'a>>,
+    lifetimes: Vec<Lifetime>,
+    /// Times at which an endpoint was paused or not reading, in order of their start.
+    absences: Vec<(usize, Range<Nanos>)>,
+    /// The receiver's incarnation, the sender's name and its incarnation, by first delivery.
+    senders: Vec<(u64, &'a str, u64)>,
+    violations: Vec<Violation>,
+}
+
+/// Checks `history`, which is in time order.
+pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
+    let mut checker = Checker {
+        plan,
+        trails: vec![Trail::default(); plan.messages.len()],
+        lifetimes: Vec::new(),
+        absences: Vec::new(),
+        senders: Vec::new(),
+        violations: Vec::new(),
+    };
+    for record in history {
+        checker.add_record(record);
+    }
+    for id in 0..plan.messages.len() {
+        checker.check_message(id);
+    }
+    let count_trails = |matches: fn(&Trail) -> bool| {
+        checker.trails.iter().filter(|trail| matches(trail)).count() as u64
+    };
+    checker
+        .violations
+        .sort_by_key(|violation| violation.promise);
+    SeedResult {
+        accepted_count: count_trails(|trail| matches!(trail.sent, Some((_, Ok(()))))),
+        delivered_count: count_trails(|trail| trail.delivered.is_some()),
+        failed_count: count_trails(|trail| matches!(trail.outcome, Some((_, Outcome::Failed(..))))),
+        violations: checker.violations,
+        ..SeedResult::default()
+    }
+}
+
+impl<'a> Checker<'a> {
+    fn report_record(&mut self, promise: Promise, record: &Record, problem: &str) {
+        let (time_ms, text) = (record.time as f64 / 1e6, record.describe(self.plan));
+        let detail = format!("{problem}: {time_ms:.4} ms, {text}");
+        self.violations.push(Violation { promise, detail });
+    }
+
+    fn get_lifetime(&self, incarnation: u64) -> &Lifetime {
+        (self.lifetimes.iter())
+            .find(|lifetime| lifetime.incarnation == incarnation)
+            .expect("an incarnation starts before it acts")
+    }
+
+    fn add_record(&mut self, record: &'a Record) {
+        let Record {
+            time,
+            endpoint,
+            incarnation,
+            ..
+        } = *record;
+        match record.observation {
+            Observation::Started { ready_time: ready } => self.lifetimes.push(Lifetime {
+                endpoint,
+                incarnation,
+                start: time,
+                ready,
+                exit: Nanos::MAX,
+            }),
+            Observation::Controlled(Control::Pause)
+            | Observation::Operated(Operation::SetReading(false)) => {
+                self.absences.push((endpoint, time..Nanos::MAX));
+            }
+            Observation::Controlled(Control::Resume)
+            | Observation::Operated(Operation::SetReading(true)) => {
+                let mut absences = self.absences.iter_mut();
+                let open =
+                    absences.find(|(other, span)| *other == endpoint && span.end == Nanos::MAX);
+                open.expect("an absence starts before it ends").1.end = time;
+            }
+            Observation::Controlled(_) => {
+                let current = self
+                    .lifetimes
+                    .iter_mut()
+                    .rfind(|lifetime| lifetime.endpoint == endpoint);
+                current.expect("a process starts before it exits").exit = time;
+            }
+            Observation::Sent { id, result } => self.trails[id].sent = Some((record, result)),
+            Observation::Delivered { id: None, .. } => {
+                self.report_record(Promise::Integrity, record, "the bytes equal no message");
+            }
+            Observation::Delivered {
+                id: Some(id),
+                ref name,
+                incarnation,
+                role,
+            } => {
+                self.check_delivery(record, id, (name, incarnation), role);
+            }
+            Observation::Stored { id } => _ = self.trails[id].stored_time.get_or_insert(time),
+            Observation::Resolved { id, outcome } => {
+                let trail = self.trails.get_mut(id).filter(|trail| {
+                    matches!(trail.sent, Some((sent, Ok(()))) if sent.incarnation == incarnation)
+                });
+                if trail.is_none_or(|trail| trail.outcome.replace((time, outcome)).is_some()) {
+                    self.report_record(Promise::OneOutcome, record, "no send awaits this outcome");
+                }
+            }
+            Observation::Ended { max_idle_passes } if max_idle_passes > MAX_IDLE_PASSES => {
+                self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
+            }
+            Observation::Ended { .. }
+            | Observation::Operated(_)
+            | Observation::PeerChanged { .. } => {}
+        }
+    }
+
+    fn check_delivery(
+        &mut self,
+        record: &'a Record,
+        id: usize,
+        (name, incarnation): (&'a str, u64),
+        role: Role,
+    ) {
+        if self.trails[id].delivered.replace(record).is_some() {
+            self.report_record(Promise::AtMostOnce, record, "a second delivery");
+        }
+        let (plan, message) = (self.plan, &self.plan.messages[id]);
+        let is_at_destination = match (role, message.route) {
+            (Role::Reply, _) => true, // The outcome of the call is checked against its sender.
+            (_, Route::LoadBalancer) => record.endpoint != message.source,
+            _ => plan.get_name(record.endpoint) == plan.get_name(message.destination),
+        };
+        let is_from_sender = self.trails[id].sent.is_some_and(|(sent, _)| {
+            sent.incarnation == incarnation && plan.get_name(sent.endpoint) == name
+        });
+        if !is_at_destination || !is_from_sender || role != message.role {
+            return self.report_record(
+                Promise::Integrity,
+                record,
+                "wrong sender, receiver or role",
+            );
+        }
+
+        let sender = self.get_lifetime(incarnation);
+        let has_successor = self.lifetimes.iter().any(|other| {
+            other.endpoint == sender.endpoint
+                && other.start > sender.start
+                && other.ready <= record.time
+        });
+        if has_successor {
+            self.report_record(
+                Promise::Incarnation,
+                record,
+                "the sender's successor is ready",
+            );
+        }
+        let entry = (record.incarnation, name, incarnation);
+        let latest = self
+            .senders
+            .iter()
+            .rfind(|other| (other.0, other.1) == (entry.0, name));
+        if !self.senders.contains(&entry) {
+            self.senders.push(entry);
+        } else if latest != Some(&entry) {
+            self.report_record(
+                Promise::Incarnation,
+                record,
+                "the receiver has accepted a successor",
+            );
+        }
+    }
+
+    /// Returns the first time from `time` at which `endpoint` has been reading for the slack.
+    fn get_observable_time(&self, endpoint: usize, time: Nanos) -> Nanos {
+        let absences = self.absences.iter().filter(|absence| absence.0 == endpoint);
+        absences.fold(time + TIMEOUT_SLACK_NS, |time, (_, span)| {
+            match span.start <= time {
+                true => time.max(span.end.saturating_add(TIMEOUT_SLACK_NS)),
+                false => time,
+            }
+        })
+    }
+
+    fn check_message(&mut self, id: usize) {
+        let (message, trail) = (&self.plan.messages[id], self.trails[id].clone());
+        let Some((sent, result)) = trail.sent else {
+            return;
+        };
+        let broken = match result {
+            Ok(()) => self.check_outcome(message, sent, &trail),
+            Err(_) if trail.delivered.is_some() => Some(Promise::FailureIsTrue),
+            Err(SendError::Unreachable) if message.route == Route::Name => None,
+            Err(_) => self.check_failure(message),
+        };
+        if let Some(promise) = broken {
+            let to_ms = |time: Nanos| time as f64 / 1e6;
+            let problem = format!(
+                "outcome {:?}, delivered {:?}, of",
+                trail.outcome.map(|(time, outcome)| (to_ms(time), outcome)),
+                trail.delivered.map(|record| to_ms(record.time))
+            );
+            self.report_record(promise, sent, &problem);
+        }
+    }
+
+    fn check_failure(&self, message: &PlannedMessage) -> Option<Promise> {
+        if self.plan.kinds.iter().all(|kind| kind.is_survivable()) {
+            Some(Promise::NoNeedlessFailure)
+        } else {
+            (message.expectation != Expectation::None).then_some(Promise::Liveness)
+        }
+    }
+
+    fn check_outcome(
+        &self,
+        message: &PlannedMessage,
+        sent: &Record,
+        trail: &Trail,
+    ) -> Option<Promise> {
+        let exit = self.get_lifetime(sent.incarnation).exit;
+        let deadline = sent.time + message.timeout_ns;
+        let end = trail.outcome.map_or(exit, |(time, _)| time);
+        if end > self.get_observable_time(sent.endpoint, deadline) {
+            return Some(Promise::OneOutcome);
+        }
+        let is_stored = trail.stored_time.is_some_and(|time| time <= end);
+        let is_call = message.role == Role::Request;
+        let broken = match trail.outcome?.1 {
+            Outcome::Confirmed(_) if is_call => Some(Promise::OneOutcome),
+            Outcome::Confirmed(_) | Outcome::Replied | Outcome::Failed(_, Delivery::Yes)
+                if !is_stored =>
+            {
+                Some(Promise::SuccessIsTrue)
+            }
+            Outcome::Failed(_, Delivery::No) if trail.delivered.is_some() => {
+                Some(Promise::FailureIsTrue)
+            }
+            Outcome::Failed(FailureReason::Timeout, _)
+                if end < deadline && message.role != Role::Reply =>
+            {
+                Some(Promise::OneOutcome)
+            }
+            Outcome::Failed(..) => self.check_failure(message),
+            Outcome::Confirmed(PathKind::Tcp)
+                if message.expectation == Expectation::FramedSuccess =>
+            {
+                Some(Promise::FramingResumes)
+            }
+            Outcome::Confirmed(_) | Outcome::Replied => None,
+        };
+        broken.or_else(|| self.check_promptness(message, sent, trail, end))
+    }
+
+    fn check_promptness(
+        &self,
+        message: &PlannedMessage,
+        sent: &Record,
+        trail: &Trail,
+        end: Nanos,
+    ) -> Option<Promise> {
+        let plan = self.plan;
+        if plan.kinds == [FaultKind::Restart] {
+            // The first incarnation that starts after the send and stays up for a second.
+            let successor = self.lifetimes.iter().find(|lifetime| {
+                lifetime.endpoint == message.destination
+                    && lifetime.start > sent.time
+                    && lifetime.exit > lifetime.ready + SECOND
+            })?;
+            let ready = successor
+                .ready
+                .max(self.get_lifetime(sent.incarnation).ready);
+            return (end > ready + SECOND).then_some(Promise::RestartInTime);
+        }
+        let is_late = plan.episodes.len() <= 1
+            && plan.kinds.iter().all(|kind| kind.is_survivable())
+            && message.length <= SHORT_MESSAGE_BYTES
+            && trail.delivered?.time > sent.time + SECOND;
+        is_late.then_some(Promise::FallbackInTime)
+    }
+}

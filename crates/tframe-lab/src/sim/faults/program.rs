@@ -1,0 +1,400 @@
+//! The application of a fault schedule. It follows the plan and records what it sees.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tframe_fabric::{LOAD_BALANCER_ADDRESS, SERVICE_PORT};
+use tframe_proto::{
+    Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, Nanos, PathKind,
+    Payload, PeerEvent, SendError, SendOptions,
+};
+
+use super::plan::{Plan, draw_log_uniform};
+use super::workload::{Operation, Route};
+use crate::sim::MILLISECOND;
+use crate::sim::core::Core;
+use crate::sim::endpoint::{Control, MAX_ENGINES, Program};
+use crate::workload::Role;
+
+/// The end of an accepted send, call or reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Confirmed(PathKind),
+    Replied,
+    Failed(FailureReason, Delivery),
+}
+
+/// Something that an application did or saw.
+#[derive(Clone, Debug)]
+pub(super) enum Observation {
+    Started {
+        ready_time: Nanos,
+    },
+    Controlled(Control),
+    Operated(Operation),
+    Sent {
+        id: usize,
+        result: Result<(), SendError>,
+    },
+    /// `id` is `None` if the bytes equal no message.
+    Delivered {
+        id: Option<usize>,
+        name: String,
+        incarnation: u64,
+        role: Role,
+    },
+    /// From here on, the sender may be told of success.
+    Stored {
+        id: usize,
+    },
+    Resolved {
+        id: usize,
+        outcome: Outcome,
+    },
+    PeerChanged {
+        name: String,
+        event: PeerEvent,
+    },
+    Ended {
+        max_idle_passes: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Record {
+    pub time: Nanos,
+    pub endpoint: usize,
+    pub incarnation: u64,
+    pub observation: Observation,
+}
+
+impl Record {
+    pub fn describe(&self, plan: &Plan) -> String {
+        let text = match &self.observation {
+            Observation::Sent { id, result } => {
+                let message = &plan.messages[*id];
+                format!(
+                    "Sent {{ id: {id}, {:?} of {} bytes to {} by {:?}, engine {}, timeout {} ms }} {result:?}",
+                    message.role,
+                    message.length,
+                    message.destination,
+                    message.route,
+                    message.engine % plan.endpoints[self.endpoint].engine_count,
+                    message.timeout_ns as f64 / 1e6
+                )
+            }
+            Observation::PeerChanged { name, event } => format!("peer {name}: {event:?}"),
+            other => format!("{other:?}"),
+        };
+        format!(
+            "host {} #{}: {text}",
+            self.endpoint,
+            self.incarnation % 1000
+        )
+    }
+}
+
+/// Work for one core. It dies with the process.
+#[derive(Clone, Copy)]
+enum Task {
+    Operate(Operation),
+    Reply { id: usize, request: MessageId },
+    Confirm { id: usize, message: MessageId },
+}
+
+pub(super) struct FaultProgram<'a> {
+    plan: &'a Plan,
+    index: usize,
+    incarnation: u64,
+    rng: Rng,
+    operations: &'a [(Nanos, Operation)],
+    /// By time and message: an engine and its task.
+    delayed: BTreeMap<(Nanos, usize), (usize, Task)>,
+    assigned: [VecDeque<Task>; MAX_ENGINES],
+    /// The application reads while this is 0.
+    stall_count: u32,
+    unresolved_count: i64,
+    pub records: Vec<Record>,
+}
+
+impl<'a> FaultProgram<'a> {
+    pub fn new(plan: &'a Plan, index: usize, seed: u64) -> Self {
+        Self {
+            plan,
+            index,
+            incarnation: 0,
+            rng: Rng::with_seed(seed),
+            operations: &plan.endpoints[index].operations,
+            delayed: BTreeMap::new(),
+            assigned: Default::default(),
+            stall_count: 0,
+            unresolved_count: 0,
+            records: Vec::new(),
+        }
+    }
+
+    fn record(&mut self, time: Nanos, observation: Observation) {
+        self.records.push(Record {
+            time,
+            endpoint: self.index,
+            incarnation: self.incarnation,
+            observation,
+        });
+    }
+
+    pub fn record_end(&mut self, time: Nanos, max_idle_passes: u32) {
+        self.record(time, Observation::Ended { max_idle_passes });
+    }
+
+    fn record_outcome(&mut self, now: Nanos, tag: u64, outcome: Outcome) {
+        self.unresolved_count -= 1;
+        self.record(
+            now,
+            Observation::Resolved {
+                id: tag as usize,
+                outcome,
+            },
+        );
+    }
+
+    fn get_address(&self, peer: usize) -> SocketAddr {
+        self.plan
+            .network
+            .get_peer_address(self.index, peer, SERVICE_PORT)
+            .into()
+    }
+
+    fn get_destination(&self, id: usize) -> Destination<'static> {
+        let message = &self.plan.messages[id];
+        match message.route {
+            Route::Address => self.get_address(message.destination).into(),
+            Route::Name => Destination::Name(["0", "1", "2", "3"][message.destination]),
+            Route::LoadBalancer => SocketAddr::from((LOAD_BALANCER_ADDRESS, SERVICE_PORT)).into(),
+        }
+    }
+
+    fn send_message(&mut self, core: &mut Core, id: usize, request: Option<MessageId>) {
+        let message = &self.plan.messages[id];
+        let bytes = Bytes::from(self.plan.create_payload(id));
+        let payload = if self.rng.bool() {
+            Payload::Shared(&bytes)
+        } else {
+            Payload::Slice(&bytes)
+        };
+        let options = SendOptions {
+            tag: id as u64,
+            timeout_ns: message.timeout_ns,
+        };
+        let result = match (request, message.role) {
+            (Some(request), _) => core.engine.reply(core.now, request, payload, options),
+            (None, Role::Request) => {
+                core.engine
+                    .call(core.now, self.get_destination(id), payload, options)
+            }
+            (None, _) => core
+                .engine
+                .send(core.now, self.get_destination(id), payload, options),
+        };
+        self.unresolved_count += i64::from(result.is_ok());
+        self.record(core.now, Observation::Sent { id, result });
+    }
+
+    fn run_task(&mut self, core: &mut Core, task: Task) {
+        core.charge_message();
+        match task {
+            Task::Operate(Operation::Send(id)) => self.send_message(core, id, None),
+            Task::Operate(operation) => {
+                self.record(core.now, Observation::Operated(operation));
+                match operation {
+                    Operation::Cancel(id) => {
+                        core.engine
+                            .cancel(core.now, self.get_destination(id), id as u64)
+                    }
+                    Operation::ForceTcp { peer, forced } => {
+                        let destination = peer.map(|peer| self.get_address(peer).into());
+                        core.engine.set_forced_tcp(core.now, destination, forced);
+                    }
+                    Operation::ShutDown { deadline } => core.engine.shut_down(core.now, deadline),
+                    Operation::Send(_) | Operation::SetReading(_) => {}
+                }
+            }
+            Task::Reply { id, request } => {
+                self.record(core.now, Observation::Stored { id: id - 1 });
+                self.send_message(core, id, Some(request));
+            }
+            Task::Confirm { id, message } => {
+                self.record(core.now, Observation::Stored { id });
+                core.engine.confirm(core.now, message);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, core: &mut Core, message: Message, is_deferred: bool) {
+        if is_deferred && self.rng.u8(..8) == 0 {
+            return core.engine.requeue(core.now, message);
+        }
+        let role = match message.kind {
+            MessageKind::OneWay => Role::OneWay,
+            MessageKind::Request { .. } => Role::Request,
+            MessageKind::Reply { .. } => Role::Reply,
+        };
+        let id = self
+            .plan
+            .identify_payload(&message.data)
+            .filter(|&id| match message.kind {
+                MessageKind::Reply { tag } => tag + 1 == id as u64,
+                _ => true,
+            });
+        let (name, incarnation) = (message.from.name.clone(), message.from.incarnation);
+        self.record(
+            core.now,
+            Observation::Delivered {
+                id,
+                name,
+                incarnation,
+                role,
+            },
+        );
+        if let MessageKind::Reply { tag } = message.kind {
+            self.record_outcome(core.now, tag, Outcome::Replied);
+        }
+        let Some(id) = id else { return };
+        if is_deferred {
+            let time = core.now + draw_log_uniform(&mut self.rng, 100, 400 * MILLISECOND);
+            let task = Task::Confirm {
+                id,
+                message: message.id,
+            };
+            self.delayed
+                .insert((time, 2 * id), (self.rng.usize(..12), task));
+        } else {
+            self.record(core.now, Observation::Stored { id });
+        }
+        if self.plan.messages[id].role == Role::Request {
+            let reply = &self.plan.messages[id + 1];
+            let task = Task::Reply {
+                id: id + 1,
+                request: message.id,
+            };
+            if reply.delay_ns == 0 {
+                self.run_task(core, task);
+            } else {
+                self.delayed.insert(
+                    (core.now + reply.delay_ns, 2 * id + 1),
+                    (reply.engine, task),
+                );
+            }
+        }
+    }
+
+    fn assign_task(&mut self, engine: usize, engine_count: usize, task: Task) {
+        if let Some(index) = engine.checked_rem(engine_count) {
+            self.assigned[index].push_back(task);
+        }
+    }
+}
+
+impl Program for FaultProgram<'_> {
+    fn get_next_time(&self) -> Nanos {
+        let operation_time = self.operations.first().map(|next| next.0);
+        let task_time = self.delayed.first_key_value().map(|(key, _)| key.0);
+        operation_time
+            .into_iter()
+            .chain(task_time)
+            .min()
+            .unwrap_or(Nanos::MAX)
+    }
+
+    fn handle_timer(&mut self, now: Nanos, cores: &mut [Core]) -> u32 {
+        while let [(time, operation), rest @ ..] = self.operations
+            && *time <= now
+        {
+            self.operations = rest;
+            let engines = match *operation {
+                Operation::Send(id) | Operation::Cancel(id) => {
+                    let engine = self.plan.messages[id].engine;
+                    engine..engine + 1
+                }
+                Operation::SetReading(is_reading) => {
+                    self.stall_count = if is_reading {
+                        self.stall_count - 1
+                    } else {
+                        self.stall_count + 1
+                    };
+                    self.record(now, Observation::Operated(*operation));
+                    0..0
+                }
+                Operation::ForceTcp { peer: Some(_), .. } => 0..1,
+                Operation::ForceTcp { peer: None, .. } | Operation::ShutDown { .. } => {
+                    0..cores.len()
+                }
+            };
+            for engine in engines {
+                self.assign_task(engine, cores.len(), Task::Operate(*operation));
+            }
+        }
+        while let Some(entry) = self.delayed.first_entry()
+            && entry.key().0 <= now
+        {
+            let (engine, task) = entry.remove();
+            self.assign_task(engine, cores.len(), task);
+        }
+        (1 << cores.len()) - 1
+    }
+
+    fn poll(&mut self, core: &mut Core) -> bool {
+        while let Some(task) = self.assigned[core.index].pop_front() {
+            self.run_task(core, task);
+        }
+        let is_deferred = self.plan.endpoints[self.index].defers_receipts;
+        while self.stall_count == 0 {
+            let event = match is_deferred {
+                true => core.engine.poll_event_deferred(core.now),
+                false => core.engine.poll_event(core.now),
+            };
+            match event {
+                Some(Event::Message(message)) => self.handle_message(core, message, is_deferred),
+                Some(Event::Confirmed { tag, path }) => {
+                    self.record_outcome(core.now, tag, Outcome::Confirmed(path))
+                }
+                Some(Event::Failed {
+                    tag,
+                    reason,
+                    delivery,
+                }) => self.record_outcome(core.now, tag, Outcome::Failed(reason, delivery)),
+                Some(Event::Peer {
+                    identity, event, ..
+                }) => {
+                    let name = identity.name.clone();
+                    self.record(core.now, Observation::PeerChanged { name, event });
+                }
+                Some(Event::Cancelled(_)) => {}
+                None => break,
+            }
+            core.charge_message();
+        }
+        false
+    }
+
+    fn handle_control(&mut self, now: Nanos, control: Control, cores: &mut [Core]) {
+        if let Control::Start(incarnation) = control {
+            self.incarnation = incarnation;
+            let ready_time = cores[0].engine.get_ready_time();
+            return self.record(now, Observation::Started { ready_time });
+        }
+        self.record(now, Observation::Controlled(control));
+        if cores.is_empty() {
+            self.delayed.clear();
+            self.assigned = Default::default();
+            self.unresolved_count = 0;
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        self.get_next_time() == Nanos::MAX
+            && self.unresolved_count <= 0
+            && self.assigned.iter().all(VecDeque::is_empty)
+    }
+}

@@ -1,0 +1,118 @@
+use super::program::{Observation, Outcome};
+use super::*;
+use crate::workload::Role;
+use tframe_proto::{Delivery, FailureReason};
+
+#[test]
+fn seeded_schedules_keep_every_promise() {
+    let mut kinds = std::collections::BTreeSet::new();
+    for seed in 0..300 {
+        let result = run_seed(seed, &FaultOptions::default());
+        assert!(
+            result.violations.is_empty(),
+            "replay with: tframe faults --seed {seed} --verbose\n{:#?}",
+            result.violations[0]
+        );
+        assert!(result.delivered_count > 0);
+        kinds.extend(result.kinds);
+    }
+    assert_eq!(
+        kinds.len(),
+        <FaultKind as clap::ValueEnum>::value_variants().len()
+    );
+}
+
+#[test]
+fn a_seed_replays_packet_for_packet() {
+    let options = FaultOptions {
+        verbose: true,
+        packets: true,
+        ..FaultOptions::default()
+    };
+    for seed in 0..4 {
+        assert!(run_seed(seed, &options).log == run_seed(seed, &options).log);
+    }
+}
+
+#[test]
+fn the_checker_catches_falsified_histories() {
+    let options = FaultOptions::default();
+    let plan = (0..)
+        .map(|seed| Plan::generate(seed, &options))
+        .find(|plan| plan.kinds.is_empty())
+        .unwrap();
+    let (history, _) = run_plan(&plan, &options);
+    let id = plan.messages.len() - 1;
+    let find_record = |matches: &dyn Fn(&Observation) -> bool| {
+        history
+            .iter()
+            .position(|record| matches(&record.observation))
+            .unwrap()
+    };
+    let sent =
+        find_record(&|seen| matches!(seen, Observation::Sent { id: other, .. } if *other == id));
+    let delivered = find_record(
+        &|seen| matches!(seen, Observation::Delivered { id: other, .. } if *other == Some(id)),
+    );
+    let stored =
+        find_record(&|seen| matches!(seen, Observation::Stored { id: other } if *other == id));
+    let resolved = find_record(
+        &|seen| matches!(seen, Observation::Resolved { id: other, .. } if *other == id),
+    );
+    let check_altered = |alter: &dyn Fn(&mut Vec<Record>)| {
+        let mut history = history.clone();
+        alter(&mut history);
+        let violations = checker::check_history(&plan, &history).violations;
+        violations.first().map(|violation| violation.promise)
+    };
+    let fail_with = |delivery| {
+        let outcome = Outcome::Failed(FailureReason::Unreachable, delivery);
+        check_altered(&|history| {
+            history[resolved].observation = Observation::Resolved { id, outcome }
+        })
+    };
+    let corrupt = Observation::Delivered {
+        id: None,
+        name: String::new(),
+        incarnation: 0,
+        role: Role::OneWay,
+    };
+    let restart = Record {
+        incarnation: 0,
+        observation: Observation::Started {
+            ready_time: history[sent].time,
+        },
+        ..history[sent]
+    };
+
+    assert_eq!(check_altered(&|_| {}), None);
+    assert_eq!(
+        check_altered(&|history| history[delivered].observation = corrupt.clone()),
+        Some(Promise::Integrity)
+    );
+    assert_eq!(
+        check_altered(&|history| history.push(history[delivered].clone())),
+        Some(Promise::AtMostOnce)
+    );
+    assert_eq!(
+        check_altered(&|history| _ = history.remove(stored)),
+        Some(Promise::SuccessIsTrue)
+    );
+    assert_eq!(
+        check_altered(&|history| _ = history.remove(resolved)),
+        Some(Promise::OneOutcome)
+    );
+    assert_eq!(
+        check_altered(&|history| history.push(history[resolved].clone())),
+        Some(Promise::OneOutcome)
+    );
+    assert_eq!(
+        check_altered(&|history| history.insert(delivered, restart.clone())),
+        Some(Promise::Incarnation)
+    );
+    assert_eq!(fail_with(Delivery::No), Some(Promise::FailureIsTrue));
+    assert_eq!(
+        fail_with(Delivery::Unknown),
+        Some(Promise::NoNeedlessFailure)
+    );
+}

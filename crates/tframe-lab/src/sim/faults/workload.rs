@@ -1,0 +1,232 @@
+//! The messages of a fault schedule.
+
+use fastrand::Rng;
+use tframe_proto::{LEASE_NS, Nanos};
+
+use super::plan::{FAULT_START, FaultKind, Plan, draw_choice, draw_log_uniform};
+use crate::sim::{MILLISECOND, SECOND};
+use crate::workload::{Role, get_expected_content};
+
+/// The timeout of messages that are not meant to time out.
+pub(super) const LONG_TIMEOUT_NS: Nanos = 10 * SECOND;
+/// A message starts with its identifier. Each shorter length occurs once in a schedule.
+const IDENTIFIER_BYTES: usize = 4;
+/// Long messages of a schedule stop being drawn at this total.
+const LONG_BYTE_BUDGET: u64 = 5 << 20;
+
+/// What an application does at a scheduled time.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Operation {
+    Send(usize),
+    Cancel(usize),
+    ForceTcp { peer: Option<usize>, forced: bool },
+    SetReading(bool),
+    ShutDown { deadline: Nanos },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    Address,
+    Name,
+    LoadBalancer,
+}
+
+/// What the liveness check demands of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Expectation {
+    None,
+    Success,
+    FramedSuccess,
+}
+
+/// A request's reply has the next identifier.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PlannedMessage {
+    pub source: usize,
+    pub destination: usize,
+    pub route: Route,
+    pub role: Role,
+    pub length: usize,
+    pub timeout_ns: Nanos,
+    /// Modulo the engine count, the engine that sends it.
+    pub engine: usize,
+    /// Of a reply: the time that the server takes.
+    pub delay_ns: Nanos,
+    pub expectation: Expectation,
+}
+
+impl Plan {
+    pub fn create_payload(&self, id: usize) -> Vec<u8> {
+        let length = self.messages[id].length;
+        let mut payload = get_expected_content(id as u16, length as u32).to_vec();
+        if let Some(prefix) = payload.first_chunk_mut() {
+            *prefix = (id as u32).to_le_bytes();
+        }
+        payload
+    }
+
+    /// Returns the identifier of the message that equals `data`.
+    pub fn identify_payload(&self, data: &[u8]) -> Option<usize> {
+        let (id, start) = match data.first_chunk() {
+            Some(&prefix) => (u32::from_le_bytes(prefix) as usize, IDENTIFIER_BYTES),
+            None => (
+                self.messages
+                    .iter()
+                    .position(|message| message.length == data.len())?,
+                0,
+            ),
+        };
+        let expected = get_expected_content(id as u16, self.messages.get(id)?.length as u32);
+        (data[start..] == *expected.get(start..)?).then_some(id)
+    }
+
+    fn add_message(&mut self, time: Nanos, message: PlannedMessage) -> usize {
+        let id = self.messages.len();
+        self.messages.push(message);
+        if message.role != Role::Reply {
+            self.endpoints[message.source]
+                .operations
+                .push((time, Operation::Send(id)));
+        }
+        id
+    }
+}
+
+struct LengthSource {
+    tiny_count: usize,
+    long_bytes: u64,
+}
+
+impl LengthSource {
+    fn draw_length(&mut self, rng: &mut Rng) -> usize {
+        let length = match rng.u8(..64) {
+            0..4 if self.tiny_count < IDENTIFIER_BYTES => {
+                self.tiny_count += 1;
+                return self.tiny_count - 1;
+            }
+            4..8 => {
+                draw_choice(rng, [1024, 1400, 1460, 2920, 8960, 16_384, 65_536]) + rng.u64(..80)
+                    - 40
+            }
+            8..18 if self.long_bytes < LONG_BYTE_BUDGET => draw_log_uniform(rng, 1025, 300_000),
+            18 if self.long_bytes < LONG_BYTE_BUDGET && rng.u8(..8) == 0 => {
+                draw_choice(rng, [1 << 20, 4 << 20])
+            }
+            _ => rng.u64(IDENTIFIER_BYTES as u64..=1024),
+        };
+        self.long_bytes += length;
+        length as usize
+    }
+}
+
+/// Adds bursts of messages, most of them close to one of the `boundaries` of the faults, and then
+/// the probes of the liveness check.
+pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<Nanos>) {
+    let regular_count = plan.get_regular_count();
+    let mut lengths = LengthSource {
+        tiny_count: 0,
+        long_bytes: 0,
+    };
+    boundaries.push(FAULT_START);
+    for _ in 0..rng.usize(10..80) {
+        let boundary = boundaries[rng.usize(..boundaries.len())];
+        let distance = draw_log_uniform(rng, 1000, 20 * MILLISECOND);
+        let times = [
+            boundary - distance,
+            boundary + distance,
+            boundary + LEASE_NS + distance,
+            rng.u64(FAULT_START..plan.heal_time),
+        ];
+        let mut time = draw_choice(rng, times);
+        let source = rng.usize(..=regular_count);
+        let source = if plan.has_fault(FaultKind::Migration) {
+            source
+        } else {
+            source % regular_count
+        };
+        let destination = (source + rng.usize(1..regular_count)) % regular_count;
+        let route = match rng.u8(..8) {
+            0 => Route::Name,
+            1..5 if source == 0 && plan.has_fault(FaultKind::LoadBalancer) => Route::LoadBalancer,
+            _ => Route::Address,
+        };
+        for _ in 0..draw_log_uniform(rng, 1, 20) {
+            time += draw_log_uniform(rng, 10, 200_000);
+            let short_timeout_ns = draw_log_uniform(rng, 1000, 500 * MILLISECOND);
+            let has_short_timeout = rng.bool() && plan.has_fault(FaultKind::ShortTimeouts);
+            let message = PlannedMessage {
+                source,
+                destination,
+                route,
+                role: draw_choice(rng, [Role::OneWay, Role::Request]),
+                length: lengths.draw_length(rng),
+                timeout_ns: if has_short_timeout {
+                    short_timeout_ns
+                } else {
+                    LONG_TIMEOUT_NS
+                },
+                engine: rng.usize(..12),
+                delay_ns: 0,
+                expectation: Expectation::None,
+            };
+            let id = plan.add_message(time, message);
+            if message.role == Role::Request {
+                let delay_ns = draw_log_uniform(rng, 1000, 50 * MILLISECOND);
+                let reply = PlannedMessage {
+                    source: destination,
+                    destination: source,
+                    role: Role::Reply,
+                    length: lengths.draw_length(rng),
+                    engine: rng.usize(..12),
+                    delay_ns: draw_choice(rng, [0, 0, delay_ns]),
+                    ..message
+                };
+                plan.add_message(time, reply);
+            }
+            let cancel_time = time + draw_log_uniform(rng, 1, 300 * MILLISECOND);
+            if rng.u8(..3) == 0 && plan.has_fault(FaultKind::Cancellation) {
+                plan.endpoints[source]
+                    .operations
+                    .push((cancel_time, Operation::Cancel(id)));
+            }
+        }
+    }
+    add_probes(plan, rng);
+}
+
+/// The first round may fail, because it can be the first that a sender hears of a restart. Some
+/// schedules idle past the firewall's timeout before the last round.
+fn add_probes(plan: &mut Plan, rng: &mut Rng) {
+    let regular_count = plan.get_regular_count();
+    let idle_ns = if rng.u8(..32) == 0 {
+        35 * SECOND
+    } else {
+        3 * SECOND
+    };
+    plan.last_probe_time = plan.heal_time + 12 * SECOND + idle_ns;
+    for (time, expectation) in [
+        (plan.heal_time + 2500 * MILLISECOND, Expectation::None),
+        (plan.heal_time + 5 * SECOND, Expectation::Success),
+        (plan.heal_time + 12 * SECOND, Expectation::Success),
+        (plan.last_probe_time, Expectation::FramedSuccess),
+    ] {
+        for source in 0..regular_count {
+            for destination in (0..regular_count).filter(|&other| other != source) {
+                for length in [100, 20_000] {
+                    let probe = PlannedMessage {
+                        source,
+                        destination,
+                        route: Route::Address,
+                        role: Role::OneWay,
+                        length,
+                        timeout_ns: 2 * SECOND,
+                        engine: rng.usize(..12),
+                        delay_ns: 0,
+                        expectation,
+                    };
+                    plan.add_message(time, probe);
+                }
+            }
+        }
+    }
+}

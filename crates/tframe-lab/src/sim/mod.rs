@@ -1,0 +1,30 @@
+//! The virtual-time driver: production engines on real packet bytes over the network models.
+//!
+//! A run is a function of its options. `docs/simulator.md` describes the model.
+
+mod core;
+mod cost;
+mod endpoint;
+pub mod faults;
+mod floor;
+mod host;
+mod kernel;
+mod queueing;
+mod runner;
+mod simulation;
+mod summary;
+mod tcp;
+mod traffic;
+
+pub use cost::{CostTable, Device};
+pub use queueing::Wait;
+pub use simulation::{SimOptions, Simulation};
+pub use summary::SimReport;
+
+use tframe_proto::Nanos;
+
+const MILLISECOND: Nanos = 1_000_000;
+const SECOND: Nanos = 1_000_000_000;
+
+/// Time 0 of a run on the virtual clock. Endpoints start, wait out their lease and connect before it.
+const START_NS: Nanos = 500 * MILLISECOND;

@@ -1,0 +1,246 @@
+//! A workload on a network, from the options to the report.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use serde::Serialize;
+use tframe_fabric::{Change, Network, NetworkConfig};
+use tframe_proto::{CongestionControl, Limits, Nanos, Tuning};
+
+use super::endpoint::{Control, Endpoint, EndpointSetup, MAX_ENGINES, create_link};
+use super::floor::compute_floor_p99;
+use super::host::Host;
+use super::runner::{Cluster, StopRule};
+use super::traffic::{TrafficProgram, get_endpoint_address};
+use super::{CostTable, Device, MILLISECOND, SECOND, START_NS, SimReport};
+use crate::report::{RunOptions, Window};
+use crate::workload::{Workload, derive_seed};
+
+const DEFAULT_DURATION_MS: f64 = 20.0;
+const PROCESS_START_NS: Nanos = START_NS - 450 * MILLISECOND;
+/// Flows are opened at even intervals in this part of the virtual time.
+const CONNECT_INTERVAL: Range<Nanos> = START_NS - 60 * MILLISECOND..START_NS - 20 * MILLISECOND;
+
+/// How receivers size their grants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+pub enum CongestionControlName {
+    /// A link budget, and windows that shrink when granted bytes arrive late
+    DelayWindow,
+    /// The link budget alone
+    GrantsOnly,
+    /// Homa's default parameters
+    Homa,
+}
+
+/// The simulated hosts, and the threads that simulate them.
+#[derive(Clone, Debug, PartialEq, clap::Args)]
+pub struct SimOptions {
+    /// Packet device whose CPU costs are charged
+    #[arg(long, value_enum, default_value_t)]
+    pub device: Device,
+    /// Engines, and so cores, of each endpoint [default: 4 per host]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_ENGINES as i64))]
+    pub engines: Option<u8>,
+    /// Endpoints that share each host's link and divide its traffic
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=16))]
+    pub endpoints_per_host: u32,
+    /// Let the device steer each flow to its engine; otherwise engines forward packets
+    #[arg(long)]
+    pub steering: bool,
+    /// How receivers size their grants [default: the library's]
+    #[arg(long, value_enum, value_name = "NAME")]
+    pub congestion_control: Option<CongestionControlName>,
+    /// Ratio of a rack's host rate to its uplink rate [default: 1]
+    #[arg(long, value_name = "RATIO")]
+    pub oversubscription: Option<f64>,
+    /// Threads to simulate with; the result does not depend on it [default: one per core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+}
+
+impl Default for SimOptions {
+    fn default() -> Self {
+        crate::report::get_default_args()
+    }
+}
+
+impl SimOptions {
+    pub(super) fn get_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or(core_count, usize::from)
+    }
+}
+
+/// Everything that determines a run. Scenarios change the fields between `new` and `run`.
+/// Times count from time 0 of the run.
+pub struct Simulation {
+    pub(super) network: Network,
+    pub(super) options: SimOptions,
+    pub(super) seed: u64,
+    /// Each with its start time. The first is the one that the report describes.
+    pub(super) workloads: Vec<(Nanos, Workload)>,
+    pub(super) window: Window,
+    pub(super) is_cold: bool,
+    pub(super) limits: Limits,
+    pub(super) tuning: Tuning,
+    pub(super) timeout_ns: Nanos,
+    /// What is done to which endpoint, and when.
+    pub(super) controls: Vec<(Nanos, u32, Control)>,
+    pub(super) changes: Vec<(Nanos, Change)>,
+    /// An endpoint whose application reads nothing for a time.
+    pub(super) stall: Option<(u32, Range<Nanos>)>,
+    /// Endpoints whose messages are left out of the latencies.
+    pub(super) excluded: Range<u32>,
+}
+
+impl Simulation {
+    /// Checks the options, and reads the trace and the network file.
+    pub fn new(run: &RunOptions, options: &SimOptions) -> Result<Self> {
+        Self::with_network(run, options, run.create_network_config()?)
+    }
+
+    pub(super) fn with_network(
+        run: &RunOptions,
+        options: &SimOptions,
+        mut config: NetworkConfig,
+    ) -> Result<Self> {
+        config.oversubscription = options.oversubscription.unwrap_or(config.oversubscription);
+        let link_gbps = config.link_gbps;
+        let network = Network::new(config, run.hosts as usize)?;
+        let (workload, window) =
+            run.create_workload(link_gbps, options.endpoints_per_host, DEFAULT_DURATION_MS)?;
+        let mut tuning = Tuning::default();
+        if let Some(name) = options.congestion_control {
+            tuning.congestion_control = match name {
+                CongestionControlName::DelayWindow => CongestionControl::DelayWindow,
+                CongestionControlName::GrantsOnly => CongestionControl::GrantsOnly,
+                CongestionControlName::Homa => CongestionControl::Homa,
+            };
+        }
+        Ok(Self {
+            network,
+            options: options.clone(),
+            seed: run.seed,
+            workloads: vec![(0, workload)],
+            window,
+            is_cold: run.cold,
+            limits: Limits::default(),
+            tuning,
+            timeout_ns: (5.0 * SECOND as f64 * (25.0 / link_gbps).max(1.0)) as Nanos,
+            controls: Vec::new(),
+            changes: Vec::new(),
+            stall: None,
+            excluded: 0..0,
+        })
+    }
+
+    pub(super) fn get_endpoint_count(&self) -> u32 {
+        self.network.get_host_count() as u32 * self.options.endpoints_per_host
+    }
+
+    pub(super) fn get_engine_count(&self) -> usize {
+        let default = (MAX_ENGINES / self.options.endpoints_per_host as usize).max(1);
+        self.options.engines.map_or(default, usize::from)
+    }
+
+    /// Returns the time during which messages are scheduled.
+    pub fn get_duration_ns(&self) -> Nanos {
+        self.window.end_ns
+    }
+
+    fn create_program(&self, index: u32) -> TrafficProgram {
+        let endpoint_count = self.get_endpoint_count();
+        let mut application = self.workloads[0].1.create_application(index, self.window);
+        application
+            .get_recorder()
+            .exclude_hosts(self.excluded.clone());
+        let schedules = (self.workloads.iter())
+            .map(|(start_ns, workload)| (*start_ns, workload.create_schedule(index)))
+            .collect();
+        let addresses = (0..endpoint_count)
+            .map(|peer| {
+                get_endpoint_address(&self.network, self.options.endpoints_per_host, index, peer)
+            })
+            .collect();
+        let mut program =
+            TrafficProgram::new(index, application, schedules, addresses, self.timeout_ns);
+        if let Some((_, interval)) = self.stall.as_ref().filter(|stall| stall.0 == index) {
+            program.stall = START_NS + interval.start..START_NS + interval.end;
+        }
+        if !self.is_cold {
+            // One side of each pair connects, and the sides alternate.
+            let step_ns =
+                (CONNECT_INTERVAL.end - CONNECT_INTERVAL.start) / u64::from(endpoint_count);
+            program.connections = (1..endpoint_count)
+                .rev()
+                .map(|offset| {
+                    (
+                        CONNECT_INTERVAL.start + u64::from(offset) * step_ns,
+                        (index + offset) % endpoint_count,
+                    )
+                })
+                .filter(|&(_, peer)| (index < peer) == (index + peer).is_multiple_of(2))
+                .filter(|&(_, peer)| {
+                    self.workloads
+                        .iter()
+                        .any(|(_, workload)| workload.has_pair(index, peer))
+                })
+                .collect();
+        }
+        program
+    }
+
+    fn create_host(&self, host: usize) -> Host<TrafficProgram> {
+        let endpoint_count = self.options.endpoints_per_host as usize;
+        let link = create_link(&self.network);
+        let endpoints = (0..endpoint_count).map(|local_index| {
+            let index = (host * endpoint_count + local_index) as u32;
+            let mut setup = EndpointSetup::new(
+                &self.network,
+                host,
+                local_index,
+                index.to_string(),
+                link.clone(),
+            );
+            setup.config.engine_count = self.get_engine_count();
+            setup.config.limits = self.limits.clone();
+            setup.config.tuning = self.tuning.clone();
+            setup.costs = CostTable::new(self.options.device);
+            setup.can_steer = self.options.steering;
+            setup.measured = START_NS + self.window.start_ns..START_NS + self.window.end_ns;
+            setup.endpoint_count = endpoint_count;
+            let seed = derive_seed(!self.seed, index.into());
+            let mut controls = vec![(PROCESS_START_NS, Control::Start(seed))];
+            let scheduled = self.controls.iter().filter(|control| control.1 == index);
+            controls.extend(scheduled.map(|&(time, _, control)| (START_NS + time, control)));
+            Endpoint::new(setup, self.create_program(index), controls, seed)
+        });
+        Host::new(host, endpoints.collect())
+    }
+
+    /// Runs until every message has an outcome. `report_progress` gets the time of the run.
+    pub fn run(&self, report_progress: &(dyn Fn(Nanos) + Sync)) -> SimReport {
+        let host_count = self.network.get_host_count();
+        let hosts = (0..host_count).map(|host| self.create_host(host)).collect();
+        let mut cluster = Cluster::new(&self.network, hosts, host_count > 2, self.seed);
+        cluster.schedule_configured_changes(START_NS);
+        for (time, change) in &self.changes {
+            cluster.schedule_change(START_NS + time, change);
+        }
+        let end = START_NS + self.window.end_ns;
+        let rule = StopRule {
+            earliest: end,
+            // A request and then its reply can each take a whole timeout.
+            latest: end + 2 * self.timeout_ns + SECOND,
+        };
+        std::thread::scope(|scope| {
+            let floor =
+                scope.spawn(|| compute_floor_p99(&self.network, &self.workloads[0].1, self.window));
+            let (hosts, stats, _) = cluster.run(rule, self.options.get_thread_count(), &|time| {
+                report_progress(time.saturating_sub(START_NS));
+            });
+            let floor_p99_us = floor.join().expect("the floor computation does not panic");
+            SimReport::new(self, hosts, stats, floor_p99_us)
+        })
+    }
+}
