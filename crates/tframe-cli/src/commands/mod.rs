@@ -4,7 +4,9 @@
 mod faults;
 mod fleet;
 mod pipe;
+mod plot;
 mod rate;
+mod scenario;
 mod sim;
 
 /// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
@@ -33,4 +35,6 @@ declare_commands! {
     Rate => rate,
     Sim => sim,
     Faults => faults,
+    Scenario => scenario,
+    Plot => plot,
 }

@@ -2,12 +2,14 @@
 
 mod distribution;
 mod options;
+mod plot;
 mod recorder;
 mod summary;
 
 pub use distribution::Distribution;
 pub(crate) use options::get_default_args;
 pub use options::{RunOptions, SwitchKind};
+pub use plot::{PlotKind, PlotSeries, draw_plot};
 pub use recorder::{Envelope, Recorder, Window};
 pub use summary::{
     FirewallSummary, Interval, Measurements, MessageCounts, Mode, Report, ShortLatency, SizeClass,

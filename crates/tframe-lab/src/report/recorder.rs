@@ -294,6 +294,9 @@ impl Recorder {
                 p999: short.get_quantile(0.999),
                 worst_receiver_p99,
             },
+            undelivered_short_messages: short
+                .offered_count
+                .saturating_sub(short.latency.get_count()),
             long_slowdown: Slowdown {
                 p50: slowdowns.get_quantile(0.5),
                 p99: slowdowns.get_quantile(0.99),

@@ -19,6 +19,16 @@ pub enum Mode {
     WallClock,
 }
 
+impl Mode {
+    /// Returns the name used in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Simulated => "simulated",
+            Self::WallClock => "wall-clock",
+        }
+    }
+}
+
 /// Messages of the whole run, warm-up included. Requests and replies each count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageCounts {
@@ -116,6 +126,8 @@ pub struct Measurements {
     pub messages: MessageCounts,
     /// Latency of messages of at most 1,024 bytes.
     pub short_latency_us: ShortLatency,
+    /// Short messages scheduled after the warm-up that never arrived.
+    pub undelivered_short_messages: u64,
     /// Slowdown of messages over 64 KiB.
     pub long_slowdown: Slowdown,
     /// Time of the last delivery.
@@ -170,10 +182,7 @@ impl fmt::Display for Report {
             long_slowdown: slowdown,
             ..
         } = &self.measurements;
-        let mode = match self.mode {
-            Mode::Simulated => "simulated",
-            Mode::WallClock => "wall-clock",
-        };
+        let mode = self.mode.as_str();
         writeln!(out, "{} on {} hosts ({mode})", self.transport, self.hosts)?;
         writeln!(
             out,

@@ -11,9 +11,12 @@ mod host;
 mod kernel;
 mod queueing;
 mod runner;
+pub mod scenarios;
 mod simulation;
 mod summary;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod traffic;
 
 pub use cost::{CostTable, Device};

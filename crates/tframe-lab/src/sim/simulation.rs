@@ -91,6 +91,10 @@ pub struct Simulation {
     pub(super) stall: Option<(u32, Range<Nanos>)>,
     /// Endpoints whose messages are left out of the latencies.
     pub(super) excluded: Range<u32>,
+    /// Endpoints whose cores the report describes.
+    pub(super) observed: Range<u32>,
+    /// When which endpoint cancels its long messages to which peer.
+    pub(super) cancellation: Option<(Nanos, u32, u32)>,
 }
 
 impl Simulation {
@@ -131,6 +135,8 @@ impl Simulation {
             changes: Vec::new(),
             stall: None,
             excluded: 0..0,
+            observed: 0..u32::MAX,
+            cancellation: None,
         })
     }
 
@@ -167,6 +173,9 @@ impl Simulation {
         if let Some((_, interval)) = self.stall.as_ref().filter(|stall| stall.0 == index) {
             program.stall = START_NS + interval.start..START_NS + interval.end;
         }
+        program.cancellation = (self.cancellation)
+            .filter(|&(_, source, _)| source == index)
+            .map(|(time, _, peer)| (START_NS + time, peer));
         if !self.is_cold {
             // One side of each pair connects, and the sides alternate.
             let step_ns =

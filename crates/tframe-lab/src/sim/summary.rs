@@ -70,8 +70,8 @@ impl SimReport {
             let sum_ns: u64 = totals.busy_ns.iter().sum();
             let max_ns = totals.busy_ns.into_iter().fold(0, u64::max);
             busy_ns += sum_ns;
-            max_busy_ns = max_busy_ns.max(max_ns);
-            if !simulation.excluded.contains(&endpoint.program.index) {
+            if simulation.observed.contains(&endpoint.program.index) {
+                max_busy_ns = max_busy_ns.max(max_ns);
                 max_over_mean = max_over_mean.max(get_ratio(max_ns * engines as u64, sum_ns));
             }
             max_idle_passes = max_idle_passes.max(totals.max_idle_passes);

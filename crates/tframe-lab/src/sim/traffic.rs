@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use tframe_fabric::{Network, SERVICE_PORT};
-use tframe_proto::{Event, Message, MessageKind, Nanos, SendError, SendOptions};
+use tframe_proto::{
+    Event, Message, MessageKind, Nanos, SHORT_MESSAGE_BYTES, SendError, SendOptions,
+};
 
 use super::START_NS;
 use super::core::Core;
@@ -18,6 +20,9 @@ use crate::workload::{Application, Arrival, Role, Schedule};
 const BATCH_SIZE: usize = 64;
 /// Bytes of long messages verified per pass, which spreads the work over the windows.
 const VERIFY_BYTES: usize = 8 << 10;
+
+/// The tag of long sends and calls.
+const LONG_TAG: u64 = 1;
 
 /// Returns the address at which the endpoint with index `from` reaches the one with index `to`.
 pub(super) fn get_endpoint_address(
@@ -44,6 +49,8 @@ pub(super) struct TrafficProgram {
     pub connections: Vec<(Nanos, u32)>,
     /// The application reads nothing in this interval of virtual time.
     pub stall: Range<Nanos>,
+    /// When to cancel the long messages to which peer.
+    pub cancellation: Option<(Nanos, u32)>,
     /// From a message's scheduled time until a core sends it.
     pub send_wait: Distribution,
     /// Most sends and calls without an outcome at once.
@@ -69,6 +76,7 @@ impl TrafficProgram {
             addresses,
             connections: Vec::new(),
             stall: 0..0,
+            cancellation: None,
             send_wait: Distribution::default(),
             peak_unresolved: 0,
             options: SendOptions { tag: 0, timeout_ns },
@@ -95,13 +103,17 @@ impl TrafficProgram {
         let destination = self.addresses[arrival.destination as usize].into();
         let message = self.application.create_message(arrival);
         let payload = message.body.as_payload();
+        let options = SendOptions {
+            tag: if payload.as_slice().len() > SHORT_MESSAGE_BYTES {
+                LONG_TAG
+            } else {
+                0
+            },
+            ..self.options
+        };
         let result = match message.role {
-            Role::Request => core
-                .engine
-                .call(core.now, destination, payload, self.options),
-            _ => core
-                .engine
-                .send(core.now, destination, payload, self.options),
+            Role::Request => core.engine.call(core.now, destination, payload, options),
+            _ => core.engine.send(core.now, destination, payload, options),
         };
         self.count_result(result);
     }
@@ -158,7 +170,20 @@ impl Program for TrafficProgram {
             result.expect("a ready engine accepts a connection");
             woken |= 1 << index;
         }
-        if let Some(&(time, _)) = self.connections.last() {
+        if let Some((_, peer)) = self.cancellation.take_if(|next| next.0 <= now) {
+            for core in cores.iter_mut() {
+                core.now = core.now.max(now);
+                core.engine
+                    .cancel(core.now, self.addresses[peer as usize].into(), LONG_TAG);
+            }
+            woken = u32::MAX;
+        }
+        for &(time, _) in self
+            .connections
+            .last()
+            .into_iter()
+            .chain(&self.cancellation)
+        {
             self.next_time = self.next_time.min(time);
         }
         for (start_ns, schedule) in &mut self.schedules {

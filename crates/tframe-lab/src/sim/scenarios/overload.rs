@@ -1,0 +1,163 @@
+//! Failures and overload at peak load.
+
+use anyhow::Result;
+use itertools::iproduct;
+use tframe_fabric::{BlockRule, Change, FaultConfig, NetworkConfig, PartitionRule, Scope};
+
+use super::{Case, Figure, ScenarioOptions, create_row};
+use crate::sim::endpoint::Control;
+use crate::sim::{MILLISECOND, SECOND, SimReport};
+use crate::workload::{Parameters, Workload, WorkloadName, derive_seed};
+
+const FAULT_MS: u64 = 100;
+const FAULT_NS: u64 = FAULT_MS * MILLISECOND;
+const OVERLOAD_MS: u64 = 100;
+
+/// Three racks. The small network is 25 times slower, and so is its latency target.
+fn create_racks(options: &ScenarioOptions) -> (NetworkConfig, u32, f64) {
+    let (rack_size, link_gbps) = options.choose_scale((3, 1.0), (32, 25.0));
+    let network = NetworkConfig {
+        rack_size,
+        link_gbps,
+        spines: options.choose_scale(1, 8),
+        ..NetworkConfig::default()
+    };
+    (network, rack_size as u32, 50.0 * 25.0 / link_gbps)
+}
+
+pub(super) fn create_recovery_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
+    let (network, rack_size, target_us) = create_racks(options);
+    let hosts = 3 * rack_size;
+    let last_rack = 2 * rack_size..hosts;
+    let evaluate = move |report: &SimReport| {
+        let timeline = report.common.measurements.timeline.iter();
+        let worst_p99 = timeline
+            .map(|interval| interval.short_p99_us)
+            .fold(0.0, f64::max);
+        vec![
+            Figure::require_short_delivered(report),
+            Figure::from_short_p99(report).require_max(target_us),
+            Figure::new("short p99 of the worst 25 ms, µs", worst_p99).require_max(target_us),
+        ]
+    };
+
+    let mut crash = options.create_lanmark(network.clone(), hosts, 0.8, (FAULT_MS, 500))?;
+    crash
+        .controls
+        .push((FAULT_NS, hosts - 1, Control::PowerOff));
+    crash.excluded = hosts - 1..hosts;
+
+    let mut cut = options.create_lanmark(network.clone(), hosts, 0.8, (FAULT_MS, 500))?;
+    let faults = FaultConfig {
+        partitions: vec![PartitionRule {
+            racks: vec![2],
+            ..PartitionRule::default()
+        }],
+        ..FaultConfig::default()
+    };
+    cut.changes.push((FAULT_NS, Change::Faults(faults)));
+    cut.excluded = last_rack.clone();
+
+    let recovered_ms = FAULT_MS + OVERLOAD_MS + 1000;
+    let mut combined =
+        options.create_lanmark(network, hosts, 0.8, (recovered_ms - 65, recovered_ms + 100))?;
+    let surplus = Parameters {
+        load: 0.7,
+        duration_ns: OVERLOAD_MS * MILLISECOND,
+        seed: !options.seed,
+        ..*combined.workloads[0].1.get_parameters()
+    };
+    let incast = (1..hosts).map(|source| create_row(0, source, 0, 1 << 20));
+    let incast = combined.create_replay(incast.collect());
+    combined.workloads.push((FAULT_NS, incast));
+    combined.workloads.push((
+        FAULT_NS,
+        Workload::generate(WorkloadName::Storage, surplus)?,
+    ));
+    for host in last_rack {
+        let start = Control::Start(derive_seed(options.seed, host.into()));
+        combined.controls.push((FAULT_NS, host, Control::PowerOff));
+        combined
+            .controls
+            .push((FAULT_NS + 10 * MILLISECOND, host, start));
+    }
+    let evaluate_recovery = move |report: &SimReport| {
+        let timeline = &report.common.measurements.timeline;
+        let last_miss = timeline
+            .iter()
+            .rposition(|interval| interval.short_p99_us > target_us);
+        let recovery = timeline.get(last_miss.map_or(0, |index| index + 1));
+        let delay_ms = recovery.map_or(f64::INFINITY, |interval| interval.start_ms)
+            - (FAULT_MS + OVERLOAD_MS) as f64;
+        vec![
+            Figure::require_short_delivered(report),
+            Figure::from_short_p99(report).require_max(target_us),
+            Figure::new("p99 on target after the overload, ms", delay_ms.max(0.0))
+                .require_max(1000.0),
+        ]
+    };
+    Ok(vec![
+        Case::new("host-crash", crash, evaluate),
+        Case::new("rack-cut-off", cut, evaluate),
+        Case::new("incast-restart-overload", combined, evaluate_recovery),
+    ])
+}
+
+/// Fallback runs at 1 Gb/s, which kernel TCP's cost per message allows. The limits scale with the link.
+pub(super) fn create_overload_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
+    let hosts = options.choose_scale(4, 8);
+    let create_case = |(path, cause): (&str, &str)| {
+        let mut network = NetworkConfig::default();
+        if path == "fallback" || options.small {
+            network.link_gbps = 1.0;
+        }
+        if path == "fallback" {
+            network.firewall.scope = Scope::All;
+            network.firewall.rules.push(BlockRule::default());
+        }
+        let divisor = (25.0 / network.link_gbps) as usize;
+        let is_overloaded = cause == "load-150";
+        let load = if is_overloaded { 1.5 } else { 0.8 };
+        let mut simulation = options.create_lanmark(network, hosts, load, (1000, 2000))?;
+        simulation.timeout_ns = 5 * SECOND;
+        simulation.limits.long_bytes_per_peer /= divisor;
+        simulation.limits.long_bytes /= divisor;
+        match cause {
+            "stalled-reader" => simulation.stall = Some((hosts - 1, 0..2 * SECOND)),
+            "dead-peer" => simulation.controls.push((0, hosts - 1, Control::PowerOff)),
+            _ => {}
+        }
+        if !is_overloaded {
+            simulation.excluded = hosts - 1..hosts;
+        }
+        let bound = (simulation.limits.short_messages * simulation.get_engine_count()) as f64;
+        Ok(Case::new(
+            format!("{path}-{cause}"),
+            simulation,
+            move |report| {
+                let measurements = &report.common.measurements;
+                let utilization = Figure::new("link utilization", measurements.link_utilization);
+                vec![
+                    Figure::require_short_delivered(report),
+                    Figure::from_count("refused", measurements.messages.refused).require_min(1.0),
+                    Figure::from_count("most messages queued", report.peak_unresolved_messages)
+                        .require_max(bound),
+                    if is_overloaded {
+                        utilization.require_min(0.9)
+                    } else {
+                        utilization
+                    },
+                    Figure::from_short_p99(report),
+                    Figure::new("long slowdown p50", measurements.long_slowdown.p50),
+                    Figure::from_count("sessions that fell back", report.common.fallback_sessions),
+                ]
+            },
+        ))
+    };
+    iproduct!(
+        ["framed", "fallback"],
+        ["load-150", "stalled-reader", "dead-peer"]
+    )
+    .map(create_case)
+    .collect()
+}

@@ -1,0 +1,130 @@
+use super::scenarios::{Scenario, ScenarioOptions};
+use super::*;
+use crate::report::RunOptions;
+
+fn run_simulation(run: &RunOptions, options: SimOptions) -> SimReport {
+    Simulation::new(run, &options).unwrap().run(&|_| {})
+}
+
+#[test]
+fn the_result_does_not_depend_on_the_thread_count() {
+    let run = RunOptions {
+        hosts: 40,
+        duration_ms: Some(1.0),
+        ..RunOptions::default()
+    };
+    let [first, second] = [1, 3].map(|threads| {
+        run_simulation(
+            &run,
+            SimOptions {
+                threads: Some(threads),
+                ..SimOptions::default()
+            },
+        )
+    });
+    assert_eq!(first, second);
+    let messages = first.common.measurements.messages;
+    assert!(messages.offered > 70_000);
+    assert_eq!(messages.delivered, messages.offered);
+    assert_eq!(first.common.firewall.peak_entries, 20 * 20);
+    assert_eq!(first.common.firewall.dropped_packets, 0);
+}
+
+#[test]
+fn an_idle_message_takes_the_networks_time_plus_the_cpu_costs() {
+    let run = RunOptions {
+        hosts: 2,
+        workload: crate::workload::WorkloadName::Incast,
+        ..RunOptions::default()
+    };
+    let [free, packet] = [Device::Free, Device::Packet].map(|device| {
+        run_simulation(
+            &run,
+            SimOptions {
+                device,
+                engines: Some(1),
+                ..SimOptions::default()
+            },
+        )
+    });
+    let [free_us, packet_us] =
+        [&free, &packet].map(|report| report.common.measurements.completion_us);
+    assert!((free_us - free.floor_p99_us).abs() < 0.1, "{free}");
+    let costs = packet.cpu_costs;
+    let cost_ns = 2 * (costs.poll_ns + costs.message_ns + costs.kilobyte_ns)
+        + costs.transmit_packet_ns
+        + costs.receive_packet_ns;
+    assert!(
+        (packet_us - free_us - cost_ns as f64 / 1e3).abs() < 0.1,
+        "{packet}"
+    );
+}
+
+#[test]
+fn endpoints_that_share_a_link_start_cold() {
+    let run = RunOptions {
+        cold: true,
+        duration_ms: Some(2.0),
+        ..RunOptions::default()
+    };
+    let report = run_simulation(
+        &run,
+        SimOptions {
+            endpoints_per_host: 4,
+            ..SimOptions::default()
+        },
+    );
+    let messages = report.common.measurements.messages;
+    assert!(messages.offered.abs_diff(16_000) < 800);
+    assert_eq!(messages.delivered, messages.offered);
+}
+
+fn check_scenario(scenario: Scenario) {
+    let mut options = ScenarioOptions {
+        small: true,
+        seed: 1,
+        ..ScenarioOptions::default()
+    };
+    options.sim.threads = Some(1);
+    for case in scenario.create_cases(&options).unwrap() {
+        let result = case.run();
+        for figure in result.figures {
+            assert!(figure.is_met(), "{scenario:?} {}: {figure}", result.case);
+        }
+    }
+}
+
+#[test]
+fn no_byte_reaches_the_wrong_message() {
+    check_scenario(Scenario::Aliasing);
+}
+
+#[test]
+fn peers_spread_over_the_cores() {
+    check_scenario(Scenario::Hashing);
+}
+
+#[test]
+fn the_firewall_table_is_used_sparingly() {
+    check_scenario(Scenario::Firewall);
+}
+
+#[test]
+fn incast_completes_without_a_retransmission_storm() {
+    check_scenario(Scenario::Incast);
+}
+
+#[test]
+fn failures_leave_the_other_hosts_unharmed() {
+    check_scenario(Scenario::Recovery);
+}
+
+#[test]
+fn overload_is_refused() {
+    check_scenario(Scenario::Overload);
+}
+
+#[test]
+fn a_stalled_long_message_delays_no_short_one() {
+    check_scenario(Scenario::HeadOfLine);
+}
