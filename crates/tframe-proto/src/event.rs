@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::wire::record::AckPolicy;
 use crate::{Nanos, SECOND};
 
 /// A peer known to the endpoint. Valid on all its engines until the peer is forgotten.
@@ -235,6 +236,8 @@ pub struct MessageId {
     pub(crate) peer: PeerId,
     pub(crate) session: u32,
     pub(crate) number: u64,
+    /// How long the receipt may wait for other traffic.
+    pub(crate) receipt_policy: AckPolicy,
 }
 
 impl MessageId {

@@ -12,11 +12,18 @@
 //! `docs/protocol.md` specifies the wire format.
 #![forbid(unsafe_code)]
 
+mod collections;
 mod config;
+mod context;
 mod driver;
 mod engine;
 mod event;
+mod group;
 mod link;
+mod parameters;
+mod path;
+mod peer;
+mod queues;
 mod stats;
 pub mod wire;
 
@@ -34,7 +41,6 @@ pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
 /// All engines of an endpoint, and all endpoints on one [`Link`], use the same clock.
 pub type Nanos = u64;
 
-#[allow(dead_code)]
 pub(crate) const MICROSECOND: Nanos = 1_000;
 pub(crate) const MILLISECOND: Nanos = 1_000_000;
 pub(crate) const SECOND: Nanos = 1_000_000_000;

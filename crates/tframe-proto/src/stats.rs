@@ -186,3 +186,32 @@ pub struct Status {
     /// The most recent short messages that took more than 1 ms, oldest first.
     pub slow_messages: Vec<SlowMessage>,
 }
+
+impl LatencyHistogram {
+    #[inline]
+    pub(crate) fn add_sample(&mut self, latency: Nanos) {
+        let bucket = (u64::BITS - (latency >> 10).leading_zeros()) as usize;
+        self.buckets[bucket.min(self.buckets.len() - 1)] += 1;
+        self.sum_ns += latency;
+    }
+}
+
+/// Short messages that take longer than this are recorded.
+pub(crate) const SLOW_MESSAGE_NS: Nanos = crate::MILLISECOND;
+const MAX_SLOW_MESSAGES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct LatencyRecorder {
+    pub short: LatencyHistogram,
+    pub long: LatencyHistogram,
+    pub slow_messages: std::collections::VecDeque<SlowMessage>,
+}
+
+impl LatencyRecorder {
+    pub fn add_slow_message(&mut self, message: SlowMessage) {
+        if self.slow_messages.len() == MAX_SLOW_MESSAGES {
+            self.slow_messages.pop_front();
+        }
+        self.slow_messages.push_back(message);
+    }
+}

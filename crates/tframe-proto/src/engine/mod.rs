@@ -1,163 +1,208 @@
 //! One core's share of an endpoint.
-#![allow(unused_variables, clippy::needless_pass_by_ref_mut)]
 
-use std::net::SocketAddr;
+mod balance;
+mod binding;
+mod dial;
+mod grants;
+mod handshake;
+mod input;
+mod mail;
+mod messages;
+mod paths;
+mod peers;
+mod shutdown;
+mod transmit;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Waker;
 
-use crate::*;
+use rustc_hash::FxHashMap;
+
+use crate::collections::TimerHeap;
+use crate::context::Context;
+use crate::group::{Group, Mail};
+use crate::path::{Envelope, FlowKey};
+use crate::{Action, Config, Counters, LEASE_NS, Nanos, PathKind, PeerStatus, Status, StreamId};
+
+/// The starting endpoint's wait exceeds the lease by 2%, which covers differences in clock rate.
+const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / 50;
+
+/// Who on this engine handles a path's input.
+#[derive(Clone, Copy)]
+enum Route {
+    Peer(u32),
+    Handshake(u32),
+}
 
 /// One core's share of an endpoint. It is `Send`.
 ///
 /// Each peer belongs to one engine at a time. Any engine accepts any packet, send, reply or
 /// confirmation, and forwards it to the owner if necessary. Peers move between engines when the
 /// load is uneven.
-pub struct Engine {}
+pub struct Engine {
+    context: Context,
+    peers: peers::PeerTable,
+    peer_timers: TimerHeap,
+    handshakes: handshake::HandshakeTable,
+    flows: FxHashMap<FlowKey, Route>,
+    streams: FxHashMap<StreamId, Route>,
+    scheduler: transmit::Scheduler,
+    grants: grants::GrantScheduler,
+    balancer: balance::Balancer,
+    /// RST and FIN packets of flows that have no state any more.
+    final_packets: VecDeque<Envelope>,
+    actions: VecDeque<Action>,
+    /// Reused for taking the mailbox's contents.
+    mail_buffer: Vec<Mail>,
+    ready_at: Nanos,
+    drain_check_at: Nanos,
+    /// The time of the last `handle_timers`.
+    polled_at: Nanos,
+}
 
 impl Engine {
     /// Creates the `config.engine_count` engines of an endpoint whose address the driver bound
-    /// before `now`. They are silent until [`get_ready_time`](Self::get_ready_time); earlier sends are queued.
+    /// before `now`. They open no session until [`get_ready_time`](Self::get_ready_time); earlier
+    /// sends are queued.
+    ///
+    /// # Panics
+    ///
+    /// If `name` is not 1 to 255 bytes long or `max_message_bytes` does not fit 32 bits.
     pub fn create_group(config: Config, now: Nanos) -> Vec<Engine> {
-        todo!()
+        assert!(
+            (1..=255).contains(&config.name.len()),
+            "name must be 1 to 255 bytes long"
+        );
+        assert!(
+            u32::try_from(config.limits.max_message_bytes).is_ok(),
+            "max_message_bytes must be below 4 GiB"
+        );
+        let mut random = fastrand::Rng::with_seed(config.seed);
+        let config = Arc::new(config);
+        let create_engine = |(index, group)| Engine {
+            context: Context::new(index, config.clone(), group, random.fork()),
+            peers: peers::PeerTable::default(),
+            peer_timers: TimerHeap::default(),
+            handshakes: handshake::HandshakeTable::default(),
+            flows: FxHashMap::default(),
+            streams: FxHashMap::default(),
+            scheduler: transmit::Scheduler::default(),
+            grants: grants::GrantScheduler::default(),
+            balancer: balance::Balancer::default(),
+            final_packets: VecDeque::new(),
+            actions: VecDeque::new(),
+            mail_buffer: Vec::new(),
+            ready_at: now + START_DELAY_NS,
+            drain_check_at: Nanos::MAX,
+            polled_at: now,
+        };
+        Group::create_members(config.engine_count.max(1))
+            .enumerate()
+            .map(create_engine)
+            .collect()
     }
+
     /// Returns when the previous incarnation's lease has certainly ended.
     pub fn get_ready_time(&self) -> Nanos {
-        todo!()
+        self.ready_at
     }
+
     /// Sets the waker that other engines call after they have forwarded work to this one.
     pub fn set_waker(&mut self, waker: Waker) {
-        todo!()
+        self.context.group.set_waker(waker);
     }
-    /// Opens a path to `address` ahead of the first send.
-    pub fn connect(&mut self, now: Nanos, address: SocketAddr) -> Result<(), SendError> {
-        todo!()
-    }
-    /// Returns the index of the engine that owns `destination`. Sending there avoids a hand-off.
-    pub fn get_owner(&mut self, destination: Destination<'_>) -> Option<usize> {
-        todo!()
-    }
-    /// Queues a one-way message.
-    pub fn send(
-        &mut self,
-        now: Nanos,
-        destination: Destination<'_>,
-        payload: Payload<'_>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        todo!()
-    }
-    /// Queues a request.
-    pub fn call(
-        &mut self,
-        now: Nanos,
-        destination: Destination<'_>,
-        payload: Payload<'_>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        todo!()
-    }
-    /// Queues the reply to `request`, which also confirms the request.
-    pub fn reply(
-        &mut self,
-        now: Nanos,
-        request: MessageId,
-        payload: Payload<'_>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        todo!()
-    }
-    /// Fails the sends and calls to `destination` that have this tag, and tells the receiver.
-    pub fn cancel(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
-        todo!()
-    }
-    /// Returns the next event. Returning a message confirms it. `now` must be current, because it
-    /// is compared with the sender's lease.
-    pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
-        todo!()
-    }
-    /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).
-    pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
-        todo!()
-    }
-    /// Sends the receipt of a message from `poll_event_deferred`.
-    pub fn confirm(&mut self, now: Nanos, message: MessageId) {
-        todo!()
-    }
-    /// Takes back an unconfirmed message that the application has not seen. It is returned again
-    /// once its sender's lease is renewed. A reply whose sender is gone becomes a `Failed` event.
-    pub fn requeue(&mut self, now: Nanos, message: Message) {
-        todo!()
-    }
-    /// Returns whether messages are waiting for a lease renewal, which takes one round trip.
-    pub fn has_held_messages(&self) -> bool {
-        todo!()
-    }
-    /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.
-    pub fn set_forced_tcp(
-        &mut self,
-        now: Nanos,
-        destination: Option<Destination<'_>>,
-        forced: bool,
-    ) {
-        todo!()
-    }
-    /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
-    /// to stop sending. What is unresolved at `deadline` fails. Call it on every engine.
-    pub fn shut_down(&mut self, now: Nanos, deadline: Nanos) {
-        todo!()
-    }
-    /// Returns whether the shutdown is complete and every event has been returned.
-    pub fn is_closed(&self) -> bool {
-        todo!()
-    }
-    /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
-    /// `checksum_verified` is set.
-    pub fn handle_packet(&mut self, now: Nanos, packet: &[u8], checksum_verified: bool) {
-        todo!()
-    }
-    /// Registers an accepted kernel TCP connection. With `None` the driver closes it.
-    pub fn accept_stream(&mut self, now: Nanos, remote: SocketAddr) -> Option<StreamId> {
-        todo!()
-    }
-    /// Processes bytes read from a stream. Drain `poll_action` before reading the stream again.
-    pub fn handle_stream_data(&mut self, now: Nanos, stream: StreamId, bytes: &[u8]) {
-        todo!()
-    }
-    /// Resumes writing after a partial write.
-    pub fn handle_stream_writable(&mut self, now: Nanos, stream: StreamId) {
-        todo!()
-    }
-    /// Reports that a stream ended or failed; the driver closes it. `refused` means that the
-    /// connection attempt was refused.
-    pub fn handle_stream_closed(&mut self, now: Nanos, stream: StreamId, refused: bool) {
-        todo!()
-    }
+
     /// Runs expired timers and the work that other engines have forwarded.
     pub fn handle_timers(&mut self, now: Nanos) {
-        todo!()
+        self.polled_at = now;
+        self.handle_mail(now);
+        while let Some(index) = self.peer_timers.pop_expired(now) {
+            self.handle_peer_timers(now, index);
+        }
+        while let Some(index) = self.handshakes.timers.pop_expired(now) {
+            self.handle_handshake_timers(now, index);
+        }
+        self.balance_load(now);
+        if now >= self.drain_check_at {
+            self.drain_peers(now);
+        }
+        self.context.group.flush_mail();
     }
-    /// Writes what is due, short messages and control first, until `output` or the link is full.
-    pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
-        todo!()
+
+    fn handle_peer_timers(&mut self, now: Nanos, index: u32) {
+        let Some(peer) = self.peers.get_mut(index) else {
+            return;
+        };
+        let deadline = peer.get_deadline();
+        if now < deadline {
+            return self.peer_timers.arm(index, deadline);
+        }
+        if let Err(loss) = peer.handle_timers(now, &mut self.context) {
+            self.handle_path_loss(now, index, loss);
+        }
+        self.handle_dial_timer(now, index);
     }
+
     /// Returns the next socket operation.
     pub fn poll_action(&mut self) -> Option<Action> {
-        todo!()
+        self.actions.pop_front()
     }
+
     /// Returns when the driver must run the engine again if nothing arrives. A time that has
     /// passed means that work is pending.
     pub fn get_next_deadline(&self) -> Nanos {
-        todo!()
+        if self.context.queues.has_events()
+            || !self.actions.is_empty()
+            || self.context.group.has_mail()
+        {
+            return 0;
+        }
+        let timers = self
+            .peer_timers
+            .get_next_deadline()
+            .min(self.handshakes.timers.get_next_deadline());
+        timers
+            .min(self.get_transmit_deadline())
+            .min(self.drain_check_at)
     }
+
     /// Returns the counters.
     pub fn get_counters(&self) -> &Counters {
-        todo!()
+        &self.context.counters
     }
+
     /// Returns a snapshot of the engine. The cost grows with the number of peers.
     pub fn get_status(&self) -> Status {
-        todo!()
+        let context = &self.context;
+        let count_sessions = |kind| {
+            self.peers
+                .iter()
+                .filter(|peer| {
+                    peer.path
+                        .as_ref()
+                        .is_some_and(|path| path.get_kind() == kind)
+                })
+                .count()
+        };
+        Status {
+            counters: context.counters.clone(),
+            short_latency: context.latencies.short.clone(),
+            long_latency: context.latencies.long.clone(),
+            peer_count: self.peers.iter().count(),
+            framed_sessions: count_sessions(PathKind::Framed),
+            fallback_sessions: count_sessions(PathKind::Tcp),
+            queued_short_messages: context.queues.sent.short_messages,
+            queued_long_bytes: context.queues.sent.long_bytes,
+            slow_messages: context.latencies.slow_messages.iter().cloned().collect(),
+        }
     }
+
     /// Returns a snapshot of each peer that this engine owns.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
-        todo!()
+        self.peers
+            .iter()
+            .map(|peer| peer.get_status(self.polled_at))
+            .collect()
     }
 }

@@ -1,0 +1,48 @@
+//! Reusable buffers for received short messages.
+
+use std::collections::VecDeque;
+
+use bytes::{Bytes, BytesMut};
+
+const BUFFER_BYTES: usize = 16 << 10;
+const MAX_RETIRED_BUFFERS: usize = 256;
+
+/// Hands out `Bytes` that share buffers, and reuses a buffer once all its users have dropped it.
+#[derive(Default)]
+pub struct Arena {
+    current: BytesMut,
+    retired: VecDeque<BytesMut>,
+}
+
+impl Arena {
+    #[inline]
+    pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
+        if bytes.len() > self.current.capacity() {
+            if bytes.len() > BUFFER_BYTES {
+                return Bytes::copy_from_slice(bytes);
+            }
+            self.replace_buffer();
+        }
+        self.current.extend_from_slice(bytes);
+        self.current.split().freeze()
+    }
+
+    fn replace_buffer(&mut self) {
+        if self.current.try_reclaim(BUFFER_BYTES) {
+            return;
+        }
+        // The second attempt passes over a buffer in which the application keeps a message.
+        let reclaimed = (0..2).find_map(|_| {
+            let mut oldest = self.retired.pop_front()?;
+            if oldest.try_reclaim(BUFFER_BYTES) {
+                return Some(oldest);
+            }
+            self.retired.push_back(oldest);
+            None
+        });
+        let next = reclaimed.unwrap_or_else(|| BytesMut::with_capacity(BUFFER_BYTES));
+        self.retired.truncate(MAX_RETIRED_BUFFERS);
+        self.retired
+            .push_back(std::mem::replace(&mut self.current, next));
+    }
+}

@@ -1,0 +1,13 @@
+//! Containers that do not allocate in steady state.
+
+mod arena;
+mod number_table;
+mod range_set;
+mod record_store;
+mod timer_heap;
+
+pub use arena::Arena;
+pub use number_table::NumberTable;
+pub use range_set::RangeSet;
+pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};
+pub use timer_heap::TimerHeap;

@@ -1,0 +1,101 @@
+//! A set of integers that fills up from zero.
+
+use std::ops::Range;
+
+/// Everything below `floor`, and disjoint, non-adjacent ranges above it.
+#[derive(Default)]
+pub struct RangeSet {
+    floor: u64,
+    ranges: Vec<Range<u64>>,
+}
+
+impl RangeSet {
+    /// Returns the lowest absent value.
+    pub fn get_floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Returns the ranges above the floor, in ascending order.
+    pub fn get_ranges(&self) -> &[Range<u64>] {
+        &self.ranges
+    }
+
+    #[inline]
+    pub fn contains(&self, value: u64) -> bool {
+        value < self.floor || self.find_range(value).is_some()
+    }
+
+    /// Returns the range above the floor that contains `value`.
+    #[inline]
+    pub fn find_range(&self, value: u64) -> Option<&Range<u64>> {
+        self.ranges
+            .get(self.ranges.partition_point(|range| range.end <= value))
+            .filter(|range| range.start <= value)
+    }
+
+    /// Returns the first run of absent values in `range`.
+    #[inline]
+    pub fn find_gap(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let mut start = range.start.max(self.floor);
+        let mut end = range.end;
+        for present in &self.ranges[self.ranges.partition_point(|present| present.end <= start)..] {
+            if present.start > start {
+                end = end.min(present.start);
+                break;
+            }
+            start = present.end;
+        }
+        (start < end).then_some(start..end)
+    }
+
+    #[inline]
+    pub fn insert(&mut self, range: Range<u64>) {
+        match self.ranges.last_mut() {
+            None if range.start <= self.floor => self.floor = self.floor.max(range.end),
+            Some(last) if range.start == last.end => last.end = range.end,
+            _ => self.merge_range(range),
+        }
+    }
+
+    fn merge_range(&mut self, mut range: Range<u64>) {
+        let first = self
+            .ranges
+            .partition_point(|present| present.end < range.start);
+        let end = self
+            .ranges
+            .partition_point(|present| present.start <= range.end);
+        if first < end {
+            range =
+                range.start.min(self.ranges[first].start)..range.end.max(self.ranges[end - 1].end);
+        }
+        if range.start <= self.floor {
+            self.floor = self.floor.max(range.end);
+            self.ranges.drain(..end);
+        } else {
+            self.ranges.splice(first..end, [range]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn agrees_with_a_bitmap(ranges in proptest::collection::vec((0u64..90, 1u64..8), 0..60)) {
+            let mut set = RangeSet::default();
+            let mut expected = [false; 100];
+            for (start, length) in ranges {
+                let is_absent = |value: &u64| !expected[*value as usize];
+                let gap_start = (start..100).find(is_absent);
+                let gap = gap_start.map(|first| first..first + (first..100).take_while(is_absent).count() as u64);
+                assert_eq!(set.find_gap(start..100), gap);
+                set.insert(start..start + length);
+                expected[start as usize..(start + length) as usize].fill(true);
+                assert!((0..100).all(|value| set.contains(value) == expected[value as usize]));
+                assert!(!set.contains(set.get_floor()));
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Pooled, reference-counted buffers of outgoing records.
+//!
+//! A short message is copied once, into the record that carries it. The record lives until TCP has
+//! acknowledged it and each of its messages has an outcome.
+
+use std::ops::{Index, IndexMut};
+
+use rustc_hash::FxHashMap;
+
+use crate::Nanos;
+use crate::wire::record::{self, AckPolicy};
+
+const BUFFER_BYTES: usize = 1460;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordId(u32);
+
+pub struct StoredRecord {
+    pub bytes: Vec<u8>,
+    pub reference_count: u32,
+    pub ack_policy: AckPolicy,
+    /// Whether more frames may be appended.
+    pub is_open: bool,
+    pub first_sent_at: Option<Nanos>,
+    pub last_sent_at: Nanos,
+    pub acknowledged_at: Option<Nanos>,
+}
+
+impl StoredRecord {
+    fn new(bytes: Vec<u8>, ack_policy: AckPolicy) -> Self {
+        Self {
+            bytes,
+            reference_count: 1,
+            ack_policy,
+            is_open: true,
+            first_sent_at: None,
+            last_sent_at: 0,
+            acknowledged_at: None,
+        }
+    }
+
+    /// Returns the record's length on the wire if it is sealed now.
+    pub fn get_sealed_length(&self) -> usize {
+        self.bytes.len() + record::CHECKSUM_BYTES
+    }
+
+    /// Returns whether `length` more bytes fit in a record of at most `capacity` bytes.
+    pub fn has_room(&self, length: usize, capacity: usize) -> bool {
+        self.is_open && self.get_sealed_length() + length <= capacity
+    }
+}
+
+#[derive(Default)]
+pub struct RecordStore {
+    records: Vec<StoredRecord>,
+    free: Vec<RecordId>,
+}
+
+/// Records in transit to another engine's store, by their old identifiers.
+#[derive(Default)]
+pub struct ExportedRecords {
+    records: FxHashMap<RecordId, StoredRecord>,
+    imported: FxHashMap<RecordId, RecordId>,
+}
+
+impl RecordStore {
+    /// Begins a record with one reference.
+    #[inline]
+    pub fn allocate(&mut self, ack_policy: AckPolicy) -> RecordId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.records.push(StoredRecord::new(Vec::new(), ack_policy));
+            RecordId(self.records.len() as u32 - 1)
+        });
+        let mut bytes = std::mem::take(&mut self[id].bytes);
+        bytes.clear();
+        bytes.reserve(BUFFER_BYTES);
+        record::begin(&mut bytes);
+        self[id] = StoredRecord::new(bytes, ack_policy);
+        id
+    }
+
+    #[inline]
+    pub fn release(&mut self, id: RecordId) {
+        self[id].reference_count -= 1;
+        if self[id].reference_count == 0 {
+            self.free.push(id);
+        }
+    }
+
+    /// Moves a record out. Every reference to it must move as well.
+    pub fn export_record(&mut self, id: RecordId, exported: &mut ExportedRecords) {
+        exported.records.entry(id).or_insert_with(|| {
+            self.free.push(id);
+            std::mem::replace(
+                &mut self[id],
+                StoredRecord::new(Vec::new(), AckPolicy::Immediate),
+            )
+        });
+    }
+
+    /// Moves a record in, unless that has happened already, and updates `id`.
+    pub fn import_record(&mut self, id: &mut RecordId, exported: &mut ExportedRecords) {
+        if let Some(record) = exported.records.remove(id) {
+            let new_id = self.allocate(record.ack_policy);
+            self[new_id] = record;
+            exported.imported.insert(*id, new_id);
+        }
+        *id = exported.imported[id];
+    }
+}
+
+impl Index<RecordId> for RecordStore {
+    type Output = StoredRecord;
+
+    fn index(&self, id: RecordId) -> &StoredRecord {
+        &self.records[id.0 as usize]
+    }
+}
+
+impl IndexMut<RecordId> for RecordStore {
+    fn index_mut(&mut self, id: RecordId) -> &mut StoredRecord {
+        &mut self.records[id.0 as usize]
+    }
+}

@@ -1,0 +1,146 @@
+//! The state of an engine that all its peers share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::collections::{Arena, RecordStore};
+use crate::group::{Group, Mail};
+use crate::link::LinkMember;
+use crate::parameters::Parameters;
+use crate::path::Wire;
+use crate::queues::{Queues, Ticket};
+use crate::stats::LatencyRecorder;
+use crate::wire::record::AckPolicy;
+use crate::{Config, Counters, Delivery, Event, FailureReason, Nanos};
+
+/// Short traffic counts as competing for this many burst times after the last short message.
+const COMPETITION_BURSTS: u64 = 5000;
+
+pub struct Context {
+    /// This engine's index in its group.
+    pub index: usize,
+    pub config: Arc<Config>,
+    pub parameters: Parameters,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub latencies: LatencyRecorder,
+    pub queues: Queues,
+    pub records: RecordStore,
+    pub arena: Arena,
+    pub link: LinkMember,
+    pub group: Group,
+    /// Indices of the peers with something to transmit or a timer to arm.
+    pub ready_peers: VecDeque<u32>,
+    /// Indices of the peers whose announcements or arrivals may allow new grants.
+    pub grant_updates: Vec<u32>,
+    /// Messages that wait for a lease renewal.
+    pub held_count: usize,
+    /// When a short message was last sent or received.
+    pub short_message_at: Option<Nanos>,
+    pub is_forced_tcp: bool,
+    pub shutdown_deadline: Option<Nanos>,
+    burst_buffer: Vec<u8>,
+}
+
+impl Context {
+    pub fn new(index: usize, config: Arc<Config>, group: Group, random: fastrand::Rng) -> Self {
+        Self {
+            index,
+            parameters: Parameters::new(&config),
+            random,
+            counters: Counters::default(),
+            latencies: LatencyRecorder::default(),
+            queues: Queues::default(),
+            records: RecordStore::default(),
+            arena: Arena::default(),
+            link: LinkMember::new(&config.link),
+            group,
+            ready_peers: VecDeque::new(),
+            grant_updates: Vec::new(),
+            held_count: 0,
+            short_message_at: None,
+            is_forced_tcp: false,
+            shutdown_deadline: None,
+            burst_buffer: Vec::new(),
+            config,
+        }
+    }
+
+    /// Borrows what sending needs, the record store, and a buffer for joining records.
+    #[inline]
+    pub fn split_wire<'a, O>(
+        &'a mut self,
+        output: &'a mut O,
+    ) -> (Wire<'a, O>, &'a mut RecordStore, &'a mut Vec<u8>) {
+        let wire = Wire {
+            config: &self.config,
+            counters: &mut self.counters,
+            link: &mut self.link,
+            output,
+        };
+        (wire, &mut self.records, &mut self.burst_buffer)
+    }
+
+    #[inline]
+    pub fn get_ack_deadline(&self, now: Nanos, policy: AckPolicy) -> Nanos {
+        now + if policy == AckPolicy::Prompt {
+            self.parameters.prompt_delay_ns
+        } else {
+            policy.get_fixed_delay()
+        }
+    }
+
+    /// Returns the payload bytes of one burst of long data.
+    pub fn get_burst_bytes(&self, now: Nanos) -> usize {
+        let is_competing = self
+            .short_message_at
+            .is_some_and(|time| now < time + COMPETITION_BURSTS * self.parameters.burst_ns);
+        if is_competing {
+            self.parameters.burst_bytes
+        } else {
+            self.parameters.bulk_burst_bytes
+        }
+    }
+
+    /// Returns the most payload that the device takes in one packet; 0 without segmentation.
+    pub fn get_max_burst_payload(&self) -> usize {
+        if self.config.max_burst_bytes <= self.config.mtu {
+            return 0;
+        }
+        self.config.max_burst_bytes.min(65_535)
+            - crate::wire::packet::get_header_length(self.config.address.ip())
+    }
+
+    /// Reports an outcome on the engine that accepted the send.
+    #[inline]
+    pub fn report_outcome(&mut self, ticket: Ticket, event: Event) {
+        if ticket.engine as usize == self.index {
+            self.queues.push_outcome(event, ticket.charge);
+        } else {
+            self.group
+                .post_mail(ticket.engine as usize, Mail::Outcome(event, ticket.charge));
+        }
+    }
+
+    pub fn report_failure(&mut self, ticket: Ticket, reason: FailureReason, delivery: Delivery) {
+        *match reason {
+            FailureReason::Timeout => &mut self.counters.failed_timeout,
+            FailureReason::Unreachable => &mut self.counters.failed_unreachable,
+            FailureReason::PeerRestarted => &mut self.counters.failed_peer_restarted,
+            _ => &mut self.counters.failed_other,
+        } += 1;
+        self.report_outcome(
+            ticket,
+            Event::Failed {
+                tag: ticket.tag,
+                reason,
+                delivery,
+            },
+        );
+    }
+
+    /// Returns a time between half of `delay` and all of it.
+    pub fn add_jitter(&mut self, delay: Nanos) -> Nanos {
+        self.random.u64(delay / 2..=delay)
+    }
+}

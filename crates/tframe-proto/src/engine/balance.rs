@@ -1,0 +1,195 @@
+//! Moving peers between engines.
+//!
+//! A peer starts on the engine at which its packets arrive, unless that engine has far more peers
+//! than the others. After that, an engine with more than its share of the work gives peers away.
+
+use super::{Engine, Route};
+use crate::collections::ExportedRecords;
+use crate::group::Mail;
+use crate::peer::Peer;
+use crate::{MILLISECOND, Nanos, PeerId, SECOND};
+
+/// Work is counted in units of about one byte's cost.
+const PACKET_WORK: u64 = 2048;
+const FORWARDING_WORK: u64 = 768;
+const CHECK_INTERVAL_NS: Nanos = MILLISECOND;
+/// A measurement ends once the mean engine has done this much, which makes its noise about 1%.
+const MIN_MEAN_WORK: u64 = 10_000 * PACKET_WORK;
+/// An endpoint that takes longer than this to do that work is too idle to need balancing.
+const MAX_MEASUREMENT_NS: Nanos = 2 * SECOND;
+const MAX_MOVES_PER_CHECK: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    total_work: u64,
+    /// Work by peer index during the current measurement.
+    peer_work: Vec<u64>,
+    /// Each engine's total at the start of the measurement.
+    initial_totals: Vec<u64>,
+    started_at: Nanos,
+    check_at: Nanos,
+}
+
+impl Balancer {
+    #[inline]
+    pub fn add_peer_work(&mut self, index: u32, bytes: usize) {
+        let work = PACKET_WORK + bytes as u64;
+        self.total_work += work;
+        if self.peer_work.len() <= index as usize {
+            self.peer_work.resize(index as usize + 1, 0);
+        }
+        self.peer_work[index as usize] += work;
+    }
+
+    pub fn add_forwarding_work(&mut self, bytes: usize) {
+        self.total_work += FORWARDING_WORK + bytes as u64 / 2;
+    }
+}
+
+/// Returns the engine at which a peer's packets arrive, if the peer can move.
+fn get_arrival_engine(peer: &Peer) -> Option<usize> {
+    Some(peer.path.as_ref()?.get_flow()?.arrival_engine).filter(|_| !peer.dialer.is_dialing())
+}
+
+impl Engine {
+    pub(super) fn place_peer(&mut self, id: PeerId) {
+        let Some(arrival_engine) = self
+            .peers
+            .find(id)
+            .and_then(|peer| get_arrival_engine(peer))
+        else {
+            return;
+        };
+        let mut counts = self.context.group.lock_directory().peer_counts.clone();
+        counts[self.context.index] -= 1;
+        let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len()) + 2;
+        let emptiest = (0..counts.len())
+            .min_by_key(|&engine| counts[engine])
+            .unwrap_or(0);
+        self.move_peer(
+            id.index,
+            if counts[arrival_engine] <= limit {
+                arrival_engine
+            } else {
+                emptiest
+            },
+        );
+    }
+
+    #[inline]
+    pub(super) fn balance_load(&mut self, now: Nanos) {
+        if self.context.group.get_engine_count() > 1 {
+            self.context.group.publish_work(self.balancer.total_work);
+            if now >= self.balancer.check_at {
+                self.balancer.check_at = now + CHECK_INTERVAL_NS;
+                self.check_balance(now);
+            }
+        }
+    }
+
+    fn check_balance(&mut self, now: Nanos) {
+        let totals: Vec<u64> = self.context.group.iter_work().collect();
+        self.balancer.initial_totals.resize(totals.len(), 0);
+        let loads: Vec<u64> = totals
+            .iter()
+            .zip(&self.balancer.initial_totals)
+            .map(|(total, initial)| total - initial)
+            .collect();
+        let mean = loads.iter().sum::<u64>() / loads.len() as u64;
+        if mean < MIN_MEAN_WORK && now < self.balancer.started_at + MAX_MEASUREMENT_NS {
+            return;
+        }
+        let own_load = loads[self.context.index];
+        if mean >= MIN_MEAN_WORK && own_load > mean + mean / 10 {
+            let target = (0..loads.len())
+                .min_by_key(|&engine| loads[engine])
+                .unwrap_or(0);
+            // Other engines may choose the same target, so only part of the difference moves.
+            self.give_away_peers(target, (own_load - loads[target]) / 3);
+        }
+        self.balancer.initial_totals = totals;
+        self.balancer.started_at = now;
+        self.balancer.peer_work.fill(0);
+    }
+
+    /// Moves peers with at most `work` in total. Peers whose packets arrive at the target go first,
+    /// and those whose packets arrive here go last; busier peers go before idler ones.
+    fn give_away_peers(&mut self, target: usize, mut work: u64) {
+        let mut candidates = Vec::new();
+        for (index, &peer_work) in (0..)
+            .zip(&self.balancer.peer_work)
+            .filter(|&(_, &peer_work)| (work / 256..=work).contains(&peer_work))
+        {
+            if let Some(arrival_engine) = self
+                .peers
+                .get_mut(index)
+                .and_then(|peer| get_arrival_engine(peer))
+            {
+                candidates.push((
+                    arrival_engine == target,
+                    arrival_engine != self.context.index,
+                    peer_work,
+                    index,
+                ));
+            }
+        }
+        candidates.sort_unstable();
+        let mut move_count = 0;
+        while move_count < MAX_MOVES_PER_CHECK
+            && let Some((_, _, peer_work, index)) = candidates.pop()
+        {
+            if let Some(remaining_work) = work.checked_sub(peer_work) {
+                work = remaining_work;
+                move_count += 1;
+                self.move_peer(index, target);
+            }
+        }
+    }
+
+    fn move_peer(&mut self, index: u32, engine: usize) {
+        if engine == self.context.index || self.context.shutdown_deadline.is_some() {
+            return;
+        }
+        let Some(mut peer) = self.detach_peer(index) else {
+            return;
+        };
+        let mut records = ExportedRecords::default();
+        peer.visit_records(|id| self.context.records.export_record(*id, &mut records));
+        peer.account_received(false, &mut self.context);
+        self.context
+            .group
+            .lock_directory()
+            .move_peer(peer.id, engine);
+        if let Some(path) = &peer.path {
+            self.transfer_path(path, engine);
+            self.steer_path(path, Some(engine));
+        }
+        self.context.counters.peers_moved += 1;
+        self.context.grant_updates.push(index);
+        self.context
+            .group
+            .post_mail(engine, Mail::Peer(peer, Box::new(records)));
+        self.context.group.flush_mail();
+    }
+
+    pub(super) fn adopt_peer(
+        &mut self,
+        now: Nanos,
+        mut peer: Box<Peer>,
+        mut records: ExportedRecords,
+    ) {
+        let index = peer.id.index;
+        peer.visit_records(|id| self.context.records.import_record(id, &mut records));
+        peer.account_received(true, &mut self.context);
+        peer.mark_ready(&mut self.context);
+        if let Some(path) = &peer.path {
+            self.add_route(path, Route::Peer(index));
+        }
+        if self.context.shutdown_deadline.is_some() {
+            peer.announce_closing(&mut self.context);
+        }
+        self.context.grant_updates.push(index);
+        self.peers.insert(peer);
+        self.enforce_tcp(now, index);
+    }
+}

@@ -1,0 +1,261 @@
+//! Finding the peer that a handshake belongs to, and giving it the path.
+
+use std::net::SocketAddr;
+
+use super::{Engine, Route};
+use crate::collections::ExportedRecords;
+use crate::group::{Command, Mail, Target};
+use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
+use crate::peer::{Binding, DialFailure, DialResult, DialState, Verdict};
+use crate::wire::VERSION;
+use crate::wire::frame::{Frame, Hello, MAX_INTEGER, Rejection};
+use crate::{LEASE_NS, Nanos, PathKind, PeerId};
+
+impl Engine {
+    /// Returns the peer that has the hello's name, and this side's session number for it. A peer
+    /// that was known only by the address that `dialer` dialled takes the name.
+    pub(super) fn admit_hello(
+        &mut self,
+        now: Nanos,
+        hello: &Hello,
+        dialer: Option<PeerId>,
+        is_flow: bool,
+    ) -> Result<(PeerId, u64), Rejection> {
+        if !hello.versions.contains(&VERSION) || hello.name == self.context.config.name {
+            return Err(Rejection::Denied);
+        }
+        if dialer.is_none() && (now < self.ready_at || self.context.shutdown_deadline.is_some()) {
+            return Err(Rejection::Retry);
+        }
+        self.find_named_peer(now, &hello.name, dialer, is_flow)
+    }
+
+    fn find_named_peer(
+        &mut self,
+        now: Nanos,
+        name: &str,
+        dialer: Option<PeerId>,
+        is_flow: bool,
+    ) -> Result<(PeerId, u64), Rejection> {
+        let mut directory = self.context.group.lock_directory();
+        if directory.find_name(name).is_none()
+            && let Some(dialer) = dialer.filter(|&dialer| {
+                directory
+                    .get_entry(dialer)
+                    .is_some_and(|entry| entry.name.is_none())
+            })
+        {
+            directory.set_name(dialer, name);
+        }
+        drop(directory);
+        let id = self
+            .find_or_create_peer(
+                now,
+                |directory| directory.find_name(name),
+                |directory, id| directory.set_name(id, name),
+            )
+            .ok_or(Rejection::Retry)?;
+        match self.context.group.lock_directory().get_entry(id) {
+            Some(entry) if is_flow && (entry.is_forced_tcp || self.context.is_forced_tcp) => {
+                Err(Rejection::UseTcp)
+            }
+            Some(entry) => Ok((id, entry.session)),
+            None => Err(Rejection::Retry),
+        }
+    }
+
+    /// Gives a peer that is this endpoint itself a path that needs no socket.
+    pub(super) fn bind_loopback(&mut self, now: Nanos, dialer: PeerId, address: SocketAddr) {
+        let Ok((peer, local_session)) =
+            self.find_named_peer(now, &self.context.config.name.clone(), Some(dialer), false)
+        else {
+            return;
+        };
+        if let Some(dialer) = self.peers.find(dialer) {
+            dialer.dialer.state = DialState::Binding;
+        }
+        let mut stream = Stream::new(
+            self.context.group.lock_directory().allocate_stream(),
+            FlowKey::new(self.context.config.address, 0),
+        );
+        stream.is_loopback = true;
+        let path = Path::new(now, Carrier::Stream(stream), false);
+        let mut hello = self.build_hello(&path, local_session, false);
+        hello.epoch += 1;
+        self.route_binding(
+            now,
+            Binding {
+                path,
+                peer,
+                local_session,
+                hello,
+                fresh_until: now + LEASE_NS,
+                dial: Some((dialer, address)),
+            },
+        );
+    }
+
+    pub(super) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
+        match self
+            .context
+            .group
+            .find_peer_owner(binding.peer)
+            .filter(|&owner| owner != self.context.index)
+        {
+            None => self.bind_path(now, binding),
+            Some(owner) => {
+                self.transfer_path(&binding.path, owner);
+                let mut records = ExportedRecords::default();
+                binding
+                    .path
+                    .visit_records(&mut |id| self.context.records.export_record(*id, &mut records));
+                self.context
+                    .group
+                    .post_mail(owner, Mail::Binding(Box::new((binding, records))));
+                self.context.group.flush_mail();
+            }
+        }
+    }
+
+    /// Runs on the engine that owns the peer. If the peer has just moved, the initiator retries.
+    pub(super) fn bind_path(&mut self, now: Nanos, mut binding: Binding) {
+        let (id, dial) = (binding.peer, binding.dial);
+        if !binding.path.is_initiator {
+            binding.path.rank = (binding.hello.epoch, binding.hello.incarnation);
+            self.count_bound_path(&binding.path);
+        }
+        let verdict = self.judge_binding(now, &binding);
+        let result = match (&verdict, dial) {
+            (Verdict::Accept | Verdict::Redundant, Some((_, address))) => {
+                DialResult::Reached(id, address)
+            }
+            (Verdict::Reject(rejection), _) => {
+                DialResult::Failed(DialFailure::Lost(PathLoss::Rejected(*rejection)))
+            }
+            (_, None) => DialResult::Failed(DialFailure::Unanswered),
+        };
+        match verdict {
+            Verdict::Accept => self.accept_binding(now, binding),
+            Verdict::Reject(rejection) if dial.is_none() => {
+                self.context.counters.dropped_handshake += 1;
+                self.begin_closing(now, binding.path, Some(Frame::Reject(rejection)));
+            }
+            _ => self.close_path(binding.path, PathLoss::Replaced),
+        }
+        if let Some((dialer, _)) = dial {
+            self.route_command(now, Target::Peer(dialer), Command::FinishDial(result));
+        }
+        self.place_peer(id);
+    }
+
+    fn count_bound_path(&self, path: &Path) {
+        let mut directory = self.context.group.lock_directory();
+        directory.path_count += usize::from(!path.is_initiator);
+        directory.fallback_count += usize::from(path.get_kind() == PathKind::Tcp);
+    }
+
+    fn judge_binding(&mut self, now: Nanos, binding: &Binding) -> Verdict {
+        let session = self
+            .context
+            .group
+            .lock_directory()
+            .get_entry(binding.peer)
+            .map(|entry| entry.session);
+        let Some(peer) = self
+            .peers
+            .find(binding.peer)
+            .filter(|_| session == Some(binding.local_session))
+        else {
+            return Verdict::Reject(Rejection::Retry);
+        };
+        let verdict = peer.judge_binding(now, binding, &mut self.context);
+        if matches!(verdict, Verdict::Accept) && peer.is_retired_list_full(binding) {
+            peer.trim_retired_list();
+            let mut directory = self.context.group.lock_directory();
+            let session = directory.allocate_session();
+            if let Some(entry) = directory.get_entry(binding.peer) {
+                entry.session = session;
+            }
+            return Verdict::Reject(Rejection::Retry);
+        }
+        verdict
+    }
+
+    fn accept_binding(&mut self, now: Nanos, mut binding: Binding) {
+        let id = binding.peer;
+        self.cancel_dial(now, id.index);
+        if let Some(previous) = self
+            .peers
+            .find(id)
+            .and_then(|peer| peer.take_path(&mut self.context))
+        {
+            self.close_path(previous, PathLoss::Replaced);
+        }
+        self.record_addresses(now, &binding);
+        let mut directory = self.context.group.lock_directory();
+        // One step is limited, so that a peer cannot exhaust the epochs.
+        directory.epoch = directory
+            .epoch
+            .max(binding.hello.epoch.min(directory.epoch + (1 << 32)))
+            .min(MAX_INTEGER - 1)
+            + u64::from(binding.path.is_initiator);
+        let epoch = directory.epoch;
+        let is_over_budget = directory.path_count >= self.context.config.limits.flow_budget
+            && !binding.path.is_initiator;
+        drop(directory);
+        if binding.path.is_initiator {
+            binding.path.rank = (epoch, self.context.config.incarnation);
+            self.count_bound_path(&binding.path);
+            binding.path.push_handshake_frame(
+                &Frame::Bind {
+                    session: binding.local_session,
+                    epoch,
+                },
+                0,
+                &mut self.context.records,
+            );
+        }
+        if is_over_budget {
+            self.evict_path(now);
+        }
+        self.context.counters.paths_opened += 1;
+        self.add_route(&binding.path, Route::Peer(id.index));
+        self.steer_path(&binding.path, Some(self.context.index));
+        if let Some(peer) = self.peers.find(id) {
+            peer.bind_path(now, binding, &mut self.context);
+        }
+    }
+
+    /// Remembers where the peer can be dialled. An address that the peer states is believed only
+    /// if its packets come from that IP address, and only if no other peer has it.
+    fn record_addresses(&mut self, now: Nanos, binding: &Binding) {
+        let Some(peer) = self.peers.find(binding.peer) else {
+            return;
+        };
+        let mut directory = self.context.group.lock_directory();
+        let dialled = binding.dial.map(|(_, address)| address);
+        if binding.path.get_kind() == PathKind::Framed {
+            directory.end_probe(now, peer.id);
+        }
+        if peer
+            .identity
+            .as_ref()
+            .is_some_and(|identity| identity.incarnation != binding.hello.incarnation)
+            && !peer.is_at_same_location(binding)
+        {
+            directory.clear_addresses(peer.id);
+            self.context.group.invalidate_caches();
+            peer.dialer.address = None;
+        }
+        let stated = Some(binding.hello.address).filter(|address| {
+            address.ip() == binding.path.get_key().remote_ip && address.port() != 0
+        });
+        let address = dialled.or(stated);
+        if let Some(address) = address.filter(|&address| {
+            directory.find_address(address).is_none() && !directory.has_address(peer.id)
+        }) {
+            directory.set_address(peer.id, address);
+        }
+        peer.dialer.address = dialled.or(peer.dialer.address).or(stated);
+    }
+}

@@ -1,0 +1,200 @@
+//! Opening paths to a peer's address.
+
+use std::net::SocketAddr;
+
+use super::Engine;
+use crate::group::{Command, Target};
+use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
+use crate::peer::{DialFailure, DialResult, DialState, DialStep};
+use crate::wire::frame::Rejection;
+use crate::{Action, FailureReason, MILLISECOND, Nanos, PathKind, PeerId};
+
+/// How long a dial waits when the flow budget or the dial ports are exhausted.
+const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
+
+impl Engine {
+    pub(super) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
+        let Some(peer) = self
+            .peers
+            .get_mut(index)
+            .filter(|peer| now >= peer.dialer.get_deadline())
+        else {
+            return;
+        };
+        let context = &mut self.context;
+        let (id, has_path) = (peer.id, peer.path.is_some());
+        let is_needed = match &peer.path {
+            Some(path) => {
+                path.get_kind() == PathKind::Tcp
+                    && path.is_initiator
+                    && !context.config.dial_ports.is_empty()
+            }
+            None => {
+                peer.has_unresolved_messages()
+                    || (peer.dialer.is_required(now) && context.shutdown_deadline.is_none())
+            }
+        };
+        let Some(address) = peer.dialer.address.filter(|_| is_needed) else {
+            let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
+                && !has_path
+                && !peer.has_unresolved_messages();
+            if is_unused && !peer.has_retired_incarnations() && !peer.dialer.is_forced_tcp {
+                self.forget_peer(index);
+            } else {
+                peer.dialer.set_idle(now, has_path);
+            }
+            return;
+        };
+        if now < self.ready_at {
+            peer.dialer.state = DialState::Scheduled(self.ready_at);
+            return;
+        }
+        let is_forced = peer.dialer.is_forced_tcp || context.is_forced_tcp;
+        if has_path && (is_forced || !context.group.lock_directory().begin_probe(now, id)) {
+            return peer.dialer.schedule_probe(now, context);
+        }
+        if is_forced || context.config.dial_ports.is_empty() {
+            peer.dialer.step = DialStep::Tcp;
+            peer.dialer.degradation = Some(if is_forced {
+                "the operator has forced kernel TCP"
+            } else {
+                "this endpoint is TCP-only"
+            });
+        }
+        peer.dialer.state = DialState::Scheduled(now + context.add_jitter(RESOURCE_RETRY_NS));
+        if address == context.config.address || Some(address) == context.config.advertised_address {
+            return self.bind_loopback(now, id, address);
+        }
+        let is_within_budget =
+            context.group.lock_directory().path_count < context.config.limits.flow_budget;
+        // A probe replaces the path that it probes for, and does not evict another.
+        if is_within_budget || has_path || self.evict_path(now) {
+            self.start_dial(now, id, address);
+        }
+    }
+
+    fn start_dial(&mut self, now: Nanos, id: PeerId, address: SocketAddr) {
+        let max_segment_size = self.get_max_segment_size();
+        let (Some(peer), context) = (self.peers.find(id), &mut self.context) else {
+            return;
+        };
+        let mut directory = context.group.lock_directory();
+        let ports = &context.config.dial_ports;
+        let free_port = (0..ports.len())
+            .map(|offset| {
+                (
+                    offset,
+                    FlowKey::new(
+                        address,
+                        ports[(peer.dialer.port_index + offset) % ports.len()],
+                    ),
+                )
+            })
+            .find(|(_, key)| {
+                !directory.flows.contains_key(key) && !directory.streams.contains_key(key)
+            });
+        if peer.path.is_none() {
+            peer.dialer.port_index += free_port.map_or(0, |(offset, _)| offset);
+        }
+        let carrier = match (peer.dialer.step, free_port) {
+            (DialStep::Framed, None) => return,
+            (DialStep::Framed, Some((_, key))) => {
+                directory.flows.insert(key, context.index);
+                directory.path_count += 1;
+                drop(directory);
+                Carrier::Flow(Flow::new(
+                    key,
+                    max_segment_size.min(peer.dialer.get_segment_limit()),
+                    context,
+                ))
+            }
+            (DialStep::Tcp, _) => {
+                let key = free_port.map_or(FlowKey::new(address, 0), |(_, key)| key);
+                let stream = directory.allocate_stream();
+                *directory.streams.entry(key).or_default() += 1;
+                directory.path_count += 1;
+                drop(directory);
+                self.actions.push_back(Action::Connect {
+                    stream,
+                    remote: address,
+                    local_port: free_port.map(|_| key.local_port),
+                });
+                Carrier::Stream(Stream::new(stream, key))
+            }
+        };
+        self.begin_dial_handshake(now, Path::new(now, carrier, true), id, address);
+    }
+
+    /// Abandons a peer's handshake, if it has one.
+    pub(super) fn cancel_dial(&mut self, now: Nanos, index: u32) {
+        let Some(peer) = self.peers.get_mut(index) else {
+            return;
+        };
+        if let DialState::Active(handshake) = peer.dialer.state {
+            peer.dialer.set_idle(now, peer.path.is_some());
+            if let Some(handshake) = self.remove_handshake(handshake) {
+                self.close_path(handshake.path, PathLoss::Replaced);
+            }
+        }
+    }
+
+    pub(super) fn finish_dial(&mut self, now: Nanos, index: u32, result: DialResult) {
+        let Some(peer) = self
+            .peers
+            .get_mut(index)
+            .filter(|peer| peer.dialer.is_dialing())
+        else {
+            return;
+        };
+        let (id, has_path, context) = (peer.id, peer.path.is_some(), &mut self.context);
+        peer.mark_ready(context);
+        let failure = match result {
+            DialResult::Failed(failure) => failure,
+            // The peer itself answered and kept another path, or a load balancer chose another backend.
+            DialResult::Reached(answering, _) if answering == id || has_path => {
+                DialFailure::Lost(PathLoss::Rejected(Rejection::Retry))
+            }
+            DialResult::Reached(answering, address) => {
+                return self.redirect_address(now, id, answering, address);
+            }
+        };
+        if matches!(
+            failure,
+            DialFailure::Lost(PathLoss::KernelAnswered | PathLoss::Rejected(_))
+        ) {
+            context.group.lock_directory().end_probe(now, id);
+        }
+        context.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
+        if let Some(reason) = peer.dialer.handle_failure(now, failure, has_path, context) {
+            peer.fail_all(reason, context);
+        }
+    }
+
+    /// Gives `address` and the messages that wait for it to the peer that answers there.
+    fn redirect_address(&mut self, now: Nanos, id: PeerId, answering: PeerId, address: SocketAddr) {
+        let (Some(peer), context) = (self.peers.find(id), &mut self.context) else {
+            return;
+        };
+        let messages = peer.take_redirectable(address, context);
+        peer.fail_all(FailureReason::PeerRestarted, context);
+        peer.dialer.address = None;
+        peer.dialer.set_idle(now, false);
+        let is_forced_tcp = peer.dialer.is_forced_tcp;
+        let mut directory = context.group.lock_directory();
+        if directory.get_entry(answering).is_some() {
+            directory.set_address(answering, address);
+        }
+        drop(directory);
+        context.group.invalidate_caches();
+        if is_forced_tcp {
+            self.route_command(now, Target::Peer(answering), Command::ForceTcp(true));
+        }
+        for (submission, data) in messages {
+            self.route_command(
+                now,
+                Target::Peer(answering),
+                Command::Submit(submission, data),
+            );
+        }
+    }
+}

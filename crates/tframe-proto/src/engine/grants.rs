@@ -1,0 +1,185 @@
+//! Sharing the link's grant budget among peers, shortest message first.
+//!
+//! The budget is what arrived during the last round trip, plus a constant slack, plus part of what
+//! the link could have carried and did not. A saturated link then queues about the slack.
+
+use super::Engine;
+use crate::peer::DecayingSum;
+use crate::{CongestionControl, MILLISECOND, Nanos};
+
+/// How often peers that wait for reassembly memory are tried again.
+const MEMORY_RETRY_NS: Nanos = MILLISECOND;
+
+pub(super) struct GrantScheduler {
+    /// Peers with bytes to grant, sorted by priority.
+    waiting: Vec<(u64, u32)>,
+    /// Peers with granted bytes outstanding.
+    granted: Vec<u32>,
+    arrival_totals: [u64; 2],
+    wire_bytes: DecayingSum,
+    byte_delay: DecayingSum,
+    /// The target round trip of the peer that was granted last.
+    time_constant_ns: Nanos,
+    pub deadline: Nanos,
+}
+
+impl Default for GrantScheduler {
+    fn default() -> Self {
+        Self {
+            waiting: Vec::new(),
+            granted: Vec::new(),
+            arrival_totals: [0; 2],
+            wire_bytes: DecayingSum::default(),
+            byte_delay: DecayingSum::default(),
+            time_constant_ns: 1,
+            deadline: Nanos::MAX,
+        }
+    }
+}
+
+impl GrantScheduler {
+    pub fn remove_peer(&mut self, index: u32) {
+        self.set_priority(index, None);
+        self.granted.retain(|&granted| granted != index);
+    }
+
+    fn set_priority(&mut self, index: u32, priority: Option<u64>) {
+        if let Some(position) = self.waiting.iter().position(|entry| entry.1 == index) {
+            self.waiting.remove(position);
+        }
+        if let Some(priority) = priority {
+            self.waiting.insert(
+                self.waiting
+                    .partition_point(|&entry| entry < (priority, index)),
+                (priority, index),
+            );
+        }
+    }
+}
+
+impl Engine {
+    #[inline]
+    pub(super) fn issue_grants(&mut self, now: Nanos) {
+        if !self.context.grant_updates.is_empty() || now >= self.grants.deadline {
+            self.run_grant_scheduler(now);
+        }
+    }
+
+    fn update_grant_lists(&mut self, index: u32) {
+        let reassembly = self
+            .peers
+            .get_mut(index)
+            .and_then(|peer| peer.reassembly.as_ref());
+        self.grants.set_priority(
+            index,
+            reassembly.and_then(|reassembly| reassembly.get_priority(&self.context)),
+        );
+        if let Some(window) = reassembly
+            .map(|reassembly| &reassembly.window)
+            .filter(|window| window.outstanding_bytes > 0)
+        {
+            self.grants.time_constant_ns = window.get_target_rtt();
+            if !self.grants.granted.contains(&index) {
+                self.grants.granted.push(index);
+            }
+        }
+    }
+
+    /// Returns the outstanding bytes that count against the budget. Those of a stopped or
+    /// unreachable sender, and those that kernel TCP paces, do not.
+    fn sum_outstanding_bytes(&mut self, now: Nanos) -> usize {
+        let mut total = 0;
+        self.grants.granted.retain(|&index| {
+            let Some(peer) = self.peers.get_mut(index).filter(|peer| {
+                peer.path
+                    .as_ref()
+                    .is_some_and(|path| path.get_flow().is_some())
+            }) else {
+                return false;
+            };
+            let Some(window) = peer
+                .reassembly
+                .as_ref()
+                .map(|reassembly| &reassembly.window)
+            else {
+                return false;
+            };
+            let is_counted = window.outstanding_bytes > 0 && now < window.get_stale_time();
+            if is_counted {
+                total += window.outstanding_bytes;
+                self.grants.deadline = self.grants.deadline.min(window.get_stale_time());
+            }
+            is_counted
+        });
+        total
+    }
+
+    fn compute_budget(&mut self, now: Nanos) -> usize {
+        let (grants, context) = (&mut self.grants, &mut self.context);
+        let totals = context.link.read_arrivals();
+        let [wire_bytes, byte_delay] =
+            [0, 1].map(|index| totals[index].wrapping_sub(grants.arrival_totals[index]) as f64);
+        grants.arrival_totals = totals;
+        let time_constant = grants.time_constant_ns;
+        let in_transit = grants
+            .byte_delay
+            .add_amount(now, byte_delay * 1024.0, time_constant)
+            / time_constant as f64;
+        let parameters = &context.parameters;
+        let link_bytes = parameters.bytes_per_ns * time_constant as f64;
+        let unused_bytes =
+            (link_bytes - grants.wire_bytes.add_amount(now, wire_bytes, time_constant)).max(0.0);
+        let slack =
+            parameters.budget_slack_bytes * context.get_burst_bytes(now) / parameters.burst_bytes;
+        match context.config.tuning.congestion_control {
+            CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
+            CongestionControl::Homa => 400_000,
+            _ => (in_transit + parameters.spare_share * unused_bytes) as usize + slack,
+        }
+    }
+
+    fn run_grant_scheduler(&mut self, now: Nanos) {
+        while let Some(index) = self.context.grant_updates.pop() {
+            self.update_grant_lists(index);
+        }
+        self.grants.deadline = Nanos::MAX;
+        let mut outstanding_bytes = self.sum_outstanding_bytes(now);
+        let others = self.context.link.read_other_grants(now);
+        let budget = self
+            .compute_budget(now)
+            .saturating_sub(others.outstanding_bytes as usize);
+        let mut blocked_priority = u64::MAX;
+        let mut position = 0;
+        while let Some(&(priority, index)) = self.grants.waiting.get(position) {
+            let room = if others.blocked_priority < priority {
+                0
+            } else {
+                budget.saturating_sub(outstanding_bytes)
+            };
+            match self
+                .peers
+                .get_mut(index)
+                .and_then(|peer| peer.issue_grant(now, room, &mut self.context))
+            {
+                None => position += 1,
+                Some(0) => {
+                    blocked_priority = priority;
+                    break;
+                }
+                Some(bytes) => {
+                    outstanding_bytes += bytes;
+                    self.update_grant_lists(index);
+                }
+            }
+        }
+        self.context
+            .link
+            .publish_grants(now, outstanding_bytes as u64, blocked_priority);
+        let retry_ns = match blocked_priority {
+            u64::MAX if self.grants.waiting.is_empty() && outstanding_bytes == 0 => return,
+            u64::MAX => MEMORY_RETRY_NS,
+            _ => self.context.parameters.burst_ns,
+        };
+        self.grants.deadline = self.grants.deadline.min(now + retry_ns);
+    }
+}

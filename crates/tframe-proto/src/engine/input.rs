@@ -1,0 +1,287 @@
+//! Dispatching packets and stream bytes to their peers and handshakes.
+
+use std::net::SocketAddr;
+
+use super::{Engine, Route};
+use crate::group::Mail;
+use crate::link::ETHERNET_OVERHEAD_BYTES;
+use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
+use crate::wire::packet::{self, ACK, PSH, ParseError, RST, SYN, Segment};
+use crate::wire::tag;
+use crate::{Action, Nanos, StreamId};
+
+/// Bounds the answers to a flood of stray packets between two `transmit` calls.
+const MAX_STRAY_RESETS: usize = 1024;
+
+impl Engine {
+    /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
+    /// `checksum_verified` is set.
+    pub fn handle_packet(&mut self, now: Nanos, packet: &[u8], checksum_verified: bool) {
+        let context = &mut self.context;
+        context.counters.packets_received += 1;
+        match Segment::parse(packet, checksum_verified) {
+            Err(ParseError::Malformed) => context.counters.dropped_malformed += 1,
+            Err(ParseError::Checksum) => context.counters.dropped_tcp_checksum += 1,
+            Ok(segment) if segment.destination != context.config.address.ip() => {
+                context.counters.dropped_foreign += 1
+            }
+            Ok(segment) => {
+                let length = segment.payload.len();
+                let header_length = packet::get_header_length(segment.source);
+                let segment_count = if packet.len() <= context.config.mtu {
+                    1
+                } else {
+                    length.div_ceil(context.config.mtu - header_length)
+                };
+                context.counters.bytes_received += length as u64;
+                context.link.unpublished_received_bytes +=
+                    (length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES)) as u64;
+                self.dispatch_segment(now, packet, &segment, self.context.index);
+            }
+        }
+    }
+
+    pub(super) fn handle_forwarded_packet(
+        &mut self,
+        now: Nanos,
+        packet: &[u8],
+        arrival_engine: usize,
+    ) {
+        if let Ok(segment) = Segment::parse(packet, true) {
+            self.dispatch_segment(now, packet, &segment, arrival_engine);
+        }
+    }
+
+    #[inline]
+    fn dispatch_segment(
+        &mut self,
+        now: Nanos,
+        packet: &[u8],
+        segment: &Segment<'_>,
+        arrival_engine: usize,
+    ) {
+        let key = FlowKey {
+            remote_ip: segment.source,
+            remote_port: segment.header.source_port,
+            local_port: segment.header.destination_port,
+        };
+        let must_dispatch_again = match self.flows.get(&key) {
+            Some(&Route::Peer(index)) => {
+                self.handle_peer_segment(now, index, segment, arrival_engine)
+            }
+            Some(&Route::Handshake(index)) => {
+                self.handle_handshake_segment(now, index, segment, arrival_engine)
+            }
+            None => return self.handle_unknown_segment(now, key, packet, segment, arrival_engine),
+        };
+        if must_dispatch_again {
+            self.handle_forwarded_packet(now, packet, arrival_engine);
+        }
+    }
+
+    /// Returns whether the segment is a SYN that has ended the flow on its 4-tuple.
+    #[inline]
+    fn handle_peer_segment(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        segment: &Segment<'_>,
+        arrival_engine: usize,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(index) else {
+            return false;
+        };
+        let Some(flow) = peer.path.as_mut().and_then(|path| path.get_flow_mut()) else {
+            return false;
+        };
+        if segment.has_flag(SYN) {
+            let is_replacement = !segment.has_flag(ACK | RST)
+                && !flow.is_own_syn(segment)
+                && flow.key.local_port == self.context.config.address.port();
+            if is_replacement {
+                self.handle_path_loss(now, index, PathLoss::ResetByPeer);
+            } else {
+                self.context.counters.dropped_stray += 1;
+            }
+            return is_replacement;
+        }
+        flow.arrival_engine = arrival_engine;
+        self.balancer.add_peer_work(index, segment.payload.len());
+        if let Err(loss) = peer.handle_segment(now, segment, &mut self.context) {
+            self.handle_path_loss(now, index, loss);
+        }
+        false
+    }
+
+    fn handle_unknown_segment(
+        &mut self,
+        now: Nanos,
+        key: FlowKey,
+        packet: &[u8],
+        segment: &Segment<'_>,
+        arrival_engine: usize,
+    ) {
+        let context = &mut self.context;
+        if let Some(owner) = context.group.find_flow_owner(key) {
+            if context.group.is_mailbox_full(owner) {
+                context.counters.dropped_queue_full += 1;
+            } else {
+                context.counters.packets_forwarded += 1;
+                self.balancer.add_forwarding_work(packet.len());
+                context.group.post_mail(
+                    owner,
+                    Mail::Packet(context.arena.copy_bytes(packet), arrival_engine),
+                );
+            }
+            return;
+        }
+        let is_listening_port = key.local_port == context.config.address.port();
+        if !is_listening_port && !context.config.dial_ports.contains(&key.local_port) {
+            context.counters.dropped_foreign += 1;
+        } else if segment.has_flag(SYN) && !segment.has_flag(ACK | RST) && is_listening_port {
+            // An unmarked SYN is for the kernel.
+            if segment.has_syn_mark() {
+                self.accept_syn(now, key, segment);
+            }
+        } else if !context.group.lock_directory().streams.contains_key(&key) {
+            context.counters.dropped_stray += 1;
+            let is_marked = if segment.payload.is_empty() {
+                segment.has_flag(PSH)
+            } else {
+                tag::has_marker(segment.header.window)
+            };
+            let is_framed = is_marked
+                && segment.has_flag(ACK)
+                && !segment.has_flag(SYN | RST)
+                && !segment.has_timestamps();
+            if is_framed
+                && self.is_ip_allowed(key.remote_ip)
+                && self.final_packets.len() < MAX_STRAY_RESETS
+            {
+                self.final_packets.push_back(Envelope::new_reset(
+                    key,
+                    segment.header.acknowledgment,
+                    None,
+                ));
+            }
+        }
+    }
+
+    /// Registers an accepted kernel TCP connection. With `None` the driver closes it.
+    pub fn accept_stream(&mut self, now: Nanos, remote: SocketAddr) -> Option<StreamId> {
+        self.begin_stream_handshake(
+            now,
+            FlowKey::new(remote, self.context.config.address.port()),
+        )
+    }
+
+    /// Returns a stream of this engine. The driver is told to close an unknown one.
+    fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Stream> {
+        // The stream's state, and records that another engine has read, may be in the mailbox.
+        self.handle_mail(now);
+        let path = match self.streams.get(&id) {
+            Some(&Route::Peer(index)) => {
+                let peer = self.peers.get_mut(index)?;
+                peer.mark_ready(&mut self.context);
+                peer.path.as_mut()?
+            }
+            Some(&Route::Handshake(index)) => &mut self.handshakes.mark_ready(index)?.path,
+            None => {
+                self.actions.push_back(Action::Close {
+                    stream: id,
+                    reset: true,
+                });
+                return None;
+            }
+        };
+        path.get_stream_mut()
+    }
+
+    /// Processes bytes read from a stream. Drain `poll_action` before reading the stream again.
+    pub fn handle_stream_data(&mut self, now: Nanos, stream: StreamId, bytes: &[u8]) {
+        let Some((completed, records)) = self
+            .find_stream(now, stream)
+            .map(|stream| stream.split_records(bytes))
+        else {
+            return;
+        };
+        self.handle_stream_records(now, stream, &completed);
+        self.handle_stream_records(now, stream, records);
+        self.context.group.flush_mail();
+    }
+
+    pub(super) fn handle_stream_records(
+        &mut self,
+        now: Nanos,
+        stream: StreamId,
+        mut records: &[u8],
+    ) {
+        while !records.is_empty() {
+            match self.streams.get(&stream) {
+                Some(&Route::Handshake(index)) => {
+                    records = self.handle_handshake_records(now, index, records)
+                }
+                Some(&Route::Peer(index)) => {
+                    let Some(peer) = self.peers.get_mut(index) else {
+                        return;
+                    };
+                    let Some(stream) = peer.path.as_mut().and_then(|path| path.get_stream_mut())
+                    else {
+                        return;
+                    };
+                    let cursor = Cursor {
+                        position: stream.read_position,
+                        bytes: records,
+                    };
+                    peer.mark_ready(&mut self.context);
+                    if let Err(loss) = peer.handle_records(now, cursor, &mut self.context) {
+                        self.handle_path_loss(now, index, loss);
+                    }
+                    return;
+                }
+                None => {
+                    let new_owner = self.actions.iter().find_map(|action| match *action {
+                        Action::Transfer {
+                            stream: transferred,
+                            engine,
+                        } if transferred == stream => Some(engine),
+                        _ => None,
+                    });
+                    if let Some(engine) = new_owner {
+                        self.context.group.post_mail(
+                            engine,
+                            Mail::StreamRecords(stream, self.context.arena.copy_bytes(records)),
+                        );
+                    }
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Resumes writing after a partial write.
+    pub fn handle_stream_writable(&mut self, now: Nanos, stream: StreamId) {
+        if let Some(stream) = self.find_stream(now, stream) {
+            stream.is_blocked = false;
+        }
+    }
+
+    /// Reports that a stream ended or failed; the driver closes it. `refused` means that the
+    /// connection attempt was refused.
+    pub fn handle_stream_closed(&mut self, now: Nanos, stream: StreamId, refused: bool) {
+        self.handle_mail(now);
+        let loss = if refused {
+            PathLoss::Refused
+        } else {
+            PathLoss::ResetByPeer
+        };
+        match self.streams.get(&stream) {
+            Some(&Route::Peer(index)) => self.handle_path_loss(now, index, loss),
+            Some(&Route::Handshake(index)) => self.fail_handshake(now, index, loss),
+            None => {}
+        }
+        self.actions.retain(
+            |action| !matches!(action, Action::Close { stream: closed, .. } if *closed == stream),
+        );
+    }
+}

@@ -1,0 +1,260 @@
+//! The application's side of an engine: sending, receiving and confirming.
+
+use std::net::SocketAddr;
+
+use super::Engine;
+use crate::group::{Command, Target};
+use crate::peer::{HeldMessage, Submission};
+use crate::queues::{Charge, Ticket};
+use crate::wire::frame::Role;
+use crate::{
+    Destination, Event, Message, MessageId, MessageKind, Nanos, Payload, SendError, SendOptions,
+};
+
+impl Engine {
+    /// Opens a path to `address` ahead of the first send.
+    pub fn connect(&mut self, now: Nanos, address: SocketAddr) -> Result<(), SendError> {
+        let id = self.resolve_target(now, Target::Address(address))?;
+        self.route_command(now, Target::Peer(id), Command::Connect);
+        Ok(())
+    }
+
+    /// Queues a one-way message.
+    #[inline]
+    pub fn send(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        self.submit(now, destination, Role::OneWay, 0, payload, options)
+    }
+
+    /// Queues a request.
+    #[inline]
+    pub fn call(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        self.submit(
+            now,
+            destination,
+            Role::Request { timeout_us: 0 },
+            0,
+            payload,
+            options,
+        )
+    }
+
+    /// Queues the reply to `request`, which also confirms the request.
+    #[inline]
+    pub fn reply(
+        &mut self,
+        now: Nanos,
+        request: MessageId,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        self.submit(
+            now,
+            Destination::Peer(request.peer),
+            Role::Reply {
+                request: request.number,
+            },
+            request.session,
+            payload,
+            options,
+        )
+    }
+
+    /// Queues a message that the receiving engine checks, confirms and discards. Its application
+    /// does not see it.
+    pub fn probe(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        self.submit(now, destination, Role::Probe, 0, payload, options)
+    }
+
+    fn submit(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+        role: Role,
+        session: u32,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let length = payload.as_slice().len();
+        let limit = self.context.config.limits.max_message_bytes;
+        if length > limit {
+            return Err(SendError::TooLarge { length, limit });
+        }
+        if self
+            .context
+            .shutdown_deadline
+            .is_some_and(|deadline| now >= deadline || !matches!(role, Role::Reply { .. }))
+        {
+            return Err(SendError::Closed);
+        }
+        let target = self.convert_destination(destination)?;
+        let id = self.resolve_target(now, target)?;
+        let context = &mut self.context;
+        let peer = self.peers.find(id);
+        match &peer {
+            Some(peer) => peer.check_submission(role, session)?,
+            None => drop(
+                context
+                    .group
+                    .find_peer_owner(id)
+                    .ok_or(SendError::Unreachable)?,
+            ),
+        }
+        let Some(charge) = context
+            .queues
+            .reserve_send(id.index, length, &context.config.limits)
+        else {
+            context.counters.messages_refused += 1;
+            return Err(SendError::Backpressure);
+        };
+        context.counters.messages_accepted += 1;
+        let submission = Submission {
+            ticket: Ticket {
+                tag: options.tag,
+                engine: context.index as u32,
+                charge: Some(charge),
+            },
+            role,
+            session,
+            is_by_address: matches!(target, Target::Address(_)),
+            accepted_at: now,
+            deadline: now.saturating_add(options.timeout_ns),
+        };
+        match peer {
+            Some(peer) => peer.submit(now, submission, payload, context),
+            None => {
+                let data = if let Payload::Slice(bytes) = payload {
+                    context.arena.copy_bytes(bytes)
+                } else {
+                    payload.to_bytes()
+                };
+                self.route_command(now, target, Command::Submit(submission, data));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails the sends and calls to `destination` that have this tag and no outcome yet, and tells
+    /// the receiver. Call it on the engine that accepted them.
+    pub fn cancel(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
+        if let Ok(target) = self.convert_destination(destination) {
+            self.route_command(
+                now,
+                target,
+                Command::Cancel {
+                    tag,
+                    engine: self.context.index as u32,
+                },
+            );
+        }
+    }
+
+    /// Returns the next event. Returning a message confirms it. `now` must be current, because it
+    /// is compared with the sender's lease.
+    #[inline]
+    pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
+        let event = self.poll_event_deferred(now);
+        if let Some(Event::Message(message)) = &event {
+            self.confirm(now, message.id);
+        }
+        event
+    }
+
+    /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).
+    #[inline]
+    pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
+        loop {
+            match self.context.queues.pop_event()? {
+                (Event::Message(message), charge) if now >= message.valid_until => {
+                    self.hold_message(now, message, charge)
+                }
+                (event, charge) => {
+                    self.context.counters.messages_delivered +=
+                        u64::from(matches!(event, Event::Message(_)));
+                    if let Some(charge) = charge {
+                        self.context.queues.release_send(charge);
+                    }
+                    return Some(event);
+                }
+            }
+        }
+    }
+
+    /// Sends the receipt of a message from `poll_event_deferred`.
+    #[inline]
+    pub fn confirm(&mut self, now: Nanos, message: MessageId) {
+        match self.peers.find(message.peer) {
+            Some(peer) => peer.confirm_message(now, message, &mut self.context),
+            None => self.route_command(now, Target::Peer(message.peer), Command::Confirm(message)),
+        }
+    }
+
+    /// Takes back an unconfirmed message that the application has not seen. It is returned again
+    /// once its sender's lease is renewed. A reply whose sender is gone becomes a `Failed` event.
+    pub fn requeue(&mut self, now: Nanos, message: Message) {
+        self.hold_message(now, message, None);
+    }
+
+    fn hold_message(&mut self, now: Nanos, message: Message, charge: Option<Charge>) {
+        let ticket = match message.kind {
+            MessageKind::Reply { tag } => Some(Ticket {
+                tag,
+                engine: self.context.index as u32,
+                charge,
+            }),
+            _ => None,
+        };
+        self.route_command(
+            now,
+            Target::Peer(message.id.peer),
+            Command::Requeue(Box::new(HeldMessage::new(now, message, ticket))),
+        );
+    }
+
+    /// Returns whether messages are waiting for a lease renewal, which takes one round trip.
+    pub fn has_held_messages(&self) -> bool {
+        self.context.held_count > 0
+    }
+
+    /// While delivery is paused, one-way messages and requests stay in the engine, where the
+    /// receive limits bound them. Outcomes, replies and peer events are still returned.
+    pub fn set_delivery_paused(&mut self, is_paused: bool) {
+        self.context.queues.is_delivery_paused = is_paused;
+    }
+
+    /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.
+    pub fn set_forced_tcp(
+        &mut self,
+        now: Nanos,
+        destination: Option<Destination<'_>>,
+        forced: bool,
+    ) {
+        match destination.map(|destination| self.convert_destination(destination)) {
+            Some(Ok(target)) => self.route_command(now, target, Command::ForceTcp(forced)),
+            Some(Err(_)) => {}
+            None => {
+                self.context.is_forced_tcp = forced;
+                for index in self.peers.list_indices() {
+                    self.enforce_tcp(now, index);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! What the engines of one endpoint share: a directory and mailboxes.
+
+mod directory;
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+
+use bytes::Bytes;
+pub use directory::Directory;
+use rustc_hash::FxHashMap;
+
+use crate::collections::ExportedRecords;
+use crate::path::FlowKey;
+use crate::peer::{Binding, DialResult, HeldMessage, Peer, Submission};
+use crate::queues::Charge;
+use crate::{Event, MessageId, PeerId, StreamId};
+
+/// Packets are not forwarded to a mailbox that holds this much. Other mail is bounded by budgets.
+const MAX_MAILBOX_LENGTH: usize = 8192;
+
+/// A resolved destination that can be resolved again if its peer is forgotten in the meantime.
+#[derive(Clone, Copy)]
+pub enum Target {
+    Address(SocketAddr),
+    Peer(PeerId),
+}
+
+/// Work for the engine that owns a peer.
+pub enum Command {
+    Submit(Submission, Bytes),
+    Connect,
+    Cancel { tag: u64, engine: u32 },
+    Confirm(MessageId),
+    Requeue(Box<HeldMessage>),
+    ForceTcp(bool),
+    FinishDial(DialResult),
+}
+
+pub enum Mail {
+    Command(Target, Command),
+    Outcome(Event, Option<Charge>),
+    /// A packet whose checksum has been verified, and the engine at which it arrived.
+    Packet(Bytes, usize),
+    StreamRecords(StreamId, Bytes),
+    Binding(Box<(Binding, ExportedRecords)>),
+    Peer(Box<Peer>, Box<ExportedRecords>),
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Mailbox {
+    mail: Mutex<Vec<Mail>>,
+    has_mail: AtomicBool,
+    is_full: AtomicBool,
+    waker: Mutex<Option<Waker>>,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Progress {
+    work: AtomicU64,
+    is_drained: AtomicBool,
+}
+
+struct Shared {
+    directory: Mutex<Directory>,
+    /// Increases when a cached lookup may have become wrong.
+    version: AtomicU64,
+    mailboxes: Box<[Mailbox]>,
+    progress: Box<[Progress]>,
+}
+
+/// One engine's handle on its group, with cached lookups and unsent mail.
+pub struct Group {
+    shared: Arc<Shared>,
+    index: usize,
+    cache_version: u64,
+    address_cache: FxHashMap<SocketAddr, PeerId>,
+    owner_cache: FxHashMap<PeerId, usize>,
+    flow_cache: FxHashMap<FlowKey, usize>,
+    unsent: Vec<Vec<Mail>>,
+    has_unsent: bool,
+}
+
+/// A panic on another engine leaves these structures usable, and is reported by its own thread.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Group {
+    pub fn create_members(engine_count: usize) -> impl Iterator<Item = Self> {
+        let shared = Arc::new(Shared {
+            directory: Mutex::new(Directory::new(engine_count)),
+            version: AtomicU64::new(0),
+            mailboxes: (0..engine_count).map(|_| Mailbox::default()).collect(),
+            progress: (0..engine_count).map(|_| Progress::default()).collect(),
+        });
+        (0..engine_count).map(move |index| Self {
+            shared: shared.clone(),
+            index,
+            cache_version: 0,
+            address_cache: FxHashMap::default(),
+            owner_cache: FxHashMap::default(),
+            flow_cache: FxHashMap::default(),
+            unsent: (0..engine_count).map(|_| Vec::new()).collect(),
+            has_unsent: false,
+        })
+    }
+
+    pub fn get_engine_count(&self) -> usize {
+        self.unsent.len()
+    }
+
+    pub fn lock_directory(&self) -> MutexGuard<'_, Directory> {
+        lock(&self.shared.directory)
+    }
+
+    /// Call after removing or changing an address, an owner or a flow in the directory.
+    pub fn invalidate_caches(&self) {
+        self.shared.version.fetch_add(1, Release);
+    }
+
+    #[inline]
+    fn refresh_caches(&mut self) {
+        let version = self.shared.version.load(Acquire);
+        if version != self.cache_version {
+            self.cache_version = version;
+            self.address_cache.clear();
+            self.owner_cache.clear();
+            self.flow_cache.clear();
+        }
+    }
+
+    #[inline]
+    pub fn find_address(&mut self, address: SocketAddr) -> Option<PeerId> {
+        self.refresh_caches();
+        find_cached(&mut self.address_cache, address, || {
+            lock(&self.shared.directory).find_address(address)
+        })
+    }
+
+    pub fn find_peer_owner(&mut self, peer: PeerId) -> Option<usize> {
+        self.refresh_caches();
+        find_cached(&mut self.owner_cache, peer, || {
+            Some(lock(&self.shared.directory).get_entry(peer)?.engine)
+        })
+    }
+
+    pub fn find_flow_owner(&mut self, key: FlowKey) -> Option<usize> {
+        self.refresh_caches();
+        find_cached(&mut self.flow_cache, key, || {
+            lock(&self.shared.directory).flows.get(&key).copied()
+        })
+    }
+
+    pub fn set_waker(&self, waker: Waker) {
+        *lock(&self.shared.mailboxes[self.index].waker) = Some(waker);
+    }
+
+    pub fn is_mailbox_full(&self, engine: usize) -> bool {
+        self.unsent[engine].len() >= MAX_MAILBOX_LENGTH
+            || self.shared.mailboxes[engine].is_full.load(Relaxed)
+    }
+
+    /// Queues mail until the next `flush_mail`.
+    pub fn post_mail(&mut self, engine: usize, mail: Mail) {
+        self.unsent[engine].push(mail);
+        self.has_unsent = true;
+    }
+
+    #[inline]
+    pub fn flush_mail(&mut self) {
+        if !std::mem::take(&mut self.has_unsent) {
+            return;
+        }
+        for (mailbox, unsent) in self
+            .shared
+            .mailboxes
+            .iter()
+            .zip(&mut self.unsent)
+            .filter(|(_, unsent)| !unsent.is_empty())
+        {
+            let mut mail = lock(&mailbox.mail);
+            mail.append(unsent);
+            mailbox
+                .is_full
+                .store(mail.len() >= MAX_MAILBOX_LENGTH, Relaxed);
+            let had_mail = mailbox.has_mail.swap(true, SeqCst);
+            drop(mail);
+            if !had_mail {
+                mailbox.wake_engine();
+            }
+        }
+    }
+
+    #[inline]
+    pub fn has_mail(&self) -> bool {
+        self.has_unsent || self.shared.mailboxes[self.index].has_mail.load(SeqCst)
+    }
+
+    /// Exchanges the mailbox's contents for `empty`.
+    pub fn take_mail(&self, empty: &mut Vec<Mail>) {
+        let mailbox = &self.shared.mailboxes[self.index];
+        let mut mail = lock(&mailbox.mail);
+        std::mem::swap(&mut *mail, empty);
+        mailbox.has_mail.store(false, SeqCst);
+        mailbox.is_full.store(false, Relaxed);
+    }
+
+    pub fn publish_work(&self, work: u64) {
+        self.shared.progress[self.index].work.store(work, Relaxed);
+    }
+
+    pub fn iter_work(&self) -> impl Iterator<Item = u64> {
+        self.shared
+            .progress
+            .iter()
+            .map(|progress| progress.work.load(Relaxed))
+    }
+
+    pub fn set_drained(&self, is_drained: bool) {
+        if self.shared.progress[self.index]
+            .is_drained
+            .swap(is_drained, SeqCst)
+            != is_drained
+        {
+            self.shared.mailboxes.iter().for_each(Mailbox::wake_engine);
+        }
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.shared
+            .progress
+            .iter()
+            .all(|progress| progress.is_drained.load(SeqCst))
+    }
+}
+
+impl Mailbox {
+    fn wake_engine(&self) {
+        if let Some(waker) = &*lock(&self.waker) {
+            waker.wake_by_ref();
+        }
+    }
+}
+
+#[inline]
+fn find_cached<K: std::hash::Hash + Eq, V: Copy>(
+    cache: &mut FxHashMap<K, V>,
+    key: K,
+    find: impl FnOnce() -> Option<V>,
+) -> Option<V> {
+    cache
+        .get(&key)
+        .copied()
+        .or_else(|| find().inspect(|&value| _ = cache.insert(key, value)))
+}

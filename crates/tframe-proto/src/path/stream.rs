@@ -1,0 +1,118 @@
+//! A fallback path: the same records, back to back on a kernel TCP connection.
+
+use super::FlowKey;
+use crate::context::Context;
+use crate::group::Mail;
+use crate::wire::record::{self, AckPolicy};
+use crate::{Nanos, Output, StreamId};
+
+/// Unwritten bytes above which no more messages are added. Control frames wait behind them.
+const MAX_BUFFERED_BYTES: usize = 256 << 10;
+
+pub struct Stream {
+    pub id: StreamId,
+    /// The connection's 4-tuple, whose packets must not be answered with RST.
+    pub key: FlowKey,
+    pub rtt_ns: Nanos,
+    pub read_position: u64,
+    write_position: u64,
+    /// The start of a record whose end has not arrived.
+    partial_record: Vec<u8>,
+    unwritten: Vec<u8>,
+    /// Set after a partial write, until the driver reports that the socket is writable.
+    pub is_blocked: bool,
+    /// Whether the path leads from the endpoint to itself, with no socket.
+    pub is_loopback: bool,
+}
+
+impl Stream {
+    pub fn new(id: StreamId, key: FlowKey) -> Self {
+        Self {
+            id,
+            key,
+            rtt_ns: 0,
+            read_position: 0,
+            write_position: 0,
+            partial_record: Vec::new(),
+            unwritten: Vec::new(),
+            is_blocked: false,
+            is_loopback: false,
+        }
+    }
+
+    pub fn get_room(&self) -> usize {
+        if self.is_blocked {
+            0
+        } else {
+            MAX_BUFFERED_BYTES.saturating_sub(self.unwritten.len())
+        }
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.unwritten.is_empty()
+    }
+
+    /// Appends and seals one record. `write_record` begins it and adds its frames.
+    pub fn append_record(&mut self, key: u64, write_record: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.unwritten.len();
+        write_record(&mut self.unwritten);
+        record::seal(
+            &mut self.unwritten,
+            start,
+            AckPolicy::Immediate,
+            key,
+            self.write_position,
+        );
+        self.write_position += (self.unwritten.len() - start) as u64;
+    }
+
+    pub fn flush(&mut self, context: &mut Context, output: &mut impl Output) {
+        if self.is_blocked || self.unwritten.is_empty() {
+            return;
+        }
+        if self.is_loopback {
+            let records = context.arena.copy_bytes(&self.unwritten);
+            context
+                .group
+                .post_mail(context.index, Mail::StreamRecords(self.id, records));
+            self.unwritten.clear();
+        } else {
+            let written_length = output.write_stream(self.id, &self.unwritten);
+            self.unwritten.drain(..written_length);
+            self.is_blocked = !self.unwritten.is_empty();
+        }
+    }
+
+    /// Returns the record that `bytes` completes, if any, and the whole records after it. Keeps
+    /// the rest.
+    pub fn split_records<'a>(&mut self, mut bytes: &'a [u8]) -> (Vec<u8>, &'a [u8]) {
+        let mut completed = Vec::new();
+        while !self.partial_record.is_empty() {
+            let length = record::read_length(&self.partial_record);
+            if length == Some(self.partial_record.len()) {
+                completed = std::mem::take(&mut self.partial_record);
+            } else if bytes.is_empty() {
+                return (completed, bytes);
+            } else {
+                let missing_length = length.map_or(1, |length| length - self.partial_record.len());
+                let (head, tail) = bytes.split_at(missing_length.min(bytes.len()));
+                self.partial_record.extend_from_slice(head);
+                bytes = tail;
+            }
+        }
+        let mut end = 0;
+        while let Some(length) =
+            record::read_length(&bytes[end..]).filter(|length| end + length <= bytes.len())
+        {
+            end += length;
+        }
+        self.partial_record
+            .reserve(record::read_length(&bytes[end..]).unwrap_or(0));
+        self.partial_record.extend_from_slice(&bytes[end..]);
+        (completed, &bytes[..end])
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.unwritten.shrink_to_fit();
+    }
+}

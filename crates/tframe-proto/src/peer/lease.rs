@@ -1,0 +1,174 @@
+//! The lease, and the liveness checks that use the same token and echo.
+//!
+//! A token is this endpoint's clock. An echo of it proves that the peer ran after that time, and a
+//! successor of the peer is silent for one lease after the peer stopped. So no successor is ready
+//! before the echoed time plus the lease.
+
+use super::Peer;
+use crate::collections::StoredRecord;
+use crate::context::Context;
+use crate::path::{Path, PathLoss};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::{LEASE_NS, MILLISECOND, Nanos, SECOND};
+
+const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
+/// A path that stays silent for this long after an urgent token is dead.
+const ECHO_TIMEOUT_NS: Nanos = SECOND;
+/// Well inside a firewall's 30 s idle timeout. The responder waits longer, so one side sends.
+const KEEPALIVE_NS: Nanos = 10 * SECOND;
+/// Behind NAT only this side can redial, so it must notice a blocked path by itself.
+const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Lease {
+    pub valid_until: Nanos,
+    next_token_at: Nanos,
+    pending_echo: Option<u64>,
+    /// When the unanswered urgent token was queued.
+    requested_at: Option<Nanos>,
+    keepalive_ns: Nanos,
+}
+
+impl Lease {
+    /// Starts on a new path, whose handshake proved that the peer ran at `valid_until` less a lease.
+    pub fn restart(&mut self, valid_until: Nanos, is_initiator: bool, is_behind_nat: bool) {
+        let keepalive_ns = match (is_initiator, is_behind_nat) {
+            (true, true) => NAT_KEEPALIVE_NS,
+            (true, false) => KEEPALIVE_NS,
+            (false, _) => KEEPALIVE_NS + 2 * SECOND,
+        };
+        *self = Self {
+            valid_until: self.valid_until.max(valid_until),
+            keepalive_ns,
+            ..Self::default()
+        };
+    }
+
+    /// Adds a token and an echo to a record that is being sent anyway.
+    #[inline]
+    pub fn append_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
+        if (now >= self.next_token_at || self.pending_echo.is_some())
+            && record.has_room(MAX_CONTROL_BYTES, capacity)
+        {
+            if now >= self.next_token_at {
+                self.next_token_at = now + TOKEN_INTERVAL_NS;
+                Frame::Token {
+                    value: now / MILLISECOND,
+                    urgent: false,
+                }
+                .encode(&mut record.bytes);
+            }
+            if let Some(value) = self.pending_echo.take() {
+                Frame::Echo(value).encode(&mut record.bytes);
+            }
+        }
+    }
+}
+
+impl Peer {
+    /// Asks the peer for an echo at once, unless a request is outstanding.
+    pub(super) fn request_echo(&mut self, now: Nanos, context: &mut Context) {
+        if self.lease.requested_at.is_none() {
+            self.lease.requested_at = Some(now);
+            self.send_urgent_token(now, context);
+        }
+    }
+
+    pub(super) fn send_urgent_token(&mut self, now: Nanos, context: &mut Context) {
+        self.lease.next_token_at = now + TOKEN_INTERVAL_NS;
+        self.push_control(
+            &Frame::Token {
+                value: now / MILLISECOND,
+                urgent: true,
+            },
+            context,
+        );
+    }
+
+    pub(super) fn handle_token(&mut self, value: u64, urgent: bool, context: &mut Context) {
+        if urgent {
+            self.push_control(&Frame::Echo(value), context);
+        } else {
+            self.lease.pending_echo = self.lease.pending_echo.max(Some(value));
+        }
+    }
+
+    pub(super) fn handle_echo(&mut self, now: Nanos, value: u64, context: &mut Context) {
+        self.lease.valid_until = self
+            .lease
+            .valid_until
+            .max(value.saturating_mul(MILLISECOND).min(now) + LEASE_NS);
+        self.lease.requested_at = None;
+        if !self.inbox.held.is_empty() {
+            self.offer_held_messages(now, context);
+        }
+    }
+
+    #[inline]
+    pub(super) fn get_liveness_deadline(&self, path: &Path) -> Nanos {
+        self.lease
+            .requested_at
+            .map_or(path.received_at + self.lease.keepalive_ns, |time| {
+                time + ECHO_TIMEOUT_NS
+            })
+    }
+
+    pub(super) fn check_liveness(
+        &mut self,
+        now: Nanos,
+        context: &mut Context,
+    ) -> Result<(), PathLoss> {
+        let Some(path) = &mut self.path else {
+            return Ok(());
+        };
+        let received_at = path.received_at;
+        if let Some(flow) = path.get_flow_mut() {
+            if now >= flow.sender.get_stall_time() {
+                let is_peer_responsive = received_at + 80 * MILLISECOND > now;
+                return Err(
+                    if is_peer_responsive && flow.sender.is_first_span_tagged() {
+                        PathLoss::TagsFailed
+                    } else {
+                        PathLoss::Stalled
+                    },
+                );
+            }
+            if flow.sender.handle_timers(now) {
+                context.counters.retransmission_timeouts += 1;
+                // An answer to this token shows that only the tagged segments are being dropped.
+                if flow.sender.timeout_count > 2 && flow.sender.is_first_span_tagged() {
+                    self.send_urgent_token(now, context);
+                }
+            }
+        }
+        if self
+            .path
+            .as_ref()
+            .is_none_or(|path| now < self.get_liveness_deadline(path))
+        {
+            return Ok(());
+        }
+        if self
+            .lease
+            .requested_at
+            .take()
+            .is_some_and(|time| received_at < time)
+        {
+            return Err(PathLoss::Stalled);
+        }
+        if self.is_idle() {
+            self.release_idle_memory();
+        }
+        self.request_echo(now, context);
+        Ok(())
+    }
+
+    fn release_idle_memory(&mut self) {
+        self.outbox.shrink_to_fit();
+        self.reassembly
+            .take_if(|reassembly| !reassembly.has_bound_slots());
+        if let Some(path) = &mut self.path {
+            path.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,608 @@
+//! Sent messages from acceptance to outcome, and the packing of short ones into records.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Peer;
+use super::long_send::LongMessage;
+use super::query::MIN_QUERY_INTERVAL_NS;
+use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
+use crate::context::Context;
+use crate::path::{Class, MAX_SHORT_RECORD_BYTES, Path, RecordBatch};
+use crate::queues::Ticket;
+use crate::stats::SLOW_MESSAGE_NS;
+use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES, MAX_INTEGER, Refusal, Role};
+use crate::wire::record::{self, AckPolicy};
+use crate::{
+    Delivery, Event, FailureReason, MICROSECOND, MessageId, Nanos, Output, PathKind, Payload,
+    SHORT_MESSAGE_BYTES, SendError, SlowMessage,
+};
+
+/// A scan for expired messages is repeated no sooner than this time per message.
+const EXPIRY_SCAN_NS_PER_MESSAGE: Nanos = 50;
+
+/// An accepted send, apart from its bytes.
+#[derive(Clone, Copy)]
+pub struct Submission {
+    pub ticket: Ticket,
+    /// A request's `timeout_us` is filled in from `deadline` at each encoding.
+    pub role: Role,
+    /// For a reply, the serial number of the request's session.
+    pub session: u32,
+    /// Whether the message is for whoever answers at the peer's address.
+    pub is_by_address: bool,
+    pub accepted_at: Nanos,
+    pub deadline: Nanos,
+}
+
+impl Submission {
+    #[inline]
+    pub(super) fn get_wire_role(&self, now: Nanos) -> Role {
+        match self.role {
+            Role::Request { .. } => Role::Request {
+                timeout_us: (self.deadline.saturating_sub(now) / MICROSECOND).min(MAX_INTEGER),
+            },
+            role => role,
+        }
+    }
+
+    fn is_call(&self) -> bool {
+        matches!(self.role, Role::Request { .. })
+    }
+
+    pub(super) fn is_reply(&self) -> bool {
+        matches!(self.role, Role::Reply { .. })
+    }
+}
+
+pub enum Body {
+    /// The message's frame is `frame` in `record`, and ends with `length` bytes of data.
+    Inline {
+        record: RecordId,
+        frame: Range<u16>,
+        length: u16,
+    },
+    Long(Box<LongMessage>),
+    /// A call whose request is confirmed.
+    Delivered,
+}
+
+pub struct Outgoing {
+    pub submission: Submission,
+    pub body: Body,
+    /// Whether an earlier body was sent completely.
+    was_sent: bool,
+}
+
+impl Outgoing {
+    /// Returns when the current body was sent completely.
+    pub fn get_sent_time(&self, records: &RecordStore) -> Option<Nanos> {
+        match &self.body {
+            Body::Inline { record, .. } => records[*record].first_sent_at,
+            Body::Long(message) => message.finished_at,
+            Body::Delivered => None,
+        }
+    }
+
+    pub fn get_delivery(&self, records: &RecordStore) -> Delivery {
+        match self.body {
+            Body::Delivered => Delivery::Yes,
+            _ if self.was_sent || self.get_sent_time(records).is_some() => Delivery::Unknown,
+            _ => Delivery::No,
+        }
+    }
+
+    fn copy_data(&self, records: &RecordStore) -> Bytes {
+        match &self.body {
+            Body::Inline {
+                record,
+                frame,
+                length,
+            } => Bytes::copy_from_slice(
+                &records[*record].bytes[usize::from(frame.end - length)..frame.end.into()],
+            ),
+            Body::Long(message) => message.data.clone(),
+            Body::Delivered => Bytes::new(),
+        }
+    }
+}
+
+/// Releases a body. A frame that has not been sent becomes padding, so it never will be.
+#[inline]
+fn release_body(body: Body, records: &mut RecordStore) {
+    if let Body::Inline { record, frame, .. } = body {
+        if records[record].first_sent_at.is_none() {
+            records[record].bytes[frame.start.into()..frame.end.into()].fill(0);
+        }
+        records.release(record);
+    }
+}
+
+pub struct Outbox {
+    pub messages: NumberTable<Outgoing>,
+    pub next_number: u64,
+    /// Records of messages that wait for transmission. They do not depend on the path.
+    unsent: VecDeque<RecordId>,
+    record_capacity: usize,
+    /// No message expires before this time.
+    pub expiry_at: Nanos,
+    pub query_at: Nanos,
+    pub query_interval_ns: Nanos,
+    /// The highest failed message that no `Floor` frame has covered.
+    pub uncovered_failure: Option<u64>,
+    /// Long messages with granted bytes to send, by priority.
+    pub sendable: BinaryHeap<Reverse<(u64, u64)>>,
+    pub granted_at: Nanos,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self {
+            messages: NumberTable::default(),
+            next_number: 0,
+            unsent: VecDeque::new(),
+            record_capacity: MAX_SHORT_RECORD_BYTES,
+            expiry_at: Nanos::MAX,
+            query_at: Nanos::MAX,
+            query_interval_ns: MIN_QUERY_INTERVAL_NS,
+            uncovered_failure: None,
+            sendable: BinaryHeap::new(),
+            granted_at: 0,
+        }
+    }
+
+    /// Writes a message that fits a record into the last unsent one. Others become long messages.
+    #[inline]
+    fn build_body(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        submission: &Submission,
+        payload: Payload<'_>,
+        records: &mut RecordStore,
+    ) -> Body {
+        let data = payload.as_slice();
+        let frame_length = data.len() + MAX_DATA_HEADER_BYTES;
+        if frame_length + record::OVERHEAD_BYTES > self.record_capacity {
+            return Body::Long(Box::new(LongMessage::new(payload.to_bytes())));
+        }
+        let ack_policy = if submission.is_reply() {
+            AckPolicy::Delayed
+        } else {
+            AckPolicy::Prompt
+        };
+        let id = match self.unsent.back() {
+            Some(&id) if records[id].has_room(frame_length, self.record_capacity) => id,
+            _ => {
+                let id = records.allocate(ack_policy);
+                self.unsent.push_back(id);
+                id
+            }
+        };
+        let record = &mut records[id];
+        let start = record.bytes.len() as u16;
+        Frame::Message {
+            number,
+            role: submission.get_wire_role(now),
+            data,
+        }
+        .encode(&mut record.bytes);
+        record.ack_policy = record.ack_policy.min(ack_policy);
+        record.reference_count += 1;
+        Body::Inline {
+            record: id,
+            frame: start..record.bytes.len() as u16,
+            length: data.len() as u16,
+        }
+    }
+
+    /// Drops unsent records that no longer hold a message.
+    pub fn drop_empty_records(&mut self, records: &mut RecordStore) {
+        self.unsent.retain(|&id| {
+            let has_message = records[id].reference_count > 1;
+            if !has_message {
+                records.release(id);
+            }
+            has_message
+        });
+    }
+
+    /// Sends one packet of unsent records, and returns whether more can follow.
+    #[inline]
+    pub fn send_records(
+        &mut self,
+        now: Nanos,
+        path: &mut Path,
+        context: &mut Context,
+        output: &mut impl Output,
+        mut append_frames: impl FnMut(&mut StoredRecord),
+    ) -> bool {
+        let Some(&first) = self.unsent.front() else {
+            return false;
+        };
+        let room = path.get_room(Class::Short);
+        if room < self.record_capacity {
+            return false;
+        }
+        if !output.has_capacity() && path.get_flow().is_some() {
+            return true;
+        }
+        context.short_message_at = Some(now);
+        append_frames(&mut context.records[first]);
+        let mut count = 1;
+        if self.unsent.len() > 1 {
+            let is_flow = path.get_flow().is_some();
+            let max_bytes = if is_flow {
+                context
+                    .get_max_burst_payload()
+                    .min(context.parameters.bulk_burst_bytes)
+            } else {
+                usize::MAX
+            };
+            // Padding costs link time, so on a paced link only nearly full records share a burst.
+            let min_length = if is_flow && context.parameters.is_paced() {
+                self.record_capacity * 15 / 16
+            } else {
+                0
+            };
+            let full_count = self
+                .unsent
+                .iter()
+                .take(room.min(max_bytes) / self.record_capacity)
+                .take_while(|&&id| context.records[id].get_sealed_length() >= min_length)
+                .count();
+            count = full_count.max(1);
+        }
+        if count == 1 {
+            self.unsent.pop_front();
+            path.send_records(now, &[first], Class::Short, context, output);
+        } else {
+            path.send_records(
+                now,
+                &self.unsent.drain(..count).collect::<RecordBatch>(),
+                Class::Short,
+                context,
+                output,
+            );
+        }
+        !self.unsent.is_empty()
+    }
+
+    pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
+        self.unsent.iter_mut().for_each(&mut *visit);
+        for (_, message) in self.messages.iter_mut() {
+            if let Body::Inline { record, .. } = &mut message.body {
+                visit(record);
+            }
+        }
+    }
+
+    pub fn select_numbers(&self, predicate: impl Fn(&Outgoing) -> bool) -> Vec<u64> {
+        self.messages
+            .iter()
+            .filter(|(_, message)| predicate(message))
+            .map(|(number, _)| number)
+            .collect()
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.messages.shrink_to_fit();
+        self.unsent.shrink_to_fit();
+        self.sendable.shrink_to_fit();
+    }
+}
+
+impl Peer {
+    /// Returns why the peer cannot take a submission, if it cannot.
+    #[inline]
+    pub fn check_submission(&self, role: Role, session: u32) -> Result<(), SendError> {
+        match role {
+            Role::Reply { .. } if session != self.session.serial => Err(SendError::PeerRestarted),
+            Role::Reply { .. } => Ok(()),
+            _ if self.session.is_peer_closing => Err(SendError::Unreachable),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn submit(
+        &mut self,
+        now: Nanos,
+        submission: Submission,
+        payload: Payload<'_>,
+        context: &mut Context,
+    ) {
+        let outbox = &mut self.outbox;
+        let number = outbox.next_number;
+        outbox.next_number += 1;
+        if outbox.messages.is_empty() {
+            outbox.query_interval_ns = MIN_QUERY_INTERVAL_NS;
+            outbox.query_at = now + MIN_QUERY_INTERVAL_NS;
+        }
+        outbox.expiry_at = outbox.expiry_at.min(submission.deadline);
+        let body = outbox.build_body(now, number, &submission, payload, &mut context.records);
+        let is_long = matches!(body, Body::Long(_));
+        outbox.messages.push(
+            number,
+            Outgoing {
+                submission,
+                body,
+                was_sent: false,
+            },
+        );
+        if is_long {
+            self.start_long_message(now, number, context);
+        }
+        if let Role::Reply { request } = submission.role {
+            self.inbox.confirm_by_reply(request);
+        }
+        if self.path.is_none() {
+            self.dialer.request_path(now, 0);
+        }
+        self.mark_ready(context);
+    }
+
+    /// Queues a message again from its first byte, at new positions.
+    pub(super) fn requeue_outgoing(&mut self, now: Nanos, number: u64, context: &mut Context) {
+        let Some(message) = self.outbox.messages.get_mut(number) else {
+            return;
+        };
+        message.was_sent |= message.get_sent_time(&context.records).is_some();
+        let (submission, data) = (message.submission, message.copy_data(&context.records));
+        release_body(
+            std::mem::replace(&mut message.body, Body::Delivered),
+            &mut context.records,
+        );
+        let body = self.outbox.build_body(
+            now,
+            number,
+            &submission,
+            Payload::Shared(&data),
+            &mut context.records,
+        );
+        if let Some(message) = self.outbox.messages.get_mut(number) {
+            message.body = body;
+        }
+        self.start_long_message(now, number, context);
+    }
+
+    /// Prepares the messages that were not sent completely for a new path. Those that were are
+    /// queried instead.
+    pub(super) fn restart_outgoing(
+        &mut self,
+        now: Nanos,
+        record_capacity: usize,
+        context: &mut Context,
+    ) {
+        let must_repack =
+            record_capacity < std::mem::replace(&mut self.outbox.record_capacity, record_capacity);
+        if must_repack {
+            self.outbox
+                .unsent
+                .iter()
+                .for_each(|&id| context.records[id].is_open = false);
+        }
+        self.outbox.sendable.clear();
+        let numbers = self.outbox.select_numbers(|message| {
+            let is_affected = matches!(message.body, Body::Long(_))
+                || (must_repack && matches!(message.body, Body::Inline { .. }));
+            is_affected && message.get_sent_time(&context.records).is_none()
+        });
+        for number in numbers {
+            self.requeue_outgoing(now, number, context);
+        }
+        self.outbox.drop_empty_records(&mut context.records);
+    }
+
+    /// Removes the messages that were never sent and may go to whoever now answers at `address`.
+    pub fn take_redirectable(
+        &mut self,
+        address: SocketAddr,
+        context: &mut Context,
+    ) -> Vec<(Submission, Bytes)> {
+        let is_own_address = self.dialer.address == Some(address);
+        let numbers = self.outbox.select_numbers(|message| {
+            is_own_address
+                && message.submission.is_by_address
+                && message.get_delivery(&context.records) == Delivery::No
+        });
+        let mut messages = Vec::new();
+        for number in numbers {
+            if let Some(message) = self.outbox.messages.remove(number) {
+                messages.push((message.submission, message.copy_data(&context.records)));
+                release_body(message.body, &mut context.records);
+            }
+        }
+        messages
+    }
+
+    #[inline]
+    pub(super) fn handle_receipt(
+        &mut self,
+        now: Nanos,
+        mut numbers: Range<u64>,
+        context: &mut Context,
+    ) {
+        while let Some(number) = self.outbox.messages.find_first(numbers.clone()) {
+            numbers.start = number + 1;
+            let Some(message) = self.outbox.messages.get_mut(number) else {
+                break;
+            };
+            let body = std::mem::replace(&mut message.body, Body::Delivered);
+            let submission = message.submission;
+            self.record_confirmation(now, &submission, body, context);
+            if !submission.is_call() {
+                self.outbox.messages.remove(number);
+                let path = self.path.as_ref().map_or(PathKind::Framed, Path::get_kind);
+                context.report_outcome(
+                    submission.ticket,
+                    Event::Confirmed {
+                        tag: submission.ticket.tag,
+                        path,
+                    },
+                );
+            }
+        }
+    }
+
+    /// Ends the call that a reply answers, and returns it.
+    #[inline]
+    pub(super) fn take_call(
+        &mut self,
+        now: Nanos,
+        request: u64,
+        context: &mut Context,
+    ) -> Option<Submission> {
+        self.outbox
+            .messages
+            .get_mut(request)
+            .filter(|message| message.submission.is_call())?;
+        let call = self.outbox.messages.remove(request)?;
+        self.record_confirmation(now, &call.submission, call.body, context);
+        Some(call.submission)
+    }
+
+    #[inline]
+    fn record_confirmation(
+        &self,
+        now: Nanos,
+        submission: &Submission,
+        body: Body,
+        context: &mut Context,
+    ) {
+        let latency = now.saturating_sub(submission.accepted_at);
+        match &body {
+            Body::Delivered => return,
+            Body::Inline { length, .. } if usize::from(*length) > SHORT_MESSAGE_BYTES => {
+                context.latencies.long.add_sample(latency)
+            }
+            Body::Long(_) => context.latencies.long.add_sample(latency),
+            // The receipt of a reply is delayed on purpose.
+            Body::Inline { .. } if submission.is_reply() => {}
+            Body::Inline { record, length, .. } => {
+                context.latencies.short.add_sample(latency);
+                if latency > SLOW_MESSAGE_NS
+                    && let Some(peer) = self.identity.clone()
+                {
+                    let record = &context.records[*record];
+                    let first_sent_at = record.first_sent_at.unwrap_or(now);
+                    let acknowledged_at = record.acknowledged_at.unwrap_or(now);
+                    context.latencies.add_slow_message(SlowMessage {
+                        peer,
+                        length: (*length).into(),
+                        confirmed_at: now,
+                        send_queue_ns: first_sent_at.saturating_sub(submission.accepted_at),
+                        retransmission_ns: record.last_sent_at.saturating_sub(first_sent_at),
+                        network_ns: acknowledged_at.saturating_sub(record.last_sent_at),
+                        reader_ns: now.saturating_sub(acknowledged_at),
+                    });
+                }
+            }
+        }
+        context.counters.messages_confirmed += 1;
+        release_body(body, &mut context.records);
+    }
+
+    /// Gives a message its failure outcome. `is_refused` means that the receiver will never deliver it.
+    fn fail_message(
+        &mut self,
+        number: u64,
+        reason: FailureReason,
+        is_refused: bool,
+        context: &mut Context,
+    ) {
+        let Some(message) = self.outbox.messages.remove(number) else {
+            return;
+        };
+        let delivery = if is_refused {
+            Delivery::No
+        } else {
+            message.get_delivery(&context.records)
+        };
+        let is_cancelled_call = reason == FailureReason::Cancelled
+            && message.submission.is_call()
+            && delivery != Delivery::No;
+        if is_cancelled_call
+            || matches!(&message.body, Body::Long(long) if long.finished_at.is_none())
+        {
+            self.push_control(&Frame::Cancel { number }, context);
+        }
+        self.outbox.uncovered_failure = self.outbox.uncovered_failure.max(Some(number));
+        release_body(message.body, &mut context.records);
+        context.report_failure(message.submission.ticket, reason, delivery);
+    }
+
+    pub(super) fn fail_selected(
+        &mut self,
+        reason: FailureReason,
+        context: &mut Context,
+        predicate: impl Fn(&Outgoing, &RecordStore) -> bool,
+    ) {
+        for number in self
+            .outbox
+            .select_numbers(|message| predicate(message, &context.records))
+        {
+            self.fail_message(number, reason, false, context);
+        }
+        self.outbox.drop_empty_records(&mut context.records);
+        self.mark_ready(context);
+    }
+
+    pub fn fail_all(&mut self, reason: FailureReason, context: &mut Context) {
+        self.fail_selected(reason, context, |_, _| true);
+    }
+
+    pub fn cancel_messages(&mut self, tag: u64, engine: u32, context: &mut Context) {
+        self.fail_selected(FailureReason::Cancelled, context, |message, _| {
+            (
+                message.submission.ticket.tag,
+                message.submission.ticket.engine,
+            ) == (tag, engine)
+        });
+    }
+
+    pub(super) fn handle_refusal(&mut self, number: u64, refusal: Refusal, context: &mut Context) {
+        let reason = match refusal {
+            Refusal::CallEnded => FailureReason::Cancelled,
+            Refusal::TooLarge => FailureReason::TooLarge,
+            Refusal::LeaseExpired => FailureReason::Timeout,
+        };
+        self.fail_message(number, reason, true, context);
+    }
+
+    pub(super) fn expire_messages(&mut self, now: Nanos, context: &mut Context) {
+        if now < self.outbox.expiry_at {
+            return;
+        }
+        if self.path.is_none() {
+            self.fail_selected(FailureReason::Unreachable, context, |message, records| {
+                message.submission.deadline <= now && message.get_delivery(records) == Delivery::No
+            });
+        }
+        self.fail_selected(FailureReason::Timeout, context, |message, _| {
+            message.submission.deadline <= now
+        });
+        let earliest = self
+            .outbox
+            .messages
+            .iter()
+            .map(|(_, message)| message.submission.deadline)
+            .min();
+        self.outbox.expiry_at = earliest
+            .unwrap_or(Nanos::MAX)
+            .max(now + self.outbox.messages.len() as u64 * EXPIRY_SCAN_NS_PER_MESSAGE);
+    }
+
+    pub(super) fn build_message_id(&self, number: u64, receipt_policy: AckPolicy) -> MessageId {
+        MessageId {
+            peer: self.id,
+            session: self.session.serial,
+            number,
+            receipt_policy,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Events that wait for the application, and the budgets that bound all queues.
+
+use std::collections::VecDeque;
+
+use crate::{Event, Limits, SHORT_MESSAGE_BYTES};
+
+/// What one accepted send takes from the budget of the engine that accepted it.
+#[derive(Clone, Copy, Debug)]
+pub struct Charge {
+    peer_index: u32,
+    length: u32,
+}
+
+impl Charge {
+    pub fn get_length(self) -> usize {
+        self.length as usize
+    }
+}
+
+/// Where a send's outcome goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub tag: u64,
+    pub engine: u32,
+    /// Released when the application dequeues the outcome.
+    pub charge: Option<Charge>,
+}
+
+/// Short messages are counted, and long messages are measured in bytes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub short_messages: usize,
+    pub long_bytes: usize,
+}
+
+impl Usage {
+    #[inline]
+    pub fn add_message(&mut self, length: usize) {
+        if length <= SHORT_MESSAGE_BYTES {
+            self.short_messages += 1
+        } else {
+            self.long_bytes += length
+        }
+    }
+
+    #[inline]
+    pub fn remove_message(&mut self, length: usize) {
+        if length <= SHORT_MESSAGE_BYTES {
+            self.short_messages -= 1
+        } else {
+            self.long_bytes -= length
+        }
+    }
+}
+
+/// Returns whether a peer that uses `peer_usage` may add `amount`. A peer may use no more than is
+/// still free, so any number of dead peers leave room for the others.
+#[inline]
+pub fn is_within_share(
+    amount: usize,
+    peer_usage: usize,
+    peer_limit: usize,
+    total_usage: usize,
+    total_limit: usize,
+) -> bool {
+    peer_usage + amount <= peer_limit.min(total_limit.saturating_sub(total_usage))
+}
+
+#[derive(Default)]
+pub struct Queues {
+    /// Outcomes, replies and peer events.
+    outcomes: VecDeque<(Event, Option<Charge>)>,
+    /// One-way messages, requests and cancellations.
+    inbound: VecDeque<Event>,
+    sent_by_peer: Vec<Usage>,
+    pub sent: Usage,
+    /// Messages in `inbound`, in reassembly, or held for a lease renewal.
+    pub received: Usage,
+    pub is_delivery_paused: bool,
+}
+
+fn get_event_length(event: &Event) -> usize {
+    if let Event::Message(message) = event {
+        message.data.len()
+    } else {
+        0
+    }
+}
+
+impl Queues {
+    #[inline]
+    pub fn reserve_send(
+        &mut self,
+        peer_index: u32,
+        length: usize,
+        limits: &Limits,
+    ) -> Option<Charge> {
+        if self.sent_by_peer.len() <= peer_index as usize {
+            self.sent_by_peer
+                .resize(peer_index as usize + 1, Usage::default());
+        }
+        let peer = &mut self.sent_by_peer[peer_index as usize];
+        let has_room = if length <= SHORT_MESSAGE_BYTES {
+            is_within_share(
+                1,
+                peer.short_messages,
+                limits.short_messages_per_peer,
+                self.sent.short_messages,
+                limits.short_messages,
+            )
+        } else {
+            is_within_share(
+                length,
+                peer.long_bytes,
+                limits.long_bytes_per_peer,
+                self.sent.long_bytes,
+                limits.long_bytes,
+            )
+        };
+        has_room.then(|| {
+            peer.add_message(length);
+            self.sent.add_message(length);
+            Charge {
+                peer_index,
+                length: length as u32,
+            }
+        })
+    }
+
+    #[inline]
+    pub fn release_send(&mut self, charge: Charge) {
+        self.sent_by_peer[charge.peer_index as usize].remove_message(charge.get_length());
+        self.sent.remove_message(charge.get_length());
+    }
+
+    /// Returns whether a message can be accepted from a peer whose unfinished long messages
+    /// already have `peer_bytes` reserved.
+    #[inline]
+    pub fn can_receive(&self, length: usize, peer_bytes: usize, limits: &Limits) -> bool {
+        if length <= SHORT_MESSAGE_BYTES {
+            self.received.short_messages < limits.receive_short_messages
+        } else {
+            is_within_share(
+                length,
+                peer_bytes,
+                usize::MAX,
+                self.received.long_bytes,
+                limits.receive_long_bytes,
+            )
+        }
+    }
+
+    #[inline]
+    pub fn push_outcome(&mut self, event: Event, charge: Option<Charge>) {
+        self.outcomes.push_back((event, charge));
+    }
+
+    #[inline]
+    pub fn push_inbound(&mut self, event: Event) {
+        self.received.add_message(get_event_length(&event));
+        self.inbound.push_back(event);
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.outcomes.is_empty() || (!self.is_delivery_paused && !self.inbound.is_empty())
+    }
+
+    #[inline]
+    pub fn pop_event(&mut self) -> Option<(Event, Option<Charge>)> {
+        if !self.outcomes.is_empty() || self.is_delivery_paused {
+            return self.outcomes.pop_front();
+        }
+        let event = self.inbound.pop_front()?;
+        self.received.remove_message(get_event_length(&event));
+        Some((event, None))
+    }
+}

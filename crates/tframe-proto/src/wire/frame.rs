@@ -1,0 +1,438 @@
+//! Frames. Integers are QUIC variable-length integers (RFC 9000, section 16) unless noted.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+
+/// Upper bound on the bytes of a message or chunk frame that precede its data.
+pub const MAX_DATA_HEADER_BYTES: usize = 21;
+
+/// Upper bound on the length of any frame without data, except `Hello`.
+pub const MAX_CONTROL_BYTES: usize = 27;
+
+const PADDING: u8 = 0;
+const MESSAGE: u8 = 1;
+const ANNOUNCE: u8 = 5;
+const CHUNK: u8 = 9;
+const FINISH: u8 = 10;
+const GRANT: u8 = 11;
+const CANCEL: u8 = 12;
+const RECEIPT: u8 = 13;
+const QUERY: u8 = 14;
+const MISSING: u8 = 15;
+const REFUSE: u8 = 16;
+const FLOOR: u8 = 17;
+const TOKEN: u8 = 18;
+const ECHO: u8 = 19;
+const CLOSING: u8 = 20;
+const DRAINED: u8 = 21;
+const GOODBYE: u8 = 22;
+const HELLO: u8 = 23;
+const BIND: u8 = 24;
+const REJECT: u8 = 25;
+/// Types from here on have a length prefix, and are skipped when unknown.
+const FIRST_EXTENSION: u8 = 0x80;
+
+/// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    OneWay,
+    Request {
+        timeout_us: u64,
+    },
+    Reply {
+        request: u64,
+    },
+    /// Checked and confirmed by the receiving engine, and not delivered.
+    Probe,
+}
+
+/// Why a receiver will never deliver a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    CallEnded,
+    TooLarge,
+    LeaseExpired,
+}
+
+/// Why a path is not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// The endpoint is starting, draining, full, or challenging the name's incumbent.
+    Retry,
+    /// The operator has forced kernel TCP.
+    UseTcp,
+    /// The name belongs to another incarnation, or no version is shared.
+    Denied,
+}
+
+/// The first frame in each direction of a path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub versions: Range<u64>,
+    /// Optional features; none is defined, and unknown bits are ignored.
+    pub features: u64,
+    /// The checksum key that the recipient must use from now on.
+    pub key: u64,
+    pub incarnation: u64,
+    /// The responder's session number. The initiator sends its own in `Bind`.
+    pub session: u64,
+    /// The sender's highest path epoch.
+    pub epoch: u64,
+    pub segment_size: u64,
+    pub window_scale: u64,
+    /// Asks for a full-size record in each direction before `Bind`.
+    pub verify_size: bool,
+    /// The advertised address, or else the bound one.
+    pub address: SocketAddr,
+    /// The recipient's IP address as the sender sees it.
+    pub observed_ip: IpAddr,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame<'a> {
+    /// Zero bytes, or an unknown extension.
+    Padding,
+    Message {
+        number: u64,
+        role: Role,
+        data: &'a [u8],
+    },
+    /// A long message. If `unscheduled`, its chunks follow without a grant.
+    Announce {
+        number: u64,
+        role: Role,
+        length: u64,
+        unscheduled: bool,
+    },
+    Chunk {
+        number: u64,
+        offset: u64,
+        data: &'a [u8],
+    },
+    Finish {
+        number: u64,
+        checksum: u64,
+    },
+    /// Permits the bytes below `limit`, as tagged segments if `slot` is not 0.
+    Grant {
+        number: u64,
+        slot: u8,
+        limit: u64,
+    },
+    Cancel {
+        number: u64,
+    },
+    Receipt(Range<u64>),
+    Query(Range<u64>),
+    Missing(Range<u64>),
+    Refuse {
+        number: u64,
+        refusal: Refusal,
+    },
+    /// Every lower message number has an outcome.
+    Floor(u64),
+    Token {
+        value: u64,
+        urgent: bool,
+    },
+    Echo(u64),
+    Closing,
+    Drained,
+    Goodbye,
+    Hello(Box<Hello>),
+    Bind {
+        session: u64,
+        epoch: u64,
+    },
+    Reject(Rejection),
+}
+
+/// The largest variable-length integer.
+pub const MAX_INTEGER: u64 = (1 << 62) - 1;
+
+#[inline]
+fn write_integer(buffer: &mut Vec<u8>, value: u64) {
+    match value {
+        0..0x40 => buffer.push(value as u8),
+        0x40..0x4000 => buffer.extend_from_slice(&(value as u16 | 0x4000).to_be_bytes()),
+        0x4000..0x4000_0000 => {
+            buffer.extend_from_slice(&(value as u32 | 0x8000_0000).to_be_bytes())
+        }
+        _ => buffer.extend_from_slice(&(value | !MAX_INTEGER).to_be_bytes()),
+    }
+}
+
+#[inline]
+fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u64; N]) {
+    buffer.push(frame_type);
+    for field in fields {
+        write_integer(buffer, field);
+    }
+}
+
+#[inline]
+fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    write_integer(buffer, bytes.len() as u64);
+    buffer.extend_from_slice(bytes);
+}
+
+#[inline]
+fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role) {
+    match role {
+        Role::OneWay => write_fields(buffer, base_type, [number]),
+        Role::Request { timeout_us } => write_fields(buffer, base_type + 1, [number, timeout_us]),
+        Role::Reply { request } => write_fields(buffer, base_type + 2, [number, request]),
+        Role::Probe => write_fields(buffer, base_type + 3, [number]),
+    }
+}
+
+fn write_range(buffer: &mut Vec<u8>, frame_type: u8, range: &Range<u64>) {
+    write_fields(buffer, frame_type, [range.start, range.end - range.start]);
+}
+
+fn write_ip(buffer: &mut Vec<u8>, ip: IpAddr) {
+    buffer.extend_from_slice(&match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
+    });
+}
+
+impl Hello {
+    fn encode(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        for field in [
+            self.versions.start,
+            self.versions.end - self.versions.start,
+            self.features,
+            self.session,
+            self.epoch,
+            self.segment_size,
+            self.window_scale,
+            self.verify_size.into(),
+        ] {
+            write_integer(&mut body, field);
+        }
+        body.extend_from_slice(&self.key.to_be_bytes());
+        body.extend_from_slice(&self.incarnation.to_be_bytes());
+        write_ip(&mut body, self.address.ip());
+        body.extend_from_slice(&self.address.port().to_be_bytes());
+        write_ip(&mut body, self.observed_ip);
+        write_bytes(&mut body, self.name.as_bytes());
+        body
+    }
+
+    /// Bytes after the name are ignored, so that later versions can add fields.
+    fn decode(mut body: Reader<'_>) -> Option<Self> {
+        Some(Self {
+            versions: body.read_range()?,
+            features: body.read_integer()?,
+            session: body.read_integer()?,
+            epoch: body.read_integer()?,
+            segment_size: body.read_integer()?,
+            window_scale: body.read_integer()?,
+            verify_size: body.read_integer()? & 1 != 0,
+            key: u64::from_be_bytes(body.read_array()?),
+            incarnation: u64::from_be_bytes(body.read_array()?),
+            address: SocketAddr::new(body.read_ip()?, u16::from_be_bytes(body.read_array()?)),
+            observed_ip: body.read_ip()?,
+            name: str::from_utf8(body.read_bytes()?)
+                .ok()
+                .filter(|name| (1..=255).contains(&name.len()))?
+                .to_owned(),
+        })
+    }
+}
+
+impl Frame<'_> {
+    /// Appends the frame to `buffer`.
+    #[inline]
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        match *self {
+            Self::Padding => buffer.push(PADDING),
+            Self::Message { number, role, data } => {
+                write_envelope(buffer, MESSAGE, number, role);
+                write_bytes(buffer, data);
+            }
+            Self::Announce {
+                number,
+                role,
+                length,
+                unscheduled,
+            } => {
+                write_envelope(buffer, ANNOUNCE, number, role);
+                write_integer(buffer, length);
+                write_integer(buffer, unscheduled.into());
+            }
+            Self::Chunk {
+                number,
+                offset,
+                data,
+            } => {
+                write_fields(buffer, CHUNK, [number, offset]);
+                write_bytes(buffer, data);
+            }
+            Self::Finish { number, checksum } => {
+                write_fields(buffer, FINISH, [number]);
+                buffer.extend_from_slice(&checksum.to_be_bytes());
+            }
+            Self::Grant {
+                number,
+                slot,
+                limit,
+            } => write_fields(buffer, GRANT, [number, slot.into(), limit]),
+            Self::Cancel { number } => write_fields(buffer, CANCEL, [number]),
+            Self::Receipt(ref range) => write_range(buffer, RECEIPT, range),
+            Self::Query(ref range) => write_range(buffer, QUERY, range),
+            Self::Missing(ref range) => write_range(buffer, MISSING, range),
+            Self::Refuse { number, refusal } => {
+                write_fields(buffer, REFUSE, [number, refusal as u64])
+            }
+            Self::Floor(number) => write_fields(buffer, FLOOR, [number]),
+            Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
+            Self::Echo(value) => write_fields(buffer, ECHO, [value]),
+            Self::Closing => buffer.push(CLOSING),
+            Self::Drained => buffer.push(DRAINED),
+            Self::Goodbye => buffer.push(GOODBYE),
+            Self::Hello(ref hello) => {
+                buffer.push(HELLO);
+                write_bytes(buffer, &hello.encode());
+            }
+            Self::Bind { session, epoch } => write_fields(buffer, BIND, [session, epoch]),
+            Self::Reject(rejection) => write_fields(buffer, REJECT, [rejection as u64]),
+        }
+    }
+}
+
+/// Decodes the frames of one record.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        let (array, rest) = self.0.split_first_chunk()?;
+        self.0 = rest;
+        Some(*array)
+    }
+
+    #[inline]
+    fn read_integer(&mut self) -> Option<u64> {
+        Some(match self.0.first()? >> 6 {
+            0 => u8::from_be_bytes(self.read_array()?).into(),
+            1 => (u16::from_be_bytes(self.read_array()?) & 0x3fff).into(),
+            2 => (u32::from_be_bytes(self.read_array()?) & 0x3fff_ffff).into(),
+            _ => u64::from_be_bytes(self.read_array()?) & MAX_INTEGER,
+        })
+    }
+
+    #[inline]
+    fn read_bytes(&mut self) -> Option<&'a [u8]> {
+        let length = usize::try_from(self.read_integer()?).ok()?;
+        self.0.split_off(..length)
+    }
+
+    #[inline]
+    fn read_range(&mut self) -> Option<Range<u64>> {
+        let start = self.read_integer()?;
+        Some(start..start + self.read_integer()?).filter(|range| range.end <= MAX_INTEGER)
+    }
+
+    fn read_ip(&mut self) -> Option<IpAddr> {
+        Some(Ipv6Addr::from(self.read_array::<16>()?).to_canonical())
+    }
+
+    #[inline]
+    fn read_role(&mut self, index: u8) -> Option<Role> {
+        Some(match index {
+            0 => Role::OneWay,
+            1 => Role::Request {
+                timeout_us: self.read_integer()?,
+            },
+            2 => Role::Reply {
+                request: self.read_integer()?,
+            },
+            _ => Role::Probe,
+        })
+    }
+
+    /// Returns the next frame, or `None` if it is invalid.
+    #[inline]
+    pub fn read_frame(&mut self) -> Option<Frame<'a>> {
+        let [frame_type] = self.read_array()?;
+        Some(match frame_type {
+            PADDING => {
+                while let Some(rest) = self.0.strip_prefix(&[PADDING; 16]) {
+                    self.0 = rest;
+                }
+                Frame::Padding
+            }
+            MESSAGE..ANNOUNCE => Frame::Message {
+                number: self.read_integer()?,
+                role: self.read_role(frame_type - MESSAGE)?,
+                data: self.read_bytes()?,
+            },
+            ANNOUNCE..CHUNK => Frame::Announce {
+                number: self.read_integer()?,
+                role: self.read_role(frame_type - ANNOUNCE)?,
+                length: self.read_integer()?,
+                unscheduled: self.read_integer()? & 1 != 0,
+            },
+            CHUNK => Frame::Chunk {
+                number: self.read_integer()?,
+                offset: self.read_integer()?,
+                data: self.read_bytes()?,
+            },
+            FINISH => Frame::Finish {
+                number: self.read_integer()?,
+                checksum: u64::from_be_bytes(self.read_array()?),
+            },
+            GRANT => Frame::Grant {
+                number: self.read_integer()?,
+                slot: self
+                    .read_integer()
+                    .filter(|&slot| slot < super::tag::SLOT_COUNT as u64)?
+                    as u8,
+                limit: self.read_integer()?,
+            },
+            CANCEL => Frame::Cancel {
+                number: self.read_integer()?,
+            },
+            RECEIPT => Frame::Receipt(self.read_range()?),
+            QUERY => Frame::Query(self.read_range()?),
+            MISSING => Frame::Missing(self.read_range()?),
+            REFUSE => Frame::Refuse {
+                number: self.read_integer()?,
+                refusal: match self.read_integer()? {
+                    1 => Refusal::TooLarge,
+                    2 => Refusal::LeaseExpired,
+                    _ => Refusal::CallEnded,
+                },
+            },
+            FLOOR => Frame::Floor(self.read_integer()?),
+            TOKEN => Frame::Token {
+                value: self.read_integer()?,
+                urgent: self.read_integer()? & 1 != 0,
+            },
+            ECHO => Frame::Echo(self.read_integer()?),
+            CLOSING => Frame::Closing,
+            DRAINED => Frame::Drained,
+            GOODBYE => Frame::Goodbye,
+            HELLO => Frame::Hello(Box::new(Hello::decode(Reader(self.read_bytes()?))?)),
+            BIND => Frame::Bind {
+                session: self.read_integer()?,
+                epoch: self.read_integer()?,
+            },
+            REJECT => Frame::Reject(match self.read_integer()? {
+                0 => Rejection::Retry,
+                1 => Rejection::UseTcp,
+                _ => Rejection::Denied,
+            }),
+            FIRST_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
+            _ => return None,
+        })
+    }
+}

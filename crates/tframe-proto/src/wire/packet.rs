@@ -1,0 +1,305 @@
+//! IP and TCP headers.
+
+use std::net::IpAddr;
+
+use internet_checksum::Checksum;
+
+pub const FIN: u8 = 0x01;
+pub const SYN: u8 = 0x02;
+pub const RST: u8 = 0x04;
+pub const PSH: u8 = 0x08;
+pub const ACK: u8 = 0x10;
+
+const PROTOCOL_TCP: u8 = 6;
+const HOP_LIMIT: u8 = 64;
+const TCP_HEADER_BYTES: usize = 20;
+
+const OPTION_END: u8 = 0;
+const OPTION_NOP: u8 = 1;
+const OPTION_MSS: u8 = 2;
+const OPTION_WINDOW_SCALE: u8 = 3;
+const OPTION_SACK_PERMITTED: u8 = 4;
+const OPTION_SACK: u8 = 5;
+const OPTION_TIMESTAMPS: u8 = 8;
+
+/// SACK blocks that fit in one header.
+pub const MAX_SACK_BLOCKS: usize = 4;
+
+/// Room for an IPv6 header and a TCP header with options.
+pub type HeaderBuffer = [u8; 100];
+
+/// Encoded TCP options, a multiple of 4 bytes.
+pub type Options = smallvec::SmallVec<[u8; 40]>;
+
+/// Returns the length of the IP header and an option-less TCP header.
+pub fn get_header_length(ip: IpAddr) -> usize {
+    TCP_HEADER_BYTES + if ip.is_ipv4() { 20 } else { 40 }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TcpHeader {
+    pub source_port: u16,
+    pub destination_port: u16,
+    pub sequence: u32,
+    pub acknowledgment: u32,
+    pub flags: u8,
+    pub window: u16,
+}
+
+/// The IP fields that the sender chooses. Both addresses have the same version.
+pub struct IpHeader {
+    pub source: IpAddr,
+    pub destination: IpAddr,
+    pub dscp: u8,
+    pub identification: u16,
+}
+
+/// A received TCP segment, or several that the device coalesced.
+pub struct Segment<'a> {
+    pub source: IpAddr,
+    pub destination: IpAddr,
+    pub header: TcpHeader,
+    options: &'a [u8],
+    pub payload: &'a [u8],
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ParseError {
+    Malformed,
+    Checksum,
+}
+
+fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+    u16::from_be_bytes([bytes[offset], bytes[offset + 1]])
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_be_bytes([
+        bytes[offset],
+        bytes[offset + 1],
+        bytes[offset + 2],
+        bytes[offset + 3],
+    ])
+}
+
+fn fold_sum(mut sum: u64) -> u16 {
+    while sum > 0xffff {
+        sum = (sum & 0xffff) + (sum >> 16);
+    }
+    sum as u16
+}
+
+fn sum_address(ip: IpAddr) -> u64 {
+    match ip {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => ip.segments().into_iter().map(u64::from).sum(),
+    }
+}
+
+fn sum_pseudo_header(source: IpAddr, destination: IpAddr, tcp_length: usize) -> u16 {
+    fold_sum(
+        sum_address(source)
+            + sum_address(destination)
+            + u64::from(PROTOCOL_TCP)
+            + tcp_length as u64,
+    )
+}
+
+/// Returns the addresses, the part of the IP header that has a checksum, and the TCP bytes.
+/// Fragments and IPv6 extension headers are not accepted.
+#[inline]
+fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
+    let header: &[u8; 40] = packet.first_chunk()?;
+    match header[0] >> 4 {
+        4 if header[9] == PROTOCOL_TCP
+            && read_u16(header, 6) & 0x3fff == 0
+            && header[0] & 15 >= 5 =>
+        {
+            let (ip, tcp) = packet
+                .get(..read_u16(header, 2).into())?
+                .split_at_checked(usize::from(header[0] & 15) * 4)?;
+            let read_address = |offset| IpAddr::from(read_u32(header, offset).to_be_bytes());
+            Some((read_address(12), read_address(16), ip, tcp))
+        }
+        6 if header[6] == PROTOCOL_TCP => {
+            let read_address = |offset: usize| {
+                header[offset..]
+                    .first_chunk::<16>()
+                    .map(|&octets| IpAddr::from(octets))
+            };
+            Some((
+                read_address(8)?,
+                read_address(24)?,
+                &[],
+                packet[40..].get(..read_u16(header, 4).into())?,
+            ))
+        }
+        _ => None,
+    }
+}
+
+impl<'a> Segment<'a> {
+    #[inline]
+    pub fn parse(packet: &'a [u8], checksum_verified: bool) -> Result<Self, ParseError> {
+        let (source, destination, ip_header, tcp) =
+            split_ip_packet(packet).ok_or(ParseError::Malformed)?;
+        let fixed: &[u8; TCP_HEADER_BYTES] = tcp.first_chunk().ok_or(ParseError::Malformed)?;
+        let header_length = usize::from(fixed[12] >> 4) * 4;
+        let options = tcp
+            .get(TCP_HEADER_BYTES..header_length)
+            .ok_or(ParseError::Malformed)?;
+        if !checksum_verified {
+            let mut checksum = Checksum::new();
+            checksum.add_bytes(&sum_pseudo_header(source, destination, tcp.len()).to_be_bytes());
+            checksum.add_bytes(tcp);
+            if checksum.checksum() != [0; 2]
+                || (source.is_ipv4() && internet_checksum::checksum(ip_header) != [0; 2])
+            {
+                return Err(ParseError::Checksum);
+            }
+        }
+        let header = TcpHeader {
+            source_port: read_u16(fixed, 0),
+            destination_port: read_u16(fixed, 2),
+            sequence: read_u32(fixed, 4),
+            acknowledgment: read_u32(fixed, 8),
+            flags: fixed[13],
+            window: read_u16(fixed, 14),
+        };
+        Ok(Self {
+            source,
+            destination,
+            header,
+            options,
+            payload: &tcp[header_length..],
+        })
+    }
+
+    pub fn has_flag(&self, flag: u8) -> bool {
+        self.header.flags & flag != 0
+    }
+
+    /// Returns whether a SYN or SYN-ACK comes from a framed endpoint instead of a kernel.
+    pub fn has_syn_mark(&self) -> bool {
+        self.header.window == super::SYN_WINDOW || self.has_flag(PSH)
+    }
+
+    #[inline]
+    fn find_option(&self, expected_kind: u8) -> Option<&'a [u8]> {
+        let mut rest = self.options;
+        loop {
+            match *rest {
+                [] | [OPTION_END, ..] | [_] => return None,
+                [OPTION_NOP, ..] => rest = &rest[1..],
+                [kind, length, ..] => {
+                    let value = rest.split_off(..usize::from(length))?.get(2..)?;
+                    if kind == expected_kind {
+                        return Some(value);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn get_mss(&self) -> Option<usize> {
+        Some(u16::from_be_bytes(*self.find_option(OPTION_MSS)?.first_chunk()?).into())
+    }
+
+    pub fn get_window_scale(&self) -> Option<u8> {
+        self.find_option(OPTION_WINDOW_SCALE)?.first().copied()
+    }
+
+    pub fn is_sack_permitted(&self) -> bool {
+        self.find_option(OPTION_SACK_PERMITTED).is_some()
+    }
+
+    pub fn has_timestamps(&self) -> bool {
+        self.find_option(OPTION_TIMESTAMPS).is_some()
+    }
+
+    /// Iterates over the left and right edges of the SACK blocks.
+    #[inline]
+    pub fn iter_sack_blocks(&self) -> impl Iterator<Item = (u32, u32)> + 'a {
+        self.find_option(OPTION_SACK)
+            .unwrap_or_default()
+            .chunks_exact(8)
+            .map(|block| (read_u32(block, 0), read_u32(block, 4)))
+    }
+}
+
+pub fn encode_syn_options(mss: usize, window_scale: Option<u8>, sack_permitted: bool) -> Options {
+    let mut options = Options::from_slice(&[OPTION_MSS, 4]);
+    options.extend_from_slice(&(mss as u16).to_be_bytes());
+    if sack_permitted {
+        options.extend_from_slice(&[OPTION_NOP, OPTION_NOP, OPTION_SACK_PERMITTED, 2]);
+    }
+    if let Some(scale) = window_scale {
+        options.extend_from_slice(&[OPTION_NOP, OPTION_WINDOW_SCALE, 3, scale]);
+    }
+    options
+}
+
+pub fn encode_sack_option(blocks: impl ExactSizeIterator<Item = (u32, u32)>) -> Options {
+    let mut options = Options::new();
+    if blocks.len() > 0 {
+        options.extend_from_slice(&[
+            OPTION_NOP,
+            OPTION_NOP,
+            OPTION_SACK,
+            2 + 8 * blocks.len() as u8,
+        ]);
+        options.extend(
+            blocks
+                .flat_map(|(left, right)| [left, right])
+                .flat_map(u32::to_be_bytes),
+        );
+    }
+    options
+}
+
+/// Writes both headers and returns them. The TCP checksum field gets the pseudo-header sum.
+#[inline]
+pub fn write_headers<'a>(
+    buffer: &'a mut HeaderBuffer,
+    ip: &IpHeader,
+    tcp: &TcpHeader,
+    options: &[u8],
+    payload_length: usize,
+) -> &'a [u8] {
+    let tcp_header_length = TCP_HEADER_BYTES + options.len();
+    let tcp_length = tcp_header_length + payload_length;
+    let ip_length = match (ip.source, ip.destination) {
+        (IpAddr::V4(source), IpAddr::V4(destination)) => {
+            let mut words = [
+                0x45 << 24 | u32::from(ip.dscp) << 18 | (20 + tcp_length as u32),
+                u32::from(ip.identification) << 16 | 0x4000, // Don't Fragment
+                u32::from(HOP_LIMIT) << 24 | u32::from(PROTOCOL_TCP) << 16,
+                source.to_bits(),
+                destination.to_bits(),
+            ];
+            words[2] |= u32::from(!fold_sum(words.into_iter().map(u64::from).sum()));
+            buffer[..20].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+            20
+        }
+        (IpAddr::V6(source), IpAddr::V6(destination)) => {
+            buffer[..4].copy_from_slice(&(6 << 28 | u32::from(ip.dscp) << 22).to_be_bytes());
+            buffer[4..6].copy_from_slice(&(tcp_length as u16).to_be_bytes());
+            buffer[6..8].copy_from_slice(&[PROTOCOL_TCP, HOP_LIMIT]);
+            buffer[8..24].copy_from_slice(&source.octets());
+            buffer[24..40].copy_from_slice(&destination.octets());
+            40
+        }
+        _ => unreachable!("addresses of another IP version are refused at send and at input"),
+    };
+    let words = [
+        u32::from(tcp.source_port) << 16 | u32::from(tcp.destination_port),
+        tcp.sequence,
+        tcp.acknowledgment,
+        (tcp_header_length as u32) << 26 | u32::from(tcp.flags) << 16 | u32::from(tcp.window),
+        u32::from(sum_pseudo_header(ip.source, ip.destination, tcp_length)) << 16,
+    ];
+    let header = &mut buffer[ip_length..ip_length + tcp_header_length];
+    header[..TCP_HEADER_BYTES].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+    header[TCP_HEADER_BYTES..].copy_from_slice(options);
+    &buffer[..ip_length + tcp_header_length]
+}

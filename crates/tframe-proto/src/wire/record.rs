@@ -1,0 +1,80 @@
+//! Records: `length (2) | flags (1) | frames | checksum (8)`. A record never spans segments.
+
+use super::checksum::compute_record_checksum;
+use crate::{MILLISECOND, Nanos};
+
+const HEADER_BYTES: usize = 3;
+
+/// Length of the trailing checksum.
+pub const CHECKSUM_BYTES: usize = 8;
+
+/// Bytes of a record that are not frames.
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + CHECKSUM_BYTES;
+
+/// Largest record.
+pub const MAX_BYTES: usize = u16::MAX as usize;
+
+/// How long the receiver of a record may wait for a packet to carry the TCP acknowledgment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum AckPolicy {
+    Immediate,
+    /// Long enough for a prompt reply.
+    Prompt,
+    Delayed,
+    /// For records whose loss delays no delivery.
+    Background,
+}
+
+impl AckPolicy {
+    /// Returns the permitted delay, apart from the part that depends on the receiver's link.
+    pub fn get_fixed_delay(self) -> Nanos {
+        match self {
+            Self::Immediate | Self::Prompt => 0,
+            Self::Delayed => MILLISECOND,
+            Self::Background => 8 * MILLISECOND,
+        }
+    }
+}
+
+/// A record that passed its checksum.
+pub struct Record<'a> {
+    pub ack_policy: AckPolicy,
+    pub frames: &'a [u8],
+}
+
+/// Appends room for a header to `buffer` and returns the record's start.
+pub fn begin(buffer: &mut Vec<u8>) -> usize {
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    buffer.len() - HEADER_BYTES
+}
+
+/// Completes the record that starts at `start` and extends to the end of `buffer`.
+pub fn seal(buffer: &mut Vec<u8>, start: usize, ack_policy: AckPolicy, key: u64, position: u64) {
+    let record = &mut buffer[start..];
+    let length = (record.len() + CHECKSUM_BYTES) as u16;
+    record[..2].copy_from_slice(&length.to_be_bytes());
+    record[2] = ack_policy as u8;
+    let checksum = compute_record_checksum(record, key, position);
+    buffer.extend_from_slice(&checksum.to_be_bytes());
+}
+
+/// Returns the length of the record that `bytes` starts with, if its length field is complete.
+pub fn read_length(bytes: &[u8]) -> Option<usize> {
+    bytes
+        .first_chunk()
+        .map(|field| usize::from(u16::from_be_bytes(*field)).max(OVERHEAD_BYTES))
+}
+
+/// Verifies exactly one record.
+pub fn verify(bytes: &[u8], key: u64, position: u64) -> Option<Record<'_>> {
+    let (covered, checksum) = bytes.split_last_chunk()?;
+    let (header, frames) = covered.split_first_chunk::<HEADER_BYTES>()?;
+    let ack_policy = match header[2] & 3 {
+        0 => AckPolicy::Immediate,
+        1 => AckPolicy::Prompt,
+        2 => AckPolicy::Delayed,
+        _ => AckPolicy::Background,
+    };
+    (compute_record_checksum(covered, key, position) == u64::from_be_bytes(*checksum))
+        .then_some(Record { ack_policy, frames })
+}
