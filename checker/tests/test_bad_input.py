@@ -8,9 +8,11 @@ import pytest
 
 from tframe_checker.filters import InjectStraySegments
 from tframe_checker.lab import Lab
-from tframe_checker.load import by_address, mix_lengths
+from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor
 from tframe_checker.network import PORT
+from tframe_checker.payload import MAX_BYTES
+from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, RawSession, encode_frame
 from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
 
 FRAMED_SYN_WINDOW = 0xF7A3
@@ -91,6 +93,42 @@ def test_forged_lengths_on_kernel_connections_cost_bounded_memory(lab: Lab) -> N
             cluster.run_for(0.2)
     check_bounded_memory(lab, monitor, initial_bytes)
     lab.check_all_framed()
+
+
+def encode_announcement(generator: random.Random, number: int) -> bytes:
+    """Returns an announcement, often with a forged length, and sometimes one of the message's chunks."""
+    length = generator.choice((1025, 5000, MAX_BYTES, MAX_BYTES, MAX_BYTES + 1, MAX_INTEGER))
+    frames = encode_frame(ANNOUNCE, number, length, generator.getrandbits(1))
+    if length <= MAX_BYTES and generator.random() < 0.2:
+        frames += encode_frame(CHUNK, number, generator.choice((0, length - 10)), 10) + bytes(10)
+    return frames
+
+
+def test_announcement_flood_costs_bounded_memory(lab: Lab) -> None:
+    """Twenty peers announce messages that they never send, while a correct peer sends long messages."""
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network, "[limits]\nreceive_long_bytes = 33554432")
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 300)
+    cluster.add_load(Load(pair.client, [pair.to_server], 5, lambda _: 200_000))
+    cluster.run_for(0.2)
+    initial_bytes, monitor = pair.server.get_resident_bytes(), ResourceMonitor(pair.server)
+    generator, announcement_count = random.Random(cluster.seed), 0
+    for peer_index in range(20):
+        with network.router.enter():
+            connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
+        session = RawSession(lab.resources.enter_context(connection), f"announcer{peer_index}")
+        with suppress(ConnectionError):
+            for first in range(0, 100_000 if lab.is_full else 10_000, 500):
+                # Odd peers leave gaps between message numbers, which fragments the deduplication state.
+                numbers = (number << (peer_index & 1) for number in range(first, first + 500))
+                session.send_record(b"".join(encode_announcement(generator, each) for each in numbers))
+                announcement_count += 500
+    cluster.run_for(1)
+    lab.figures["announcements"] = announcement_count
+    check_bounded_memory(lab, monitor, initial_bytes)
+    assert sum(event.get("change") == "connected" for event in pair.server.events) == 21
+    cluster.check_promises()
 
 
 @pytest.mark.parametrize("sequence_range", [SEQUENCE_MODULUS, 30_000], ids=["blind", "in_window"])

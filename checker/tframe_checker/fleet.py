@@ -79,11 +79,13 @@ class EndpointRun:
 
 
 class FleetCheck:
-    def __init__(self, paths: list[Path], clock_tolerance_ms: int) -> None:
+    def __init__(self, paths: list[Path], clock_tolerance_ms: int, allow_missing: bool = False) -> None:
+        self.allow_missing = allow_missing
         self.clock_tolerance_ms = clock_tolerance_ms
         self.violations: list[Violation] = []
         self.counts: Counter[str] = Counter()
         self.runs = load_headers(paths)
+        self.endpoints = {run.endpoint for run in self.runs}
         for run in self.runs:
             self._check_sends(run)
         senders = {(run.endpoint, run.epoch): run for run in self.runs if run.destinations}
@@ -94,6 +96,11 @@ class FleetCheck:
 
     def _report(self, promise: str, description: str) -> None:
         self.violations.append(Violation(promise, description))
+
+    def _skip_missing(self, endpoint: int) -> bool:
+        is_skipped = self.allow_missing and endpoint not in self.endpoints
+        self.counts["unverifiable"] += is_skipped
+        return is_skipped
 
     def _check_sends(self, run: EndpointRun) -> None:
         now_ms, is_complete = 0, False
@@ -131,6 +138,8 @@ class FleetCheck:
             _, endpoint, epoch, sequence = fields
             self.counts["received"] += 1
             sender = senders.get((endpoint, epoch))
+            if sender is None and self._skip_missing(endpoint):
+                continue
             if sender is None or sequence >= len(sender.destinations):
                 self._report("integrity", f"{run.path} holds unsent {(endpoint, epoch, sequence)}")
                 continue
@@ -147,7 +156,11 @@ class FleetCheck:
 
     def _compare_outcomes(self, run: EndpointRun) -> None:
         for sequence, (delivery, is_received) in enumerate(zip(run.deliveries, run.is_received, strict=True)):
-            if delivery == DELIVERY_YES and not is_received:
+            if (
+                delivery == DELIVERY_YES
+                and not is_received
+                and not self._skip_missing(run.destinations[sequence])
+            ):
                 description = f"{run.describe_send(sequence)} to endpoint {run.destinations[sequence]}"
                 self._report("confirmed means received", description)
             elif delivery == DELIVERY_NO and is_received:
@@ -185,15 +198,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tframe_checker.fleet", description=__doc__)
     parser.add_argument("directory", type=Path, nargs="+", help="searched recursively for *.tfr")
     parser.add_argument("--clock-tolerance-ms", type=int, default=100, help="largest offset between machines")
+    parser.add_argument(
+        "--allow-missing", action="store_true", help="skip messages to and from endpoints that have no file"
+    )
     arguments = parser.parse_args()
     paths = sorted({path for directory in arguments.directory for path in directory.rglob("*.tfr")})
     try:
-        check = FleetCheck(paths, arguments.clock_tolerance_ms)
+        check = FleetCheck(paths, arguments.clock_tolerance_ms, arguments.allow_missing)
     except (OSError, ValueError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
-    endpoint_count = len({run.endpoint for run in check.runs})
-    print(f"{endpoint_count} endpoints, {len(check.runs)} starts, messages: {dict(check.counts)}")
+    print(f"{len(check.endpoints)} endpoints, {len(check.runs)} starts, messages: {dict(check.counts)}")
     print(format_violations(check.violations) or "no promise is broken")
     return 1 if check.violations or not check.counts["received"] else 0
 

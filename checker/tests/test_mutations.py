@@ -1,0 +1,90 @@
+"""The checker catches a transport that is broken on purpose, in a temporary copy of the source."""
+
+import re
+import shutil
+import subprocess
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+import test_fallback
+import test_faults
+import test_incarnations
+
+from tframe_checker.lab import Lab
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+class Mutation(NamedTuple):
+    # Each patch is a file under crates/, a regular expression and its replacement.
+    patches: list[tuple[str, str, str]]
+    run_scenario: Callable[[Lab], None]
+    broken_promise: str
+
+
+MUTATIONS = {
+    "deduplication": Mutation(
+        [("tframe-proto/src/peer/inbox.rs", r"if self\.inbox\.accepted\.contains\(number\)", "if false")],
+        partial(test_fallback.test_block_under_load, kind="drop_from_server", is_behind_nat=False),
+        "exactly once",
+    ),
+    "checksum": Mutation(
+        [("tframe-proto/src/wire/checksum.rs", r"XxHash3_64::oneshot\(.*?\)", "0")],
+        partial(test_faults.test_impaired_link_delivers_every_message_once, corruption=0.002),
+        "integrity",
+    ),
+    "receipt": Mutation(
+        [
+            (
+                "tframe-proto/src/peer/inbox.rs",
+                r"self\.inbox\.message_count \+= 1;",
+                r"\g<0> self.confirm_message(now, self.build_message_id(number, AckPolicy::Immediate), context);",
+            )
+        ],
+        partial(
+            test_incarnations.test_receiver_killed_with_unread_output_confirmed_only_what_it_printed,
+            path="framed",
+        ),
+        "confirmed means received",
+    ),
+    "lease": Mutation(
+        [
+            (
+                "tframe-proto/src/peer/lease.rs",
+                r"valid_until: self\.valid_until\.max\(valid_until\)",
+                "valid_until: u64::MAX / 2",
+            )
+        ],
+        partial(test_incarnations.test_receiver_paused_across_sender_restart, path="framed"),
+        "no previous incarnation",
+    ),
+}
+
+
+def build_mutant(mutation: Mutation, directory: Path) -> Path:
+    shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns("target", ".*", "checker"))
+    for name, pattern, replacement in mutation.patches:
+        path = directory / "crates" / name
+        text, count = re.subn(pattern, replacement, path.read_text())
+        assert count > 0, f"{pattern!r} no longer occurs in {name}; update the mutation"
+        path.write_text(text)
+    target = directory / "target"
+    command = ["cargo", "build", "--offline", "--package", "tframe-cli", "--target-dir", str(target)]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stderr
+    binary = (target / "debug/tframe").rename(directory / "tframe")
+    shutil.rmtree(target)
+    return binary
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_checker_catches_the_mutation(lab: Lab, name: str) -> None:
+    mutation = MUTATIONS[name]
+    lab.cluster.binary = build_mutant(mutation, lab.output_directory / "mutant")
+    with pytest.raises(AssertionError, match=f"broken promise {mutation.broken_promise!r}") as failure:
+        mutation.run_scenario(lab)
+    lab.figures = {"report": re.findall("broken promise .*", str(failure.value))}
