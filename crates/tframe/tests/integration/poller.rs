@@ -1,0 +1,105 @@
+//! The poll API.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tframe::{Config, Endpoint, Event, MemoryNetwork, Message, Poller, SendOptions};
+
+use crate::support::*;
+
+fn take_message(poller: &mut Poller) -> Option<Message> {
+    std::iter::from_fn(|| poller.poll_event()).find_map(|event| match event {
+        Event::Message(message) => Some(message),
+        _ => None,
+    })
+}
+
+/// Returns a sender and a poller that has received one message from it.
+fn connect_to_poller(network: &MemoryNetwork) -> (Endpoint, Poller) {
+    let sender = bind_in_memory(network, "192.0.2.1:7000", &Config::default());
+    let mut poller = network
+        .bind("192.0.2.2:7000", &Config::default())
+        .unwrap()
+        .remove(0);
+    let receipt = sender.send(poller.get_info().address, b"first").unwrap();
+    while take_message(&mut poller).is_none() {
+        assert!(poller.wait(Some(TIMEOUT)));
+    }
+    poller.flush();
+    receipt.wait().unwrap();
+    (sender, poller)
+}
+
+#[test]
+fn application_that_polls_rarely_receives_messages() {
+    let (sender, mut poller) = connect_to_poller(&MemoryNetwork::new());
+    let _receipt = sender.send(poller.get_info().address, b"rare").unwrap();
+    let mut attempts = (0..20).filter_map(|_| {
+        thread::sleep(LONGER_THAN_LEASE);
+        poller.poll();
+        take_message(&mut poller)
+    });
+    assert_eq!(attempts.next().unwrap().data, "rare");
+}
+
+#[test]
+fn pause_between_poll_and_dequeue_ends_the_lease() {
+    let network = MemoryNetwork::new();
+    let (sender, mut poller) = connect_to_poller(&network);
+    let received_bytes = poller.get_counters().bytes_received;
+    sender.send(poller.get_info().address, &[0; 1000]).unwrap();
+    while poller.get_counters().bytes_received < received_bytes + 1000 {
+        assert!(poller.wait(Some(TIMEOUT)));
+    }
+    network.set_connected(sender.get_info().address.ip(), false);
+    thread::sleep(LONGER_THAN_LEASE);
+    assert!(take_message(&mut poller).is_none());
+}
+
+#[test]
+fn timeout_counts_from_the_send_after_a_pause() {
+    let (peer, mut poller) = connect_to_poller(&MemoryNetwork::new());
+    let address = peer.get_info().address;
+    poller
+        .send(address, b"before", SendOptions::default())
+        .unwrap();
+    thread::sleep(LONGER_THAN_LEASE);
+    let timeout = Duration::from_millis(400);
+    let start_time = Instant::now();
+    poller
+        .send(
+            address,
+            b"after",
+            SendOptions {
+                tag: 1,
+                timeout_ns: timeout.as_nanos() as u64,
+            },
+        )
+        .unwrap();
+    while !std::iter::from_fn(|| poller.poll_event())
+        .any(|event| matches!(event, Event::Failed { tag: 1, .. }))
+    {
+        assert!(poller.wait(Some(TIMEOUT)));
+    }
+    assert!(start_time.elapsed() > timeout - Duration::from_millis(20));
+}
+
+#[test]
+fn waker_ends_a_wait_and_an_idle_wait_times_out() {
+    let mut poller = Poller::bind("127.0.0.1:0", &create_tcp_config())
+        .unwrap()
+        .remove(0);
+    wait_until("a wait times out", || {
+        !poller.wait(Some(Duration::from_millis(1)))
+    });
+    let waker = poller.get_waker();
+    for delay_us in (0..500).step_by(5) {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(Duration::from_micros(delay_us));
+                waker.wake_by_ref();
+            });
+            assert!(poller.wait(Some(TIMEOUT)));
+        });
+    }
+}

@@ -1,0 +1,185 @@
+//! Deadlines, cancellation, peer events and the tower adapters.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tframe::{
+    Bytes, Config, Delivery, Failure, FailureReason, Limits, MemoryNetwork, PeerEvent, Received,
+    SendError, block_on,
+};
+use tower::{Service, ServiceExt};
+
+use crate::support::*;
+
+#[test]
+fn deadline_reaches_the_server() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let timeout = Duration::from_secs(2);
+    let call = client.with_timeout(timeout).call(address, b"").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let remaining_time = request.get_remaining_time().unwrap();
+    assert!(!remaining_time.is_zero() && remaining_time < timeout + Duration::from_millis(100));
+    assert!(!server.is_cancelled(&request));
+    block_on(server.wait_for_cancellation(&request));
+    assert!(server.is_cancelled(&request));
+    assert_eq!(
+        call.wait(),
+        Err(Failure {
+            reason: FailureReason::Timeout,
+            delivery: Delivery::Yes
+        })
+    );
+}
+
+#[test]
+fn deadline_ends_a_request_whose_caller_is_cut_off() {
+    let network = MemoryNetwork::new();
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &Config::default());
+    let _call = client
+        .with_timeout(Duration::from_secs(1))
+        .call(address, b"")
+        .unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    network.set_connected(address.ip(), false);
+    block_on(server.wait_for_cancellation(&request));
+    assert!(server.is_cancelled(&request));
+}
+
+#[test]
+fn dropping_a_call_cancels_it_and_frees_its_budget() {
+    let limits = Limits {
+        short_messages_per_peer: 1,
+        ..Limits::default()
+    };
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(
+        &MemoryNetwork::new(),
+        &Config {
+            limits,
+            ..Config::default()
+        },
+    );
+    let call = client.call(address, b"dropped").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    drop(call);
+    block_on(server.wait_for_cancellation(&request));
+    assert!(!request.get_remaining_time().unwrap().is_zero());
+
+    let call = block_on(client.call_when_ready(address, b"cancelled")).unwrap();
+    call.cancel();
+    assert_eq!(call.wait().unwrap_err().reason, FailureReason::Cancelled);
+}
+
+#[test]
+fn restart_fails_calls_and_is_reported() {
+    let network = MemoryNetwork::new();
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &Config::default());
+    let mut changes = client.subscribe_to_peers();
+    let call = client.call(address, b"").unwrap();
+    server.recv_timeout(TIMEOUT).unwrap();
+    network.set_connected(address.ip(), false);
+    drop(server);
+    network.set_connected(address.ip(), true);
+    let successor = bind_in_memory(&network, &address.to_string(), &Config::default());
+    assert_eq!(
+        call.wait().unwrap_err().reason,
+        FailureReason::PeerRestarted
+    );
+    wait_until("the restart is reported", || {
+        changes.try_recv().is_ok_and(|change| {
+            change.event == PeerEvent::Restarted
+                && change.identity.incarnation == successor.get_info().incarnation
+        })
+    });
+    assert!(successor.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn tower_client_waits_for_capacity_and_server_replies() {
+    let limits = Limits {
+        short_messages_per_peer: 4,
+        ..Limits::default()
+    };
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(
+        &MemoryNetwork::new(),
+        &Config {
+            limits,
+            ..Config::default()
+        },
+    );
+    let service = tower::service_fn(|request: Received| async move {
+        Ok::<_, Infallible>(request.data.repeat(2))
+    });
+    let serving = tokio::spawn({
+        let server = server.clone();
+        async move { server.serve(service, 16).await }
+    });
+    let mut client = client.create_client(address);
+    let mut calls = Vec::new();
+    for index in 0..200u8 {
+        calls.push(tokio::spawn(
+            client.ready().await.unwrap().call(vec![index].into()),
+        ));
+    }
+    for (index, call) in calls.into_iter().enumerate() {
+        assert_eq!(call.await.unwrap().unwrap(), [index as u8; 2][..]);
+    }
+    server.shut_down(TIMEOUT).await;
+    assert_eq!(serving.await.unwrap(), Ok(()));
+}
+
+#[tokio::test]
+async fn serve_drops_cancelled_handlers_and_reports_oversized_responses() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let (started, mut handlers) = tokio::sync::mpsc::unbounded_channel();
+    let service = tower::service_fn(move |request: Received| {
+        let (guard, dropped) = tokio::sync::oneshot::channel::<()>();
+        started.send(dropped).unwrap();
+        async move {
+            let _guard = guard;
+            if request.data == "never" {
+                std::future::pending::<()>().await;
+            }
+            Ok::<Bytes, Infallible>(create_payload(0, (4 << 20) + 1))
+        }
+    });
+    let make_calls = async {
+        for request in [b"never", b"large"] {
+            let call = client.call(address, request).unwrap();
+            let dropped = handlers.recv().await.unwrap();
+            drop(call);
+            assert!(
+                tokio::time::timeout(TIMEOUT / 2, dropped)
+                    .await
+                    .unwrap()
+                    .is_err()
+            );
+        }
+        server.shut_down(Duration::from_secs(1)).await;
+    };
+    let (result, ()) = tokio::join!(server.serve(service, 1), make_calls);
+    assert!(matches!(result, Err(SendError::TooLarge { .. })));
+}

@@ -1,0 +1,199 @@
+//! Draining shutdown and rolling restarts.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use tframe::{
+    Config, Delivery, Endpoint, Failure, FailureReason, MemoryNetwork, SendError, block_on,
+};
+use tframe_io::lab;
+
+use crate::support::*;
+
+#[test]
+fn draining_endpoint_refuses_sends_and_finishes_requests() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let call = client.call(address, b"request").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let closure = server.shut_down(TIMEOUT);
+    assert_eq!(
+        server.send(request.get_peer(), b"").unwrap_err(),
+        SendError::Closed
+    );
+    thread::sleep(Duration::from_millis(100));
+    let receipt = server.reply(&request, b"reply").unwrap();
+    assert_eq!(call.wait().unwrap(), "reply");
+    receipt.wait().unwrap();
+    block_on(closure);
+    assert!(server.recv_blocking().is_none());
+    assert_eq!(server.get_status().sum_counter("messages_delivered"), 2);
+}
+
+#[test]
+fn dropping_the_last_handle_resolves_its_futures() {
+    let Pair {
+        client,
+        server: _server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let (receipt, call) = (
+        client.send(address, b"").unwrap(),
+        client.call(address, b"").unwrap(),
+    );
+    drop(client);
+    assert_eq!(receipt.wait().unwrap_err().reason, FailureReason::Closed);
+    assert_eq!(call.wait().unwrap_err().reason, FailureReason::Closed);
+}
+
+/// A server that echoes requests. Its thread returns the number of each message that it received.
+fn start_server(
+    hosts: &Hosts,
+    port: u16,
+    config: &Config,
+) -> (Endpoint, thread::JoinHandle<Vec<u64>>) {
+    let server = hosts.bind(1, port, config);
+    let handle = server.clone();
+    let serve = move || {
+        let mut numbers = Vec::new();
+        while let Some(message) = handle.recv_blocking() {
+            numbers.push(u64::from_le_bytes(message.data[..8].try_into().unwrap()));
+            if message.is_request() {
+                block_on(handle.reply_when_ready(&message, &message.data)).unwrap();
+            }
+        }
+        numbers
+    };
+    (server, thread::spawn(serve))
+}
+
+/// Sends rounds of calls and one-way messages, short and long, and returns the outcome of each.
+fn generate_load(
+    client: &Endpoint,
+    address: SocketAddr,
+    next_number: &AtomicU64,
+    is_stopped: &AtomicBool,
+) -> Vec<(u64, Result<(), Failure>)> {
+    let mut outcomes = Vec::new();
+    while !is_stopped.load(Ordering::Relaxed) {
+        let first_number = next_number.fetch_add(32, Ordering::Relaxed);
+        let round = (first_number..first_number + 32).map(|number| async move {
+            let payload = number
+                .to_le_bytes()
+                .repeat(if number % 31 == 0 { 20_000 } else { 80 });
+            let outcome = async {
+                if number % 2 == 0 {
+                    assert!(client.call(address, &payload[..])?.await? == payload);
+                } else {
+                    client.send(address, &payload[..])?.await?;
+                }
+                Ok(())
+            };
+            (number, outcome.await)
+        });
+        outcomes.extend(block_on(futures_util::future::join_all(round)));
+        if outcomes.last().is_some_and(|(_, outcome)| outcome.is_err()) {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+    outcomes
+}
+
+fn check_rolling_restart(config: &Config) {
+    const PORTS: [u16; 3] = [7000, 7001, 7002];
+    let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
+    let client = hosts.bind(0, 0, config);
+    let (next_number, is_stopped) = (AtomicU64::new(0), AtomicBool::new(false));
+    let wait_for_traffic = |server: &Endpoint| {
+        wait_until("the server has traffic", || {
+            server.get_status().sum_counter("messages_delivered") > 2000
+        });
+    };
+    let mut received = Vec::new();
+    let mut stop_server = |(server, thread): (Endpoint, thread::JoinHandle<Vec<u64>>)| {
+        server.shut_down_blocking(TIMEOUT);
+        received.extend(thread.join().unwrap());
+    };
+    let servers = PORTS.map(|port| start_server(&hosts, port, config));
+    let outcomes: Vec<_> = thread::scope(|scope| {
+        let generators = PORTS.map(|port| {
+            let (client, next_number, is_stopped) = (&client, &next_number, &is_stopped);
+            let address = SocketAddr::new(hosts.addresses[1], port);
+            scope.spawn(move || generate_load(client, address, next_number, is_stopped))
+        });
+        let _stop_on_panic = StopGuard(&is_stopped);
+        let successors = servers.map(|server| {
+            let port = server.0.get_info().address.port();
+            wait_for_traffic(&server.0);
+            stop_server(server);
+            let successor = start_server(&hosts, port, config);
+            wait_for_traffic(&successor.0);
+            successor
+        });
+        // The client drains under load too.
+        client.shut_down_blocking(TIMEOUT);
+        is_stopped.store(true, Ordering::Relaxed);
+        successors.into_iter().for_each(stop_server);
+        generators
+            .into_iter()
+            .flat_map(|generator| generator.join().unwrap())
+            .collect()
+    });
+
+    let unique: HashSet<u64> = received.iter().copied().collect();
+    assert_eq!(
+        unique.len(),
+        received.len(),
+        "a message was delivered twice"
+    );
+    for (number, outcome) in &outcomes {
+        assert!(
+            outcome.is_ok() || outcome.unwrap_err().delivery == Delivery::No,
+            "message {number}: {outcome:?}"
+        );
+        assert_eq!(
+            unique.contains(number),
+            outcome.is_ok(),
+            "message {number}: {outcome:?}"
+        );
+    }
+    println!("{} outcomes, {} delivered", outcomes.len(), received.len());
+}
+
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn rolling_restart_gives_no_unknown_outcome() {
+    if lab::isolate_test() {
+        check_rolling_restart(&Config::default());
+    }
+}
+
+#[test]
+fn rolling_restart_of_several_engines_gives_no_unknown_outcome() {
+    if lab::isolate_test() {
+        check_rolling_restart(&Config {
+            engines: 2,
+            ..Config::default()
+        });
+    }
+}
+
+#[test]
+fn rolling_restart_on_tcp_gives_no_unknown_outcome() {
+    if lab::isolate_test() {
+        check_rolling_restart(&create_tcp_config());
+    }
+}
