@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tframe_proto::{Destination, Payload, SendError};
 use tower_service::Service;
 
@@ -92,26 +92,44 @@ impl Endpoint {
     ///
     /// [`SendError::TooLarge`] if a response exceeded `max_message_bytes`. Its caller times out;
     /// serving continues, and the first such error is returned at the end.
-    pub async fn serve<S>(&self, service: S, concurrency: usize) -> Result<(), SendError>
+    pub async fn serve<S>(&self, mut service: S, concurrency: usize) -> Result<(), SendError>
     where
         S: Service<Received, Error = Infallible>,
         S::Response: Into<Bytes>,
     {
-        let handlers = stream::unfold(service, |mut service| async move {
-            let Ok(()) = poll_fn(|context| service.poll_ready(context)).await;
-            let message = self.recv().await?;
+        let mut handlers = FuturesUnordered::new();
+        let mut result = Ok(());
+        loop {
+            let message = {
+                let ready_service = &mut service;
+                let mut next_message = pin!(async move {
+                    let Ok(()) = poll_fn(move |context| ready_service.poll_ready(context)).await;
+                    self.recv().await
+                });
+                poll_fn(|context| {
+                    while let Poll::Ready(Some(outcome)) = handlers.poll_next_unpin(context) {
+                        result = result.and(outcome);
+                    }
+                    if handlers.len() < concurrency.max(1) {
+                        next_message.as_mut().poll(context)
+                    } else {
+                        Poll::Pending
+                    }
+                })
+                .await
+            };
+            let Some(message) = message else { break };
             let request = message.is_request().then(|| Received {
                 data: Bytes::new(),
                 from: message.from.clone(),
                 ..message
             });
-            let handler = service.call(message);
-            Some((self.reply_with(request, handler), service))
-        });
-        let results = handlers.buffer_unordered(concurrency.max(1));
-        results
-            .fold(Ok(()), |first, result| ready(first.and(result)))
-            .await
+            handlers.push(self.reply_with(request, service.call(message)));
+        }
+        while let Some(outcome) = handlers.next().await {
+            result = result.and(outcome);
+        }
+        result
     }
 
     async fn reply_with<R: Into<Bytes>>(

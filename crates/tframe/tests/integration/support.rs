@@ -80,10 +80,12 @@ pub fn create_payload(seed: usize, length: usize) -> Bytes {
 pub fn spawn_echo_server(server: &Endpoint) -> JoinHandle<usize> {
     let server = server.clone();
     thread::spawn(move || {
-        let requests = std::iter::from_fn(|| server.recv_blocking());
-        requests
-            .map(|request| block_on(server.reply_when_ready(&request, &request.data)).unwrap())
-            .count()
+        let mut request_count = 0;
+        while let Some(request) = server.recv_blocking() {
+            block_on(server.reply_when_ready(&request, &request.data)).unwrap();
+            request_count += 1;
+        }
+        request_count
     })
 }
 
