@@ -2,7 +2,7 @@
 //!
 //! Four shards each hold a part of a sales table. A coordinator sends a query to all of them and
 //! adds up the answers that arrive before its deadline. Everything runs in this process, on
-//! loopback: framed with `CAP_NET_RAW`, and on kernel TCP without it.
+//! loopback: framed if the process has the capabilities for it, and on kernel TCP otherwise.
 
 use std::convert::Infallible;
 use std::error::Error;

@@ -35,8 +35,8 @@ pub enum BindError {
     NotUnicast(SocketAddr),
     /// Framing needs a capability that the process lacks.
     #[error(
-        "framing needs the CAP_NET_RAW capability; grant it with `sudo setcap cap_net_raw+ep PROGRAM` \
-         or `AmbientCapabilities=CAP_NET_RAW`, or set tcp_only = true to use kernel TCP without privileges"
+        "framing needs CAP_NET_RAW and CAP_NET_ADMIN; grant them with \
+         `sudo setcap cap_net_raw,cap_net_admin+ep PROGRAM`, or set tcp_only = true to use kernel TCP without privileges"
     )]
     MissingCapability,
     /// Another socket or endpoint holds the address.

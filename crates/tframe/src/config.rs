@@ -43,7 +43,7 @@ pub struct Config {
     /// The device that carries framed packets.
     pub device: DeviceChoice,
     /// Use kernel TCP alone. It needs no privileges, and gives up the latency target: turn it on
-    /// where `CAP_NET_RAW` is unavailable. See `journal/library-polling.md`.
+    /// where the capabilities for framing are unavailable. See `journal/library-polling.md`.
     pub tcp_only: bool,
     /// Number of engines, one for each core that the transport may use.
     pub engines: usize,

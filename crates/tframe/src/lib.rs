@@ -11,7 +11,7 @@
 //! ```
 //! use tframe::{Config, Endpoint};
 //!
-//! // Framing needs CAP_NET_RAW. Kernel TCP alone needs no privileges.
+//! // Framing needs CAP_NET_RAW and CAP_NET_ADMIN. Kernel TCP alone needs no privileges.
 //! let config = Config { tcp_only: true, ..Config::default() };
 //! let server = Endpoint::bind("127.0.0.1:0", &config)?;
 //! let client = Endpoint::bind("127.0.0.1:0", &config)?;

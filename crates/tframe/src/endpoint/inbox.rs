@@ -1,18 +1,28 @@
 //! The queue of one-way messages and requests that the application has not dequeued.
 //!
-//! The engines bound it: a message counts against their receive limits until it is confirmed.
+//! While it is full, the engines keep further messages under their receive limits and still
+//! report outcomes and replies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use event_listener::IntoNotification;
 use parking_lot::Mutex;
 use tframe_proto::{Message, MessageId, MessageKind, Nanos, PeerId, PeerIdentity};
 
 use super::channel::{Channel, Command};
 use crate::poller::RENEWAL_TIMEOUT_NS;
 use crate::read_clock;
+
+/// The queue is full when the weight of its messages reaches this, and until it falls to half.
+pub(super) const CAPACITY: usize = 16 << 20;
+
+/// Returns how much of [`CAPACITY`] a message takes. At most 4,096 messages fit.
+pub(super) fn get_weight(message: &Message) -> usize {
+    message.data.len().max(CAPACITY / 4096)
+}
 
 /// A one-way message or a request, complete and checked.
 #[derive(Debug)]
@@ -58,10 +68,22 @@ pub(super) enum Dequeued {
 struct State {
     /// Each message with the index of the engine that returned it.
     messages: VecDeque<(usize, Message)>,
+    weight: usize,
+    is_full: bool,
     open_engine_count: usize,
     renewal_deadline: Nanos,
     /// How many messages must arrive before the requeued ones can all be back.
     renewal_count: usize,
+}
+
+impl State {
+    fn subtract_weight(&mut self, weight: usize, channels: &[Arc<Channel>]) {
+        self.weight -= weight;
+        if self.is_full && self.weight <= CAPACITY / 2 {
+            self.is_full = false;
+            channels.iter().for_each(|channel| channel.wake_engine());
+        }
+    }
 }
 
 #[repr(align(128))]
@@ -77,6 +99,8 @@ impl Inbox {
         Self {
             state: Mutex::new(State {
                 messages: VecDeque::new(),
+                weight: 0,
+                is_full: false,
                 open_engine_count: engine_count,
                 renewal_deadline: 0,
                 renewal_count: 0,
@@ -86,16 +110,26 @@ impl Inbox {
         }
     }
 
-    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) {
+    pub(super) fn is_full(&self) -> bool {
+        self.state.lock().is_full
+    }
+
+    /// Appends `messages` and returns whether the queue is full. The engines are woken when it no
+    /// longer is.
+    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) -> bool {
         let count = messages.len();
+        let weight: usize = messages.iter().map(get_weight).sum();
         let mut state = self.state.lock();
+        state.weight += weight;
+        state.is_full |= state.weight >= CAPACITY;
+        let is_full = state.is_full;
         state
             .messages
             .extend(messages.drain(..).map(|message| (engine_index, message)));
         state.renewal_count = state.renewal_count.saturating_sub(count);
         drop(state);
-        use event_listener::IntoNotification;
         self.arrival.notify(count.additional());
+        is_full
     }
 
     /// Returns the first message whose lease is valid, and gives those before it back to their
@@ -103,6 +137,7 @@ impl Inbox {
     pub(super) fn pop(&self, channels: &[Arc<Channel>]) -> Dequeued {
         let mut state = self.state.lock();
         while let Some((engine_index, message)) = state.messages.pop_front() {
+            state.subtract_weight(get_weight(&message), channels);
             let now = read_clock();
             if now >= message.valid_until {
                 if now >= state.renewal_deadline {
@@ -136,8 +171,14 @@ impl Inbox {
     }
 
     /// Discards the messages of a stopped engine, which can no longer confirm them.
-    pub(super) fn close_engine(&self, engine_index: usize) {
+    pub(super) fn close_engine(&self, engine_index: usize, channels: &[Arc<Channel>]) {
         let mut state = self.state.lock();
+        let discarded = state
+            .messages
+            .iter()
+            .filter(|(index, _)| *index == engine_index);
+        let weight = discarded.map(|(_, message)| get_weight(message)).sum();
+        state.subtract_weight(weight, channels);
         state.messages.retain(|(index, _)| *index != engine_index);
         state.open_engine_count -= 1;
         drop(state);

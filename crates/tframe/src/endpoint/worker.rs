@@ -6,6 +6,7 @@ use std::task::Waker;
 use tframe_proto::{Event, Message, MessageId, MessageKind, Nanos, Payload};
 
 use super::channel::{Batch, Body, Command, Operation, Outcome};
+use super::inbox;
 use super::outcome::Failure;
 use super::{PeerChange, Shared};
 use crate::{Poller, read_clock};
@@ -23,6 +24,8 @@ pub(super) struct Worker {
     cancelled: Vec<MessageId>,
     wakers: Vec<Waker>,
     submit_count: u32,
+    /// Whether the engine keeps its messages because the inbox is full.
+    is_paused: bool,
     /// Dropped after `poller`, so that a completed shutdown has released the address.
     _close_guard: CloseGuard,
 }
@@ -43,6 +46,7 @@ impl Worker {
             cancelled: Vec::new(),
             wakers: Vec::new(),
             submit_count: 0,
+            is_paused: false,
         }
     }
 
@@ -126,6 +130,10 @@ impl Worker {
     /// Drains the engine's events. `now` may age meanwhile, because the lease is checked again
     /// when the application dequeues a message.
     fn collect_events(&mut self) {
+        if self.is_paused && !self.shared.inbox.is_full() {
+            self.set_paused(false);
+        }
+        let mut weight = 0;
         let now = read_clock();
         while let Some(event) = self.poller.engine.poll_event_deferred(now) {
             self.poller.record_activity(now);
@@ -134,7 +142,13 @@ impl Worker {
                     MessageKind::Reply { tag } => {
                         self.outcomes.push((tag, Outcome::Replied(message)))
                     }
-                    _ => self.messages.push(message),
+                    _ => {
+                        weight += inbox::get_weight(&message);
+                        self.messages.push(message);
+                        if weight >= inbox::CAPACITY {
+                            self.set_paused(true);
+                        }
+                    }
                 },
                 Event::Confirmed { tag, path } => {
                     self.outcomes.push((tag, Outcome::Confirmed(path)))
@@ -165,9 +179,14 @@ impl Worker {
         if !self.cancelled.is_empty() || now >= self.get_watcher_deadline() {
             self.shared.cancellations.update(&mut self.cancelled);
         }
-        if !self.messages.is_empty() {
-            self.shared.inbox.push(self.index, &mut self.messages);
+        if !self.messages.is_empty() && self.shared.inbox.push(self.index, &mut self.messages) {
+            self.set_paused(true);
         }
+    }
+
+    fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.poller.engine.set_delivery_paused(is_paused);
     }
 }
 
@@ -183,7 +202,9 @@ impl Drop for CloseGuard {
             self.shared.shut_down(0);
         }
         self.shared.channels[self.index].close();
-        self.shared.inbox.close_engine(self.index);
+        self.shared
+            .inbox
+            .close_engine(self.index, &self.shared.channels);
         if self.shared.inbox.is_closed() {
             self.shared.cancellations.close();
             self.shared.peer_changes.close();

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -18,7 +18,7 @@ use super::signal::{self, Signal};
 
 const LISTENER_KEY: u64 = u64::MAX;
 const READY_BATCH_LENGTH: usize = 64;
-const EARLY_ACTION_LIMIT: usize = 1024;
+
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Without streams, only the listener needs the system call, at this interval.
 const LISTENER_INTERVAL_NS: Nanos = 200_000;
@@ -46,8 +46,8 @@ pub(crate) struct Streams {
     engine_index: usize,
     epoll: OwnedFd,
     sockets: FxHashMap<StreamId, TcpStream>,
-    /// Actions on streams that another engine's driver has not handed over yet.
-    early_actions: Vec<(StreamId, Action)>,
+    /// Outgoing streams on which nothing has arrived yet.
+    connecting: FxHashSet<StreamId>,
     ready: Vec<(u64, EventFlags)>,
     buffer: Box<[u8]>,
     next_listener_poll: Nanos,
@@ -73,7 +73,8 @@ impl Streams {
             engine_index,
             epoll,
             sockets: FxHashMap::default(),
-            early_actions: Vec::new(),
+            connecting: FxHashSet::default(),
+
             ready: Vec::with_capacity(READY_BATCH_LENGTH),
             buffer: vec![0; READ_BUFFER_BYTES].into(),
             next_listener_poll: 0,
@@ -129,7 +130,13 @@ impl Streams {
         }
         let is_refused = match socket.read(&mut self.buffer) {
             Ok(0) => false,
-            Ok(length) => return engine.handle_stream_data(now, id, &self.buffer[..length]),
+            Ok(length) => {
+                if self.connecting.remove(&id) {
+                    // After a failure, the limit that was set before the handshake stays.
+                    _ = tframe_io::limit_stream_window(socket);
+                }
+                return engine.handle_stream_data(now, id, &self.buffer[..length]);
+            }
             Err(error)
                 if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
             {
@@ -171,11 +178,15 @@ impl Streams {
             EventFlags::IN,
         ) {
             Ok(()) => _ = self.sockets.insert(id, socket),
-            Err(_) => engine.handle_stream_closed(now, id, false),
+            Err(_) => {
+                self.connecting.remove(&id);
+                engine.handle_stream_closed(now, id, false);
+            }
         }
     }
 
     fn remove_socket(&mut self, id: StreamId) -> Option<TcpStream> {
+        self.connecting.remove(&id);
         let socket = self.sockets.remove(&id)?;
         // Closing is not enough: a forked child may still hold the descriptor.
         _ = epoll::delete(&self.epoll, &socket);
@@ -208,30 +219,30 @@ impl Streams {
         local_port: Option<u16>,
     ) {
         match self.ports.connect_stream(remote, local_port) {
-            Ok(socket) => self.insert_socket(now, engine, id, socket),
+            Ok(socket) => {
+                self.connecting.insert(id);
+                self.insert_socket(now, engine, id, socket);
+            }
             Err(error) => {
                 engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)
             }
         }
     }
 
-    /// Carries out a `Close` or a `Transfer` of stream `id`.
+    /// Carries out a `Close` or a `Transfer` of stream `id`. If the stream is still on its way
+    /// here, the engine repeats the action when it arrives.
     pub(super) fn release(&mut self, id: StreamId, action: Action) {
-        match (self.remove_socket(id), action) {
-            (Some(socket), Action::Transfer { engine, .. }) => {
+        let Some(socket) = self.remove_socket(id) else {
+            return;
+        };
+        match action {
+            Action::Transfer { engine, .. } => {
                 let mailbox = &self.mailboxes[engine];
                 mailbox.streams.lock().push((id, socket));
                 mailbox.signal.raise(signal::STREAM);
             }
-            (Some(socket), Action::Close { reset: true, .. }) => tframe_io::reset_stream(socket),
-            (Some(_), _) => {}
-            (None, action) => {
-                // An entry for a stream that had already ended is never used; evict the oldest.
-                if self.early_actions.len() == EARLY_ACTION_LIMIT {
-                    self.early_actions.remove(0);
-                }
-                self.early_actions.push((id, action));
-            }
+            Action::Close { reset: true, .. } => tframe_io::reset_stream(socket),
+            _ => {}
         }
     }
 
@@ -242,17 +253,7 @@ impl Streams {
         engine.handle_timers(now);
         for (id, socket) in streams {
             self.insert_socket(now, engine, id, socket);
-            match self
-                .early_actions
-                .iter()
-                .position(|(early_id, _)| *early_id == id)
-            {
-                Some(index) => {
-                    let (_, action) = self.early_actions.remove(index);
-                    self.release(id, action);
-                }
-                None => engine.handle_stream_writable(now, id),
-            }
+            engine.handle_stream_writable(now, id);
         }
     }
 }

@@ -277,3 +277,21 @@ async fn dropped_recv_futures_lose_no_message() {
     indices.sort_unstable();
     assert!(indices.into_iter().eq(0..MESSAGE_COUNT));
 }
+
+#[test]
+fn backlog_larger_than_the_hand_off_queue_is_delivered() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let receipts: Vec<_> = (0..8000u16)
+        .map(|index| client.send(address, &index.to_le_bytes()).unwrap())
+        .collect();
+    thread::sleep(LONGER_THAN_LEASE);
+    let received: HashSet<_> = (0..8000)
+        .map(|_| server.recv_timeout(TIMEOUT).unwrap().data)
+        .collect();
+    assert_eq!(received.len(), 8000);
+    assert!(receipts.into_iter().all(|receipt| receipt.wait().is_ok()));
+}

@@ -304,3 +304,21 @@ fn route_changes_are_followed() {
     wait_for_path(&pair.client, PathKind::Framed);
     check_echoes(&pair.client, pair.address, MIXED_LENGTHS);
 }
+
+#[test]
+fn neighbour_changes_are_followed() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
+    let pair = check_traffic(hosts.bind_pair(&Config::default()), PathKind::Framed);
+    hosts.run(1, || {
+        std::fs::write("/proc/sys/net/ipv4/conf/eth0/arp_notify", "1").unwrap();
+        lab::set_hardware_address("eth0", [2, 0, 0, 0, 0, 7]).unwrap();
+    });
+    check_echoes(&pair.client, pair.address, MIXED_LENGTHS);
+    wait_for_path(&pair.client, PathKind::Framed);
+    let sent_bytes = pair.client.get_status().sum_counter("bytes_sent");
+    check_echoes(&pair.client, pair.address, MIXED_LENGTHS);
+    assert!(pair.client.get_status().sum_counter("bytes_sent") > sent_bytes + (4 << 20));
+}
