@@ -1,4 +1,6 @@
 //! Emulator, simulator, workloads and baselines for tframe.
+pub mod bench;
+pub mod emulator;
 pub mod transport;
 
 pub mod rate;

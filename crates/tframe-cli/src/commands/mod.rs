@@ -1,6 +1,9 @@
 //! The subcommands. Each module has an `Args` struct, whose doc comment is the command's help
 //! text, and a `run` function.
 
+mod bench;
+mod bench_host;
+mod demo;
 mod faults;
 mod fleet;
 mod pipe;
@@ -30,6 +33,10 @@ macro_rules! declare_commands {
 }
 
 declare_commands! {
+    Demo => demo,
+    Bench => bench,
+    #[command(hide = true)]
+    BenchHost => bench_host,
     Pipe => pipe,
     Fleet => fleet,
     Rate => rate,

@@ -54,6 +54,26 @@ impl SequenceSet {
         }
         is_new
     }
+
+    fn get_word(&self, index: usize) -> u64 {
+        match index.checked_sub(self.complete_word_count as usize) {
+            Some(index) => self.words.get(index).copied().unwrap_or(0),
+            None => u64::MAX,
+        }
+    }
+
+    /// Adds the numbers of `other` and returns how many were already in the set.
+    fn merge(&mut self, other: &Self) -> u64 {
+        let get_end = |set: &Self| set.complete_word_count as usize + set.words.len();
+        let (mut words, mut common_count) = (VecDeque::new(), 0);
+        for index in 0..get_end(self).max(get_end(other)) {
+            let (own_word, other_word) = (self.get_word(index), other.get_word(index));
+            common_count += u64::from((own_word & other_word).count_ones());
+            words.push_back(own_word | other_word);
+        }
+        (self.complete_word_count, self.words) = (0, words);
+        common_count
+    }
 }
 
 /// Builds one host's payloads, verifies its deliveries, detects duplicates and records both.
@@ -63,6 +83,8 @@ pub struct Application {
     recorder: Recorder,
     buffer: Vec<u8>,
     next_sequences: Vec<u32>,
+    /// The number of applications that share the host.
+    sequence_step: u32,
     reply_count: u64,
     received: Vec<SequenceSet>,
     /// Reply lengths of a trace's unlabelled requests, by envelope and fingerprint.
@@ -80,11 +102,29 @@ impl Application {
             recorder: Recorder::new(host_count, window),
             buffer: Vec::new(),
             next_sequences: vec![0; host_count as usize],
+            sequence_step: 1,
             reply_count: 0,
             received: vec![SequenceSet::default(); host_count as usize],
             expected_requests: FxHashMap::default(),
             unverified: VecDeque::new(),
         }
+    }
+
+    /// Makes this the application of thread `index` among `count` threads of its host, before its
+    /// first message. [`merge`](Self::merge) them after the run.
+    pub fn set_thread(&mut self, index: u32, count: u32) {
+        self.next_sequences.fill(index);
+        self.sequence_step = count;
+        self.reply_count = index.into();
+    }
+
+    /// Adds the records of another thread of the host. A message that both received is a duplicate.
+    pub fn merge(&mut self, other: Application) {
+        let sets = self.received.iter_mut().zip(&other.received);
+        let duplicate_count: u64 = sets.map(|(own, other)| own.merge(other)).sum();
+        self.recorder.merge(other.into_recorder());
+        self.recorder.counts.delivered -= duplicate_count;
+        self.recorder.counts.duplicated += duplicate_count;
     }
 
     pub(super) fn expect_request(&mut self, source: u32, arrival: &Arrival) {
@@ -103,7 +143,7 @@ impl Application {
 
     /// Returns the reply to a request from `destination` that was delivered at `now_ns`.
     pub fn create_reply(&mut self, now_ns: u64, destination: u32, length: u32) -> Outgoing<'_> {
-        self.reply_count += 1;
+        self.reply_count += u64::from(self.sequence_step);
         let arrival = Arrival {
             time_ns: now_ns,
             destination,
@@ -127,7 +167,7 @@ impl Application {
                 sequence: *next_sequence,
                 reply_bytes: arrival.reply_bytes,
             };
-            *next_sequence += 1;
+            *next_sequence += self.sequence_step;
             label.write_message(&envelope, &mut self.buffer)
         } else {
             let content = payload::get_unlabelled_content(&envelope, arrival.index);
@@ -268,5 +308,54 @@ fn get_envelope(source: u32, arrival: &Arrival) -> Envelope {
             0 => Role::OneWay,
             _ => Role::Request,
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_finds_a_duplicate_that_two_threads_received() {
+        let window = Window {
+            start_ns: 0,
+            end_ns: 1,
+        };
+        let create_threads = |host| {
+            [0, 1].map(|index| {
+                let mut application = Application::new(host, 2, window);
+                application.set_thread(index, 2);
+                application
+            })
+        };
+        let (mut senders, mut receivers) = (create_threads(0), create_threads(1));
+        for index in 0..300 {
+            let arrival = Arrival {
+                time_ns: 0,
+                destination: 1,
+                request_bytes: 100,
+                reply_bytes: 0,
+                index,
+            };
+            let message = senders[index as usize % 2].create_message(&arrival);
+            let threads = if index == 7 {
+                0..2
+            } else if index < 200 {
+                0..1
+            } else {
+                1..2
+            };
+            for receiver in &mut receivers[threads] {
+                assert!(
+                    receiver
+                        .receive(1, 0, Role::OneWay, message.body.as_slice())
+                        .is_some()
+                );
+            }
+        }
+        let [mut first, second] = receivers;
+        first.merge(second);
+        let counts = first.into_recorder().counts;
+        assert_eq!((counts.delivered, counts.duplicated), (300, 1));
     }
 }

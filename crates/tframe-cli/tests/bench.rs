@@ -1,0 +1,218 @@
+//! `tframe bench` and `tframe demo` as a user runs them. No test asserts a latency.
+
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+/// A rate and a duration that two busy cores sustain.
+const SMALL_RUN: &str = "--link-gbps 0.1 --duration-ms 400";
+
+/// Each run takes all cores that it finds, so runs take turns.
+fn lock_cores() -> MutexGuard<'static, ()> {
+    static CORES: Mutex<()> = Mutex::new(());
+    CORES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tframe"));
+    command.current_dir(directory);
+    command.args(arguments.split_whitespace());
+    command
+}
+
+fn run_tframe(directory: &Path, arguments: &str) -> Output {
+    let _cores = lock_cores();
+    create_command(directory, arguments).output().unwrap()
+}
+
+fn assert_all_delivered(messages: &Value) {
+    assert!(messages["offered"].as_u64() > Some(0), "{messages}");
+    assert_eq!(messages["delivered"], messages["offered"], "{messages}");
+    for field in ["refused", "failed", "duplicated", "corrupted"] {
+        assert_eq!(messages[field], 0, "{messages}");
+    }
+}
+
+/// Returns the report of a run that delivered every message once and intact.
+fn run_bench(directory: &Path, arguments: &str) -> Value {
+    let output = run_tframe(directory, &format!("bench --json {arguments}"));
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{arguments}: {errors}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["mode"], "wall-clock");
+    assert_all_delivered(&report["messages"]);
+    report
+}
+
+#[test]
+fn every_transport_crosses_the_firewall_and_the_nat() {
+    for transport in ["framed", "tcp", "tcp-tuned", "quic"] {
+        let report = run_bench(
+            ".".as_ref(),
+            &format!("{SMALL_RUN} --transport {transport}"),
+        );
+        assert_eq!(report["transport"], transport);
+        assert!(report["firewall"]["peak_entries"].as_u64() >= Some(4));
+        assert!(report["noise_floor_us"]["p99"].as_f64() > Some(0.0));
+        assert!(report["emulator"]["packets"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn ring_carries_framed_traffic_beside_kernel_bulk_traffic() {
+    let arguments = "--link-gbps 0.1 --duration-ms 600 --attach ring --tcp-share 0.5 --cold";
+    let report = run_bench(".".as_ref(), arguments);
+    assert_eq!(report["attach"], "ring");
+    assert_all_delivered(&report["bulk_tcp"]["messages"]);
+}
+
+#[test]
+fn shards_together_keep_to_the_link_rate() {
+    // Hosts 0 to 2 reach host 3 through two shards. The model never delivers early, so a lower
+    // bound on the completion time holds on any machine.
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--link-gbps 0.2 --workload incast --message-bytes 2000000 --attach ring \
+                     --emulator-threads 3 --emulator-shards 3";
+    let report = run_bench(directory.path(), arguments);
+    let wire_time_us = 3.0 * 2e6 * 8.0 / 200.0;
+    assert!(report["completion_us"].as_f64() > Some(wire_time_us));
+}
+
+#[test]
+fn ring_hosts_fall_back_to_their_kernel_when_framing_is_blocked() {
+    let directory = tempfile::tempdir().unwrap();
+    let network = "[[firewall.rules]]\nmatches = \"framed\"\n";
+    std::fs::write(directory.path().join("network.toml"), network).unwrap();
+    let arguments = format!("{SMALL_RUN} --attach ring --network network.toml --cold");
+    let report = run_bench(directory.path(), &arguments);
+    assert!(report["emulator"]["drops"]["firewall_rule"].as_u64() > Some(0));
+    assert!(report["fallback_sessions"].as_u64() >= Some(4));
+}
+
+#[test]
+fn trace_is_replayed_and_captured() {
+    let directory = tempfile::tempdir().unwrap();
+    let trace = "time_ns,source,destination,request_bytes,reply_bytes\n\
+                 0,0,2,0,0\n1000,2,0,1,7\n2000,1,0,700,300000\n9000,0,1,200000,0\n";
+    std::fs::write(directory.path().join("trace.csv"), trace).unwrap();
+    let arguments = "--hosts 3 --link-gbps 1 --trace trace.csv --pcap host.pcap";
+    let report = run_bench(directory.path(), arguments);
+    assert_eq!(report["messages"]["delivered"], 6);
+    let capture = std::fs::read(directory.path().join("host.pcap")).unwrap();
+    let nanosecond_magic: u32 = 0xa1b2_3c4d;
+    let magic = capture.first_chunk::<4>().unwrap();
+    assert!(
+        [
+            nanosecond_magic.to_le_bytes(),
+            nanosecond_magic.to_be_bytes()
+        ]
+        .contains(magic)
+    );
+    assert!(capture.len() > 500_000, "{} bytes", capture.len());
+}
+
+#[test]
+fn incast_has_more_hosts_than_cores() {
+    let arguments = "--hosts 41 --link-gbps 1 --workload incast --message-bytes 65536";
+    assert_eq!(
+        run_bench(".".as_ref(), arguments)["messages"]["offered"],
+        40
+    );
+}
+
+#[test]
+fn invalid_options_name_the_cause() {
+    for (arguments, expected) in [
+        ("--hosts 2000", "tframe sim"),
+        ("--tcp-share 1", "below 1"),
+        ("--pcap host.pcap --pcap-host 4", "0 to 3"),
+        ("--pcap missing/host.pcap", "missing/host.pcap"),
+        ("--trace missing.csv", "missing.csv"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let output = run_tframe(directory.path(), &format!("bench {SMALL_RUN} {arguments}"));
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success(), "{arguments}");
+        assert!(errors.contains(expected), "{arguments}: {errors}");
+    }
+}
+
+#[test]
+fn demo_prints_a_row_for_each_transport() {
+    let output = run_tframe(".".as_ref(), &format!("demo {SMALL_RUN}"));
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    for transport in ["framed ", "tcp ", "tcp-tuned "] {
+        let row = text.lines().find(|line| line.starts_with(transport));
+        let words: Vec<_> = row.expect(&text).split_whitespace().collect();
+        let [.., delivered, "of", offered] = words[..] else {
+            panic!("{text}");
+        };
+        assert_eq!(delivered, offered, "{text}");
+    }
+}
+
+fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "timeout: {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns the parent of a process that exists and is not a zombie.
+fn read_live_parent(process: i32) -> Option<u32> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    let mut fields = status.rsplit_once(')')?.1.split_whitespace();
+    fields.next().filter(|&state| state != "Z")?;
+    fields.next()?.parse().ok()
+}
+
+/// Starts a long run and returns it with its four host processes.
+fn start_hosts(subcommand: &str) -> (Child, Vec<i32>) {
+    let arguments = format!("{subcommand} --link-gbps 0.05 --duration-ms 3000");
+    let mut command = create_command(".".as_ref(), &arguments);
+    let child = (command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()).unwrap();
+    let mut hosts = Vec::new();
+    wait_until("four host processes start", || {
+        hosts = (std::fs::read_dir("/proc").unwrap())
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .filter(|&process| read_live_parent(process) == Some(child.id()))
+            .collect();
+        hosts.len() == 4
+    });
+    (child, hosts)
+}
+
+fn wait_for_exit(hosts: &[i32]) {
+    wait_until("the host processes end", || {
+        hosts.iter().all(|&host| read_live_parent(host).is_none())
+    });
+}
+
+#[test]
+fn signal_to_the_coordinator_leaves_no_process() {
+    let _cores = lock_cores();
+    for signal in [Signal::INT, Signal::KILL] {
+        let (mut child, hosts) = start_hosts("demo");
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        assert!(!child.wait().unwrap().success());
+        wait_for_exit(&hosts);
+    }
+}
+
+#[test]
+fn crashed_host_is_reported_and_the_others_end() {
+    let _cores = lock_cores();
+    let (child, hosts) = start_hosts("bench");
+    kill_process(Pid::from_raw(hosts[2]).unwrap(), Signal::KILL).unwrap();
+    let output = child.wait_with_output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(errors.contains("ended early"), "{errors}");
+    wait_for_exit(&hosts);
+}

@@ -1,0 +1,106 @@
+//! A host process: a load loop for each core and kind of traffic, and a thread that takes commands.
+
+use std::collections::BTreeMap;
+use std::io::{stdin, stdout};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use anyhow::{Context, Result};
+use tframe_fabric::Network;
+
+use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
+use super::load::{LoadLoop, LoopResponse, LoopResult};
+
+struct LoopHandle {
+    traffic_index: usize,
+    commands: Sender<Command>,
+    responses: Receiver<Result<LoopResponse>>,
+}
+
+/// Runs one host of a benchmark, controlled through standard input and output.
+pub fn run_host() -> Result<()> {
+    let config: HostConfig = (read_line(&mut stdin().lock())?)
+        .context("expected a host configuration on standard input; run `tframe bench` instead")?;
+    serve_commands(&config).or_else(|error| {
+        let response = Response::Error(format!("{error:#}"));
+        write_line(&mut stdout().lock(), &response)
+    })
+}
+
+fn serve_commands(config: &HostConfig) -> Result<()> {
+    let loops = spawn_load_loops(config)?;
+    loop {
+        write_line(&mut stdout().lock(), &combine_responses(&loops)?)?;
+        let Some(command) = read_line::<Command>(&mut stdin().lock())? else {
+            return Ok(());
+        };
+        for handle in &loops {
+            // A loop that has failed has left its error in the response channel.
+            let _ = handle.commands.send(command);
+        }
+    }
+}
+
+fn spawn_load_loops(config: &HostConfig) -> Result<Vec<LoopHandle>> {
+    // The default slack of 50 µs would delay the sends of a loop that sleeps. Threads inherit it.
+    rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+    let network = Network::new(config.network.clone(), config.host_count as usize)?;
+    let mut handles = Vec::new();
+    for (traffic_index, traffic) in config.traffic.iter().enumerate() {
+        for load_loop in LoadLoop::open_all(config.host, &network, traffic, config.ring.clone())? {
+            let (commands, command_receiver) = mpsc::channel();
+            let (response_sender, responses) = mpsc::channel();
+            let name = format!("host-{}.{}", config.host, handles.len());
+            thread::Builder::new().name(name).spawn(move || {
+                if let Err(error) = load_loop.run(&command_receiver, &response_sender) {
+                    let _ = response_sender.send(Err(error));
+                }
+            })?;
+            handles.push(LoopHandle {
+                traffic_index,
+                commands,
+                responses,
+            });
+        }
+    }
+    Ok(handles)
+}
+
+/// Waits for one response from each loop.
+fn combine_responses(loops: &[LoopHandle]) -> Result<Response> {
+    let mut progress = Vec::new();
+    let mut results: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for handle in loops {
+        match handle.responses.recv().context("a load loop panicked")?? {
+            LoopResponse::Progress(part) => progress.push(part),
+            LoopResponse::Finished(part) => {
+                results.entry(handle.traffic_index).or_default().push(*part);
+            }
+        }
+    }
+    Ok(if results.is_empty() {
+        Response::Progress(progress.into_iter().sum())
+    } else {
+        Response::Finished(results.into_values().map(combine_cores).collect())
+    })
+}
+
+fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
+    let count_messages = |core: &mut LoopResult| {
+        let counts = core.application.get_recorder().counts;
+        counts.offered + counts.delivered
+    };
+    let core_message_counts = cores.iter_mut().map(count_messages).collect();
+    let stats = cores.iter().map(|core| core.stats).collect();
+    let mut total = cores.remove(0);
+    for core in cores {
+        total.application.merge(core.application);
+        total.send_lateness.merge(&core.send_lateness);
+    }
+    HostResult {
+        recorder: total.application.into_recorder(),
+        stats,
+        core_message_counts,
+        send_lateness: total.send_lateness,
+    }
+}

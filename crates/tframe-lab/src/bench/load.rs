@@ -1,0 +1,256 @@
+//! The open-loop load generator of one core of a host.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tframe_fabric::Network;
+use tframe_io::get_time;
+
+use super::control::{Command, Progress};
+use super::owners::OwnerSnapshots;
+use super::traffic::Traffic;
+use crate::report::{Distribution, Window};
+use crate::transport::{
+    Event, MessageKind, Transport, TransportConfig, TransportStats, open_transports,
+};
+use crate::workload::{Application, Arrival, Role, Schedule};
+
+/// Most scheduled messages sent between two polls, so that a host that is late still receives.
+const SEND_BATCH: usize = 64;
+/// Bytes of a long message verified between two polls.
+const VERIFY_BYTES: usize = 16 << 10;
+/// Longest sleep, which bounds the time until a command is seen.
+const MAX_SLEEP: Duration = Duration::from_millis(50);
+/// One in this many messages is a sample of the send lateness.
+const LATENESS_SAMPLE_INTERVAL: u64 = 8;
+
+pub(super) enum LoopResponse {
+    Progress(Progress),
+    Finished(Box<LoopResult>),
+}
+
+pub(super) struct LoopResult {
+    pub application: Application,
+    pub stats: TransportStats,
+    pub send_lateness: Distribution,
+}
+
+pub(super) struct LoadLoop {
+    host: u32,
+    core: usize,
+    core_count: usize,
+    owners: Arc<OwnerSnapshots>,
+    transport: Box<dyn Transport>,
+    /// The address of each host as this host reaches it.
+    addresses: Vec<SocketAddr>,
+    /// This core's share of the hosts that the host exchanges messages with.
+    peers: Vec<u32>,
+    schedule: Schedule,
+    application: Application,
+    window: Window,
+    busy_poll: bool,
+    /// The machine's clock at time 0, once known.
+    origin_ns: Option<u64>,
+    events: Vec<Event>,
+    send_lateness: Distribution,
+}
+
+impl LoadLoop {
+    /// Binds the host's transport and returns a loop for each of its cores.
+    pub fn open_all(
+        host: u32,
+        network: &Network,
+        traffic: &Traffic,
+        ring: Option<PathBuf>,
+    ) -> Result<Vec<Self>> {
+        let (index, port) = (host as usize, traffic.port);
+        let last_host = traffic.host_count as usize - 1;
+        let address = SocketAddr::from((network.get_host_address(index), port));
+        let mut config = TransportConfig::new(traffic.transport, address);
+        config.host_index = host;
+        config.core_count = traffic.core_count;
+        config.ring = ring;
+        config.advertised_address = network.get_forwarded_address(index, port).map(Into::into);
+        config.link_bits_per_second = Some((network.get_config().link_gbps * 1e9) as u64);
+        config.round_trip = (config.round_trip)
+            .max(2 * Duration::from_nanos(network.get_idle_time_ns(0, last_host, 1000)));
+        config.timeout = traffic.timeout;
+        let workload = traffic.create_workload()?;
+        let peers: Vec<_> = (0..traffic.host_count)
+            .filter(|&peer| workload.has_pair(host, peer))
+            .collect();
+        let owners = Arc::new(OwnerSnapshots::new(traffic.window.end_ns));
+        let core_count = traffic.core_count;
+        let create_loop = |(core, transport)| {
+            let mut application = workload.create_application(host, traffic.window);
+            application.set_thread(core as u32, core_count as u32);
+            Self {
+                host,
+                core,
+                core_count,
+                owners: owners.clone(),
+                transport,
+                addresses: (0..=last_host)
+                    .map(|peer| network.get_peer_address(index, peer, port).into())
+                    .collect(),
+                peers: (peers.iter().copied())
+                    .filter(|&peer| peer as usize % core_count == core)
+                    .collect(),
+                schedule: workload.create_schedule(host),
+                application,
+                window: traffic.window,
+                busy_poll: traffic.busy_poll,
+                origin_ns: None,
+                events: Vec::new(),
+                send_lateness: Distribution::default(),
+            }
+        };
+        let transports = open_transports(&config)?.into_iter();
+        Ok(transports.enumerate().map(create_loop).collect())
+    }
+
+    /// Answers once at the start and once for each command, until `Stop`.
+    pub fn run(
+        mut self,
+        commands: &Receiver<Command>,
+        responses: &Sender<Result<LoopResponse>>,
+    ) -> Result<()> {
+        let respond = |response| {
+            responses
+                .send(Ok(response))
+                .ok()
+                .context("the host has ended")
+        };
+        respond(LoopResponse::Progress(self.get_progress()))?;
+        loop {
+            self.run_iteration()?;
+            match commands.try_recv() {
+                Err(_) => continue,
+                Ok(Command::Connect) => self.connect_peers()?,
+                Ok(Command::Start { origin_ns }) => self.origin_ns = Some(origin_ns),
+                Ok(Command::GetProgress) => {}
+                Ok(Command::Stop) => break,
+            }
+            respond(LoopResponse::Progress(self.get_progress()))?;
+        }
+        respond(LoopResponse::Finished(Box::new(LoopResult {
+            application: self.application,
+            stats: self.transport.get_stats(),
+            send_lateness: self.send_lateness,
+        })))?;
+        // Closing the transport now would show up as failures on hosts that have not stopped yet.
+        let _ = commands.recv();
+        Ok(())
+    }
+
+    fn connect_peers(&mut self) -> Result<()> {
+        for &peer in self.peers.iter().filter(|&&peer| peer > self.host) {
+            (self.transport.connect(self.addresses[peer as usize]))
+                .with_context(|| format!("cannot connect to host {peer}"))?;
+        }
+        Ok(())
+    }
+
+    fn get_progress(&mut self) -> Progress {
+        let counts = self.application.get_recorder().counts;
+        let connected_peers = match self.origin_ns {
+            None => self.transport.get_stats().connected_peers,
+            Some(_) => 0,
+        };
+        Progress {
+            expected_peers: self.peers.len() as u64,
+            connected_peers: connected_peers as u64,
+            active_schedules: self.schedule.get_next_time().is_some().into(),
+            offered: counts.offered,
+            resolved: counts.delivered + counts.corrupted + counts.refused + counts.failed,
+        }
+    }
+
+    fn run_iteration(&mut self) -> Result<()> {
+        self.transport.poll(&mut self.events)?;
+        let has_events = !self.events.is_empty();
+        let clock_ns = get_time();
+        if let Some(now_ns) = (self.origin_ns).and_then(|origin| clock_ns.checked_sub(origin)) {
+            self.handle_events(now_ns);
+            self.send_due_messages(now_ns);
+        }
+        self.transport.flush()?;
+        let is_verifying = self.application.verify_pending(VERIFY_BYTES);
+        if !(self.busy_poll || has_events || is_verifying) {
+            let next_send = self.origin_ns.zip(self.schedule.get_next_time());
+            let timeout = next_send.map_or(MAX_SLEEP, |(origin_ns, time_ns)| {
+                Duration::from_nanos((origin_ns + time_ns).saturating_sub(get_time()))
+            });
+            if !timeout.is_zero() {
+                self.transport.wait(timeout.min(MAX_SLEEP))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_due_messages(&mut self, now_ns: u64) {
+        for _ in 0..SEND_BATCH {
+            let Some(arrival) = self.schedule.pop_due(now_ns) else {
+                return;
+            };
+            if self.core_count > 1 && self.get_owner(&arrival) != self.core {
+                continue;
+            }
+            if arrival.index % LATENESS_SAMPLE_INTERVAL == 0
+                && arrival.time_ns >= self.window.start_ns
+            {
+                self.send_lateness.record(now_ns - arrival.time_ns);
+            }
+            let message = self.application.create_message(&arrival);
+            let address = self.addresses[message.destination as usize];
+            let payload = message.body.as_payload();
+            let result = match message.role {
+                Role::Request => self.transport.call(address, payload, arrival.index),
+                _ => self.transport.send(address, payload, arrival.index),
+            };
+            if result.is_err() {
+                self.application.record_refusal();
+            }
+        }
+    }
+
+    fn get_owner(&mut self, arrival: &Arrival) -> usize {
+        let list_owners = || {
+            let get_owner = |(peer, &address)| {
+                (self.transport.get_owner(address)).unwrap_or(peer % self.core_count)
+            };
+            self.addresses.iter().enumerate().map(get_owner).collect()
+        };
+        self.owners.get_owners(arrival.time_ns, list_owners)[arrival.destination as usize]
+    }
+
+    fn handle_events(&mut self, now_ns: u64) {
+        for event in self.events.drain(..) {
+            let (source, kind, data) = match event {
+                Event::Message { source, kind, data } => (source, kind, data),
+                Event::Confirmed { .. } => continue,
+                Event::Failed { .. } => {
+                    self.application.record_failure();
+                    continue;
+                }
+            };
+            let role = match kind {
+                MessageKind::OneWay => Role::OneWay,
+                MessageKind::Request(_) => Role::Request,
+                MessageKind::Reply { .. } => Role::Reply,
+            };
+            if let Some(received) = self.application.receive_shared(now_ns, source, role, data)
+                && let MessageKind::Request(request) = kind
+            {
+                let reply = (self.application).create_reply(now_ns, source, received.reply_bytes);
+                if (self.transport.reply(request, reply.body.as_payload(), 0)).is_err() {
+                    self.application.record_refusal();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Wall-clock measurements: one process per host, with the [emulator](crate::emulator) between them.
+
+mod control;
+mod demo;
+mod host;
+mod load;
+mod noise;
+mod owners;
+mod plan;
+mod report;
+mod traffic;
+
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tframe_fabric::Network;
+
+use crate::emulator::{Attachment, Emulator, EmulatorConfig, ThreadLayout};
+use crate::report::RunOptions;
+use crate::transport::TransportKind;
+use control::{Command, HostConfig, HostProcesses, Progress};
+pub use demo::{DemoOptions, run_demo};
+pub use host::run_host;
+pub use report::{BenchReport, BulkSummary, EmulatorSummary, Quantiles};
+use traffic::Traffic;
+
+/// Most host processes. Each takes a namespace and about 10 MB.
+const MAX_HOSTS: u32 = 1024;
+/// Time to open the flows. A network that blocks them is measured as it is.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The noise floor is measured for a tenth of the run's duration, within these limits.
+const NOISE_DURATIONS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const DRAIN_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Options of `tframe bench`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchOptions {
+    /// The network and the traffic.
+    #[command(flatten)]
+    pub run: RunOptions,
+    /// Protocol under test
+    #[arg(long, value_enum, default_value = "framed")]
+    pub transport: TransportKind,
+    /// How framed hosts reach the emulator; the other transports always use the kernel
+    #[arg(long, value_enum, default_value_t)]
+    pub attach: Attachment,
+    /// Fraction of the load that competing kernel TCP bulk traffic takes, between 0 and 1
+    #[arg(long, value_name = "F", value_parser = parse_share)]
+    pub tcp_share: Option<f64>,
+    /// Transport threads of each host [default: one per 10 Gb/s, as far as there are cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=8))]
+    pub cores: Option<u16>,
+    /// Emulator threads [default: as many as are useful and have a core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub emulator_threads: Option<u16>,
+    /// How many of them run the network model [default: one per 25 Gb/s of rings]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub emulator_shards: Option<u16>,
+    /// Write what one host sends and receives to a pcap file
+    #[arg(long, value_name = "FILE")]
+    pub pcap: Option<PathBuf>,
+    /// The host to capture
+    #[arg(long, value_name = "HOST", default_value_t = 0, requires = "pcap")]
+    pub pcap_host: u32,
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    (text.parse().ok())
+        .filter(|&share| 0.0 < share && share < 1.0)
+        .ok_or("expected a fraction above 0 and below 1, such as 0.5")
+}
+
+impl BenchOptions {
+    /// Returns the defaults for `transport` on the given network and traffic.
+    pub fn new(run: RunOptions, transport: TransportKind) -> Self {
+        Self {
+            run,
+            transport,
+            attach: Attachment::default(),
+            tcp_share: None,
+            cores: None,
+            emulator_threads: None,
+            emulator_shards: None,
+            pcap: None,
+            pcap_host: 0,
+        }
+    }
+}
+
+/// A validated run.
+pub struct Bench {
+    options: BenchOptions,
+    network: Network,
+    /// The traffic under test comes first.
+    traffic: Vec<Traffic>,
+    layout: ThreadLayout,
+}
+
+fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl Bench {
+    /// Checks the options, reads their files, and divides the cores among hosts and emulator.
+    pub fn new(options: BenchOptions) -> Result<Self> {
+        let hosts = options.run.hosts;
+        ensure!(
+            hosts <= MAX_HOSTS,
+            "--hosts {hosts} exceeds the limit of {MAX_HOSTS} processes; use `tframe sim`"
+        );
+        ensure!(
+            options.pcap_host < hosts,
+            "--pcap-host {} does not exist; the hosts are 0 to {}",
+            options.pcap_host,
+            hosts - 1
+        );
+        let network = Network::new(options.run.create_network_config()?, hosts as usize)?;
+        let mut traffic = Traffic::create_all(&options, network.get_config().link_gbps)?;
+        let plan = plan::plan_threads(&options, &network, count_cores())?;
+        traffic[0].busy_poll = plan.busy_poll;
+        traffic[0].core_count = plan.counts.queues;
+        Ok(Self {
+            layout: ThreadLayout::new(&network, plan.attachment, plan.counts, plan.busy_poll),
+            options,
+            network,
+            traffic,
+        })
+    }
+
+    /// Runs the traffic and shows its progress on a terminal. The process needs the capabilities
+    /// that [`tframe_io::lab::acquire_privileges`] provides, and its executable must pass the
+    /// subcommand `bench-host` to [`run_host`].
+    pub fn run(&self) -> Result<BenchReport> {
+        let main = &self.traffic[0];
+        let duration = Duration::from_nanos(main.window.end_ns);
+        let template = "{prefix:10} [{bar:30}] {msg}";
+        let bar = ProgressBar::new(duration.as_millis() as u64)
+            .with_style(ProgressStyle::with_template(template)?.progress_chars("=> "))
+            .with_prefix(main.transport.as_str())
+            .with_finish(indicatif::ProgressFinish::AndClear);
+
+        bar.set_message("measuring the noise floor");
+        let noise_duration = (duration / 10).clamp(NOISE_DURATIONS.0, NOISE_DURATIONS.1);
+        let noise = noise::measure_noise_floor(&self.layout, main.busy_poll, noise_duration)?;
+
+        bar.set_message("starting the hosts");
+        let emulator = Emulator::start(EmulatorConfig {
+            network: self.network.clone(),
+            seed: self.options.run.seed,
+            layout: self.layout.clone(),
+            capture: (self.options.pcap.clone())
+                .map(|path| (path, self.options.pcap_host as usize)),
+        })?;
+        let mut hosts = self.start_hosts(&emulator)?;
+        if !self.options.run.cold {
+            bar.set_message("opening flows");
+            open_flows(&mut hosts)?;
+        }
+
+        // Every host must see the command before time 0, also when many share a core.
+        let lead_time = Duration::from_millis(20 + u64::from(self.options.run.hosts) / 4);
+        let end = Instant::now() + lead_time + duration;
+        let origin_ns = tframe_io::get_time() + lead_time.as_nanos() as u64;
+        emulator.set_origin(origin_ns, main.window);
+        hosts.execute(Command::Start { origin_ns })?;
+        bar.set_message("sending");
+        while let Some(remaining) = end.checked_duration_since(Instant::now())
+            && !emulator.has_failed()
+        {
+            bar.set_position(duration.saturating_sub(remaining).as_millis() as u64);
+            thread::sleep(remaining.min(PROGRESS_INTERVAL));
+        }
+
+        bar.set_position(duration.as_millis() as u64);
+        bar.set_message("draining");
+        drain_traffic(&mut hosts, &emulator, main.timeout)?;
+        let results = hosts.stop()?;
+        let interface = emulator.get_interface_kind();
+        report::create_report(self, results, &emulator.stop()?, interface, &noise)
+    }
+
+    fn start_hosts(&self, emulator: &Emulator) -> Result<HostProcesses> {
+        let mut hosts = HostProcesses::default();
+        let mut config = HostConfig {
+            host: 0,
+            host_count: self.options.run.hosts,
+            network: self.network.get_config().clone(),
+            ring: None,
+            traffic: self.traffic.clone(),
+        };
+        for host in 0..self.layout.host_count {
+            config.host = host as u32;
+            config.ring = emulator.get_ring_path(host);
+            hosts.spawn(emulator.get_namespace(host), &config)?;
+        }
+        hosts.read_progress()?;
+        Ok(hosts)
+    }
+}
+
+fn open_flows(hosts: &mut HostProcesses) -> Result<()> {
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let mut progress = hosts.execute(Command::Connect)?;
+    while progress.connected_peers < progress.expected_peers {
+        if Instant::now() > deadline {
+            bail!(
+                "{} pairs of hosts have no flow after {CONNECT_TIMEOUT:?}; if the network is meant \
+                 to block them, add --cold",
+                (progress.expected_peers - progress.connected_peers).div_ceil(2)
+            );
+        }
+        thread::sleep(Duration::from_millis(10));
+        progress = hosts.execute(Command::GetProgress)?;
+    }
+    Ok(())
+}
+
+/// Waits until every message has an outcome, or for `timeout`.
+fn drain_traffic(hosts: &mut HostProcesses, emulator: &Emulator, timeout: Duration) -> Result<()> {
+    let deadline = Instant::now() + timeout + PROGRESS_INTERVAL;
+    let mut previous: Option<Progress> = None;
+    while Instant::now() < deadline && !emulator.has_failed() {
+        thread::sleep(DRAIN_INTERVAL);
+        let progress = hosts.execute(Command::GetProgress)?;
+        // The hosts answer at different times, so only two equal sums are a consistent snapshot.
+        if previous.replace(progress) == Some(progress)
+            && progress.active_schedules == 0
+            && progress.resolved >= progress.offered
+        {
+            break;
+        }
+    }
+    Ok(())
+}

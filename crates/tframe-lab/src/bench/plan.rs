@@ -1,0 +1,82 @@
+//! The division of the machine's cores among hosts and emulator.
+
+use anyhow::{Result, ensure};
+use tframe_fabric::Network;
+
+use super::BenchOptions;
+use crate::emulator::{Attachment, ThreadCounts, ThreadLayout};
+use crate::transport::TransportKind;
+
+/// Link rate that one transport core serves under `lanmark`.
+const GBPS_PER_HOST_CORE: f64 = 10.0;
+const MAX_DEFAULT_HOST_CORES: usize = 4;
+/// Sum of the ring-attached links' rates that one shard serves.
+const GBPS_PER_SHARD: f64 = 25.0;
+const MAX_THREADS: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub attachment: Attachment,
+    /// `queues` is also the number of transport threads of each host.
+    pub counts: ThreadCounts,
+    /// Whether every thread has a core, so that all can poll.
+    pub busy_poll: bool,
+}
+
+/// Fills in the thread counts that `options` leaves open.
+pub(super) fn plan_threads(
+    options: &BenchOptions,
+    network: &Network,
+    core_count: usize,
+) -> Result<Plan> {
+    let (host_count, link_gbps) = (network.get_host_count(), network.get_config().link_gbps);
+    let attachment = match options.transport {
+        TransportKind::Framed => options.attach,
+        _ => Attachment::Tap,
+    };
+    // The hosts get at most two thirds of the cores, and no core without a peer to own.
+    let default_host_cores = ((link_gbps / GBPS_PER_HOST_CORE).ceil() as usize)
+        .min(2 * core_count / 3 / host_count)
+        .clamp(1, MAX_DEFAULT_HOST_CORES.min(host_count - 1));
+    let host_cores = options.cores.map_or(default_host_cores, usize::from);
+
+    let max_shards = ThreadLayout::get_max_shard_count(network);
+    let useful_shards = match (options.emulator_shards, attachment) {
+        (Some(shards), _) => shards.into(),
+        (None, Attachment::Tap) => 1,
+        (None, Attachment::Ring) => {
+            ((host_count as f64 * link_gbps / GBPS_PER_SHARD).ceil() as usize).min(max_shards)
+        }
+    };
+    // A writer for each host and a reader for every two.
+    let useful_port_threads = match attachment == Attachment::Tap || options.tcp_share.is_some() {
+        true => host_count + host_count.div_ceil(2),
+        false => 0,
+    };
+
+    // The loops of the bulk traffic sleep, and leave the work to the writers.
+    let spare_cores = core_count.saturating_sub(host_count * host_cores);
+    let available_cores = match spare_cores {
+        0 => (core_count / 3).max(1),
+        _ => spare_cores,
+    };
+    let min_threads = options.emulator_shards.map_or(1, usize::from);
+    let default_threads = (useful_shards + useful_port_threads)
+        .min(available_cores)
+        .clamp(min_threads, MAX_THREADS);
+    let threads = (options.emulator_threads).map_or(default_threads, usize::from);
+    ensure!(
+        min_threads <= threads.min(max_shards),
+        "--emulator-shards {min_threads} is too many: this network divides into at most \
+         {max_shards} and the emulator has {threads} threads; lower it"
+    );
+    Ok(Plan {
+        attachment,
+        counts: ThreadCounts {
+            threads,
+            shards: useful_shards.min(threads),
+            queues: host_cores,
+        },
+        busy_poll: threads <= spare_cores,
+    })
+}

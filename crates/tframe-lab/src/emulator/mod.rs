@@ -1,0 +1,233 @@
+//! The network models in wall-clock time, between real network namespaces.
+//!
+//! Each host has a namespace with a [`KernelPort`], and optionally a shared-memory ring for its
+//! framed packets. Threads take three roles. A *shard* runs the network model for a set of flows and
+//! serves their rings. *Readers* and *writers* make the system calls on kernel ports, which cost
+//! many times as much as the model. See [`ThreadLayout`].
+
+mod capture;
+mod channel;
+mod ingress;
+mod kernel;
+mod layout;
+mod link_work;
+mod ring;
+mod shard;
+mod worker;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+use tframe_fabric::{Network, Stats};
+use tframe_io::lab::Namespace;
+use tframe_io::ring::RingLink;
+
+use crate::report::{Distribution, Window};
+use capture::Capture;
+pub use ingress::Transmission;
+pub use kernel::{KernelPort, KernelReader, KernelWriter};
+pub use layout::{ThreadCounts, ThreadLayout};
+use link_work::LinkWorkTable;
+use worker::Worker;
+
+/// How hosts exchange framed packets with the emulator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Attachment {
+    /// A TAP interface with segmentation and checksum offload
+    #[default]
+    Tap,
+    /// A shared-memory ring for framed packets, beside the TAP interface for the kernel's
+    Ring,
+}
+
+/// Settings of an [`Emulator`].
+#[derive(Clone, Debug)]
+pub struct EmulatorConfig {
+    /// The network to emulate.
+    pub network: Network,
+    /// Seed of the models' random choices.
+    pub seed: u64,
+    /// The threads and the attachment.
+    pub layout: ThreadLayout,
+    /// A pcap file, and the host whose packets are written to it.
+    pub capture: Option<(PathBuf, usize)>,
+}
+
+/// What the emulator counted.
+#[derive(Clone, Debug, Default)]
+pub struct EmulatorResult {
+    /// Counters of the models over the whole run.
+    pub stats: Stats,
+    /// Packets that the emulator or a host's interface dropped because the emulator was behind.
+    pub overload_drops: u64,
+    /// For each packet read in the measured interval, the time since its queue was last empty.
+    /// It is an upper bound of the time that the packet waited.
+    pub read_delay: Distribution,
+    /// For each packet delivered in the measured interval, the time since it was due.
+    pub delivery_lateness: Distribution,
+    /// The busiest thread's share of the measured interval in iterations that moved packets.
+    pub busiest_thread_load: f64,
+}
+
+impl EmulatorResult {
+    fn merge(&mut self, other: &Self) {
+        self.stats.merge(&other.stats);
+        self.overload_drops += other.overload_drops;
+        self.read_delay.merge(&other.read_delay);
+        self.delivery_lateness.merge(&other.delivery_lateness);
+        self.busiest_thread_load = self.busiest_thread_load.max(other.busiest_thread_load);
+    }
+}
+
+/// Time 0 and the measured interval, in model time.
+struct Timeline {
+    origin_ns: u64,
+    measured: Range<u64>,
+}
+
+/// The state that all threads share.
+struct Shared {
+    network: Network,
+    layout: ThreadLayout,
+    /// The machine's clock at model time 0.
+    epoch_ns: u64,
+    timeline: OnceLock<Timeline>,
+    is_stopping: AtomicBool,
+    link_work: LinkWorkTable,
+    capture: Option<(usize, Mutex<Capture>)>,
+}
+
+impl Shared {
+    fn get_time(&self) -> u64 {
+        tframe_io::get_time() - self.epoch_ns
+    }
+
+    fn is_measured(&self, time_ns: u64) -> bool {
+        (self.timeline.get()).is_some_and(|timeline| timeline.measured.contains(&time_ns))
+    }
+}
+
+/// A running network. Dropping it stops the threads; the namespaces vanish with their last process.
+pub struct Emulator {
+    shared: Arc<Shared>,
+    namespaces: Vec<Namespace>,
+    rings: Vec<RingLink>,
+    interface_kind: &'static str,
+    threads: Vec<JoinHandle<Result<EmulatorResult>>>,
+}
+
+impl Emulator {
+    /// Creates the hosts' namespaces and starts to forward packets. The process needs the
+    /// capabilities that [`tframe_io::lab::acquire_privileges`] provides.
+    pub fn start(config: EmulatorConfig) -> Result<Self> {
+        let EmulatorConfig {
+            network, layout, ..
+        } = &config;
+        // Each host takes about a dozen descriptors.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let current = maximum;
+        setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+
+        let (mut namespaces, mut ports, mut rings) = (Vec::new(), Vec::new(), Vec::new());
+        for host in 0..network.get_host_count() {
+            let namespace = Namespace::create()?;
+            let port = (namespace.run(|| KernelPort::create(network, host, layout.queue_count))?)
+                .with_context(|| format!("cannot attach host {host}"))?;
+            ports.push(port);
+            namespaces.push(namespace);
+            if layout.attachment == Attachment::Ring {
+                rings.push(RingLink::create(layout.queue_count, layout.shard_count)?);
+            }
+        }
+        let epoch_ns = tframe_io::get_time();
+        let capture = (config.capture.as_ref())
+            .map(|(path, host)| anyhow::Ok((*host, Mutex::new(Capture::create(path)?))))
+            .transpose()?;
+        let shared = Arc::new(Shared {
+            network: network.clone(),
+            layout: layout.clone(),
+            epoch_ns,
+            timeline: OnceLock::new(),
+            is_stopping: AtomicBool::new(false),
+            link_work: LinkWorkTable::new(layout),
+            capture,
+        });
+        let interface_kind = ports[0].kind;
+        let workers = Worker::create_all(&shared, config.seed, ports, &rings)?;
+        let mut emulator = Self {
+            shared,
+            namespaces,
+            rings,
+            interface_kind,
+            threads: Vec::new(),
+        };
+        for (index, worker) in workers.into_iter().enumerate() {
+            let builder = thread::Builder::new().name(format!("emulator-{index}"));
+            emulator.threads.push(builder.spawn(move || worker.run())?);
+        }
+        Ok(emulator)
+    }
+
+    /// Returns a host's namespace, whose interface has the host's address and a route to the others.
+    pub fn get_namespace(&self, host: usize) -> &Namespace {
+        &self.namespaces[host]
+    }
+
+    /// Returns the path of a host's ring, with [`Attachment::Ring`].
+    pub fn get_ring_path(&self, host: usize) -> Option<PathBuf> {
+        self.rings.get(host).map(RingLink::get_path)
+    }
+
+    /// Returns `"tap"`, or `"veth"` if `/dev/net/tun` is not accessible.
+    pub fn get_interface_kind(&self) -> &'static str {
+        self.interface_kind
+    }
+
+    /// Sets time 0 on the machine's clock, from which `window` and the network's scheduled changes
+    /// count. Only the first call has an effect.
+    pub fn set_origin(&self, origin_ns: u64, window: Window) {
+        let origin_ns = origin_ns - self.shared.epoch_ns;
+        self.shared.timeline.get_or_init(|| Timeline {
+            origin_ns,
+            measured: origin_ns + window.start_ns..origin_ns + window.end_ns,
+        });
+    }
+
+    /// Returns whether a thread has failed. [`stop`](Self::stop) then returns the cause.
+    pub fn has_failed(&self) -> bool {
+        self.threads.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Stops forwarding and returns the counters.
+    pub fn stop(mut self) -> Result<EmulatorResult> {
+        let mut total = EmulatorResult::default();
+        for namespace in &self.namespaces {
+            total.overload_drops += namespace.run(kernel::count_interface_drops)??;
+        }
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        while let Some(thread) = self.threads.pop() {
+            let result = thread.join();
+            total.merge(&result.map_err(|_| anyhow!("an emulator thread panicked"))??);
+        }
+        if let Some((_, capture)) = &self.shared.capture {
+            capture.lock().expect("no thread panicked").finish()?;
+        }
+        Ok(total)
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}

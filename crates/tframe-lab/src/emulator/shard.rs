@@ -1,0 +1,229 @@
+//! The network model for a set of flows, with the rings that carry them.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use tframe_fabric::{
+    Checksum, Delivery, DropReason, Header, Layout, Output, Packet, Partition, Stats, Transit,
+    flags,
+};
+use tframe_io::ring::RingQueue;
+
+use super::channel::{Message, Senders};
+use super::ingress::{PayloadArena, Transmission};
+use super::link_work::LinkWorkReader;
+use super::ring::{Receiver, RingPort};
+use super::{EmulatorResult, Shared};
+
+/// Most packets read from one ring in one iteration.
+const RING_BATCH: usize = 64;
+/// Least time between two exchanges of link work, each of which misses the cache once per shard.
+const EXCHANGE_INTERVAL_NS: u64 = 1000;
+
+/// The packets that the model has emitted ahead of their time, indexed by host.
+struct PendingDeliveries(Vec<VecDeque<Delivery>>);
+
+impl Output for PendingDeliveries {
+    #[inline]
+    fn deliver(&mut self, delivery: Delivery) {
+        self.0[delivery.host].push_back(delivery);
+    }
+
+    fn forward(&mut self, _: usize, _: Transit) {
+        unreachable!("a network of one partition forwards nothing");
+    }
+}
+
+pub(super) struct Shard {
+    index: usize,
+    shared: Arc<Shared>,
+    partition: Partition,
+    pending: PendingDeliveries,
+    /// Indexed by host. Empty without rings.
+    rings: Vec<RingPort>,
+    arena: PayloadArena,
+    link_work: LinkWorkReader,
+    next_exchange_ns: u64,
+    has_origin: bool,
+}
+
+impl Shard {
+    pub fn new(index: usize, shared: Arc<Shared>, seed: u64, rings: Vec<RingQueue>) -> Self {
+        let Shared {
+            network, layout, ..
+        } = &*shared;
+        let offload = network.get_config().nic.receive_offload;
+        let seed = seed.wrapping_add(index as u64);
+        Self {
+            index,
+            partition: network.create_partitions(Layout::Single, seed).remove(0),
+            pending: PendingDeliveries((0..layout.host_count).map(|_| VecDeque::new()).collect()),
+            rings: (rings.into_iter())
+                .map(|queue| RingPort::new(queue, layout.queue_count, offload))
+                .collect(),
+            arena: PayloadArena::default(),
+            link_work: LinkWorkReader::new(index, layout.host_count),
+            next_exchange_ns: if layout.shard_count > 1 { 0 } else { u64::MAX },
+            has_origin: false,
+            shared,
+        }
+    }
+
+    /// Takes a packet that another thread has read. It is from a ring only until its flow is steered.
+    pub fn transmit(&mut self, time_ns: u64, host: usize, sent: Transmission, is_kernel: bool) {
+        if sent.packet.header.has_flag(flags::SYN)
+            && let Some(ring) = self.rings.get_mut(host)
+        {
+            ring.assign_flow(&sent.packet.header, is_kernel);
+        }
+        capture_packet(&self.shared, time_ns, host, &sent.packet);
+        (self.partition).send(
+            time_ns,
+            host,
+            sent.packet,
+            sent.segment_size,
+            &mut self.pending,
+        );
+    }
+
+    /// Reads a batch from each ring. Returns whether there was a packet.
+    pub fn read_rings(
+        &mut self,
+        now_ns: u64,
+        senders: &mut Senders,
+        result: &mut EmulatorResult,
+    ) -> bool {
+        let shared = &*self.shared;
+        let is_measured = shared.is_measured(now_ns);
+        let mut has_packets = false;
+        let mut unusual = Vec::new();
+        for (host, ring) in self.rings.iter_mut().enumerate() {
+            let packet_count = ring.queue.receive(RING_BATCH, |entry| {
+                let Ok((header, range)) = Header::parse(entry.bytes, Checksum::Offloaded) else {
+                    return (result.stats).count_drop(DropReason::Malformed, entry.bytes.len());
+                };
+                let shard = shared.layout.get_shard(&shared.network, host, &header);
+                let payload = &entry.bytes[range];
+                let sent = (self.arena).create_transmission(header, payload, entry.segment_size);
+                if shard != self.index || header.has_flag(flags::SYN) {
+                    return unusual.push((shard, sent));
+                }
+                capture_packet(shared, now_ns, host, &sent.packet);
+                let output = &mut self.pending;
+                (self.partition).send(now_ns, host, sent.packet, sent.segment_size, output);
+            });
+            for (shard, transmission) in unusual.drain(..) {
+                ring.steer_flow(&transmission.packet.header, shard);
+                let message = Message::Transmit {
+                    time_ns: now_ns,
+                    host,
+                    transmission,
+                    is_from_kernel: false,
+                };
+                senders.send(shard, message);
+            }
+            if packet_count > 0 && is_measured {
+                let delay_ns = now_ns.saturating_sub(ring.empty_ns);
+                result.read_delay.record_many(delay_ns, packet_count as u64);
+            }
+            if packet_count < RING_BATCH {
+                ring.empty_ns = now_ns;
+            }
+            has_packets |= packet_count > 0;
+        }
+        has_packets
+    }
+
+    /// Runs the model until `now_ns` and passes on the packets that are due. Returns whether there
+    /// was one.
+    pub fn deliver_due_packets(
+        &mut self,
+        now_ns: u64,
+        senders: &mut Senders,
+        result: &mut EmulatorResult,
+    ) -> bool {
+        let shared = &*self.shared;
+        if !self.has_origin
+            && let Some(timeline) = shared.timeline.get()
+        {
+            (self.partition).schedule_configured_changes(timeline.origin_ns);
+            self.has_origin = true;
+        }
+        if now_ns >= self.next_exchange_ns {
+            (self.link_work).exchange(&shared.link_work, &mut self.partition, now_ns);
+            self.next_exchange_ns = now_ns + EXCHANGE_INTERVAL_NS;
+        }
+        self.partition.advance(now_ns + 1, &mut self.pending);
+        let is_measured = shared.is_measured(now_ns);
+        let mut has_packets = false;
+        for (host, queue) in self.pending.0.iter_mut().enumerate() {
+            if queue.front().is_none_or(|next| next.time_ns > now_ns) {
+                continue;
+            }
+            has_packets = true;
+            let writer = shared.layout.get_writer(host);
+            let mut ring = self.rings.get_mut(host);
+            while let Some(delivery) = queue.pop_front_if(|next| next.time_ns <= now_ns) {
+                capture_packet(shared, delivery.time_ns, host, &delivery.packet);
+                let Some(ring) = &mut ring else {
+                    senders.send(writer, Message::Deliver(delivery));
+                    continue;
+                };
+                match ring.select_receiver(&delivery.packet.header) {
+                    Receiver::Ring => {
+                        if is_measured {
+                            result.delivery_lateness.record(now_ns - delivery.time_ns);
+                        }
+                        ring.deliver(delivery, &mut result.stats);
+                    }
+                    Receiver::Kernel => senders.send(writer, Message::Deliver(delivery)),
+                    Receiver::Both => {
+                        let packet = delivery.packet.clone();
+                        ring.deliver(Delivery { packet, ..delivery }, &mut result.stats);
+                        senders.send(writer, Message::Deliver(delivery));
+                    }
+                }
+            }
+            if let Some(ring) = ring {
+                ring.flush(&mut result.stats);
+            }
+        }
+        has_packets
+    }
+
+    /// Returns when the next event or delivery is due. That is 0 if a ring has packets; otherwise
+    /// the rings' descriptors become readable with their next packet.
+    pub fn prepare_sleep(&mut self) -> Option<u64> {
+        if !self.rings.iter_mut().all(|ring| ring.queue.prepare_sleep()) {
+            return Some(0);
+        }
+        let deliveries = self.pending.0.iter().filter_map(VecDeque::front);
+        (deliveries.map(|delivery| delivery.time_ns))
+            .chain(self.partition.get_next_event_time())
+            .min()
+    }
+
+    /// Records that the rings were empty until `now_ns`.
+    pub fn end_sleep(&mut self, now_ns: u64) {
+        (self.rings.iter_mut()).for_each(|ring| ring.empty_ns = now_ns);
+    }
+
+    pub fn list_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.rings.iter().map(|ring| ring.queue.as_fd())
+    }
+
+    pub fn get_stats(&self) -> Stats {
+        self.partition.get_stats()
+    }
+}
+
+#[inline]
+fn capture_packet(shared: &Shared, time_ns: u64, host: usize, packet: &Packet) {
+    if let Some((captured_host, capture)) = &shared.capture
+        && *captured_host == host
+        && let Ok(mut capture) = capture.lock()
+    {
+        capture.write_packet(time_ns, packet);
+    }
+}

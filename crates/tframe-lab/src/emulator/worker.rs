@@ -1,0 +1,268 @@
+//! The loop of one emulator thread.
+
+use std::mem::MaybeUninit;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rtrb::Consumer;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll};
+use rustix::fd::OwnedFd;
+use rustix::io::retry_on_intr;
+use tframe_fabric::{Delivery, DropReason};
+use tframe_io::ring::{RingLink, RingQueue, Side};
+
+use super::channel::{self, Message, Senders};
+use super::shard::Shard;
+use super::{Attachment, EmulatorResult, KernelPort, KernelReader, KernelWriter, Shared};
+
+/// Most packets read from one kernel queue in one iteration.
+const READ_BATCH: usize = 32;
+/// Most kernel queues read in one iteration.
+const EVENT_BATCH: usize = 256;
+/// Most messages taken from one thread in one iteration: the weight of a NAPI poll.
+const MESSAGE_BATCH: usize = 64;
+/// A shard with rings looks at idle kernel ports this often, to keep system calls off its path.
+const IDLE_PORT_INTERVAL_NS: u64 = 25_000;
+/// Longest sleep, which bounds the time to stop.
+const MAX_SLEEP_NS: u64 = 20_000_000;
+
+struct Reader {
+    port: KernelReader,
+    /// For each queue that the last batch did not empty, when it was last empty.
+    backlog_since_ns: Vec<Option<u64>>,
+}
+
+struct Writer {
+    port: KernelWriter,
+    needs_flush: bool,
+}
+
+pub(super) struct Worker {
+    shared: Arc<Shared>,
+    shard: Option<Shard>,
+    /// Indexed by host.
+    readers: Vec<Option<Reader>>,
+    /// Indexed by host.
+    writers: Vec<Option<Writer>>,
+    /// Watches the queues of `readers`. An event holds the host above the queue's 16 bits.
+    epoll: OwnedFd,
+    last_port_poll_ns: u64,
+    next_port_poll_ns: u64,
+    unflushed_hosts: Vec<usize>,
+    senders: Senders,
+    receivers: Vec<Consumer<Message>>,
+    result: EmulatorResult,
+}
+
+impl Worker {
+    /// `ports` and `rings` are indexed by host.
+    pub fn create_all(
+        shared: &Arc<Shared>,
+        seed: u64,
+        ports: Vec<KernelPort>,
+        rings: &[RingLink],
+    ) -> Result<Vec<Self>> {
+        let layout = &shared.layout;
+        let mut ring_queues = Vec::new();
+        for ring in rings {
+            ring_queues.push(RingQueue::open_all(&ring.get_path(), Side::Network)?.into_iter());
+        }
+        let mut workers = Vec::new();
+        for (senders, receivers) in channel::create_mesh(layout.thread_count) {
+            let index = workers.len();
+            let queues = ring_queues.iter_mut().filter_map(Iterator::next).collect();
+            workers.push(Self {
+                shared: shared.clone(),
+                shard: (index < layout.shard_count)
+                    .then(|| Shard::new(index, shared.clone(), seed, queues)),
+                readers: (0..layout.host_count).map(|_| None).collect(),
+                writers: (0..layout.host_count).map(|_| None).collect(),
+                epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+                last_port_poll_ns: 0,
+                next_port_poll_ns: u64::MAX,
+                unflushed_hosts: Vec::new(),
+                senders,
+                receivers,
+                result: EmulatorResult::default(),
+            });
+        }
+        for (host, port) in ports.into_iter().enumerate() {
+            let worker = &mut workers[layout.get_reader(host)];
+            for (queue, descriptor) in port.reader.list_descriptors().enumerate() {
+                let data = epoll::EventData::new_u64((host << 16 | queue) as u64);
+                epoll::add(&worker.epoll, descriptor, data, epoll::EventFlags::IN)?;
+            }
+            worker.next_port_poll_ns = 0;
+            worker.readers[host] = Some(Reader {
+                port: port.reader,
+                backlog_since_ns: vec![None; layout.queue_count],
+            });
+            workers[layout.get_writer(host)].writers[host] = Some(Writer {
+                port: port.writer,
+                needs_flush: false,
+            });
+        }
+        Ok(workers)
+    }
+
+    pub fn run(mut self) -> Result<EmulatorResult> {
+        rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+        let shared = self.shared.clone();
+        let (mut busy_ns, mut now_ns) = (0, shared.get_time());
+        while !shared.is_stopping.load(Ordering::Relaxed) {
+            let is_busy = self.run_iteration(now_ns)?;
+            if !is_busy && !shared.layout.busy_poll {
+                self.sleep()?;
+            }
+            let start_ns = std::mem::replace(&mut now_ns, shared.get_time());
+            if is_busy && shared.is_measured(start_ns) {
+                busy_ns += now_ns - start_ns;
+            }
+        }
+        if let Some(timeline) = shared.timeline.get() {
+            let measured_ns = timeline.measured.end - timeline.measured.start;
+            self.result.busiest_thread_load = (busy_ns as f64 / measured_ns as f64).min(1.0);
+        }
+        if let Some(shard) = &self.shard {
+            self.result.stats.merge(&shard.get_stats());
+        }
+        self.result.overload_drops += self.senders.drop_count;
+        Ok(self.result)
+    }
+
+    /// Returns whether it moved a packet.
+    fn run_iteration(&mut self, now_ns: u64) -> Result<bool> {
+        let mut is_busy = now_ns >= self.next_port_poll_ns && self.read_ports(now_ns)?;
+        is_busy |= self.handle_messages()?;
+        if let Some(shard) = &mut self.shard {
+            let (senders, result) = (&mut self.senders, &mut self.result);
+            is_busy |= shard.read_rings(now_ns, senders, result);
+            let now_ns = if is_busy {
+                self.shared.get_time()
+            } else {
+                now_ns
+            };
+            is_busy |= shard.deliver_due_packets(now_ns, senders, result);
+        }
+        Ok(is_busy)
+    }
+
+    fn read_ports(&mut self, poll_ns: u64) -> Result<bool> {
+        let shared = &*self.shared;
+        let mut buffer = [MaybeUninit::uninit(); EVENT_BATCH];
+        let (events, _) = epoll::wait(&self.epoll, &mut buffer, Some(&Timespec::default()))?;
+        for event in &*events {
+            let key = event.data.u64() as usize;
+            let (host, queue) = (key >> 16, key & 0xffff);
+            let owned = self.readers[host].as_mut().expect("the port is registered");
+            let empty_ns = *owned.backlog_since_ns[queue].get_or_insert(self.last_port_poll_ns);
+            for _ in 0..READ_BATCH {
+                let received = (owned.port.receive(queue))
+                    .with_context(|| format!("cannot read from the interface of host {host}"))?;
+                let Some(parsed) = received else {
+                    owned.backlog_since_ns[queue] = None;
+                    break;
+                };
+                let Ok(transmission) = parsed else {
+                    self.result.stats.count_drop(DropReason::Malformed, 0);
+                    continue;
+                };
+                let time_ns = shared.get_time();
+                if shared.is_measured(time_ns) {
+                    self.result.read_delay.record(time_ns - empty_ns);
+                }
+                let header = &transmission.packet.header;
+                let shard = shared.layout.get_shard(&shared.network, host, header);
+                let message = Message::Transmit {
+                    time_ns,
+                    host,
+                    transmission,
+                    is_from_kernel: true,
+                };
+                self.senders.send(shard, message);
+            }
+        }
+        self.last_port_poll_ns = poll_ns;
+        let has_rings = self.shard.is_some() && shared.layout.attachment == Attachment::Ring;
+        if events.is_empty() && has_rings && shared.layout.busy_poll {
+            self.next_port_poll_ns = poll_ns + IDLE_PORT_INTERVAL_NS;
+        }
+        Ok(!events.is_empty())
+    }
+
+    fn handle_messages(&mut self) -> Result<bool> {
+        let mut has_messages = false;
+        for index in 0..self.receivers.len() {
+            let mut delivery_count = 0;
+            while delivery_count < MESSAGE_BATCH
+                && let Ok(message) = self.receivers[index].pop()
+            {
+                has_messages = true;
+                match message {
+                    Message::Transmit {
+                        time_ns,
+                        host,
+                        transmission,
+                        is_from_kernel,
+                    } => {
+                        let shard = self.shard.as_mut().expect("the thread is a shard");
+                        shard.transmit(time_ns, host, transmission, is_from_kernel);
+                    }
+                    Message::Deliver(delivery) => {
+                        delivery_count += 1;
+                        self.deliver(delivery)?;
+                    }
+                }
+            }
+        }
+        for host in self.unflushed_hosts.drain(..) {
+            let owned = self.writers[host].as_mut().expect("the port took a packet");
+            owned.needs_flush = false;
+            let stats = &mut self.result.stats;
+            (owned.port)
+                .flush(&mut |length| stats.count_drop(DropReason::RxQueueFull, length))
+                .with_context(|| format!("cannot write to the interface of host {host}"))?;
+        }
+        Ok(has_messages)
+    }
+
+    fn deliver(&mut self, delivery: Delivery) -> Result<()> {
+        let host = delivery.host;
+        let owned = self.writers[host]
+            .as_mut()
+            .expect("the thread owns the port");
+        if !std::mem::replace(&mut owned.needs_flush, true) {
+            self.unflushed_hosts.push(host);
+        }
+        let now_ns = self.shared.get_time();
+        if self.shared.is_measured(now_ns) {
+            (self.result.delivery_lateness).record(now_ns.saturating_sub(delivery.time_ns));
+        }
+        let stats = &mut self.result.stats;
+        let count_drop = &mut |length| stats.count_drop(DropReason::RxQueueFull, length);
+        (owned.port.deliver(delivery, count_drop))
+            .with_context(|| format!("cannot write to the interface of host {host}"))
+    }
+
+    /// Sleeps until a packet arrives or is due. Only an emulator of one thread sleeps.
+    fn sleep(&mut self) -> Result<()> {
+        let shard = self.shard.as_mut().expect("the only thread is a shard");
+        let due_ns = shard.prepare_sleep().unwrap_or(u64::MAX);
+        let timeout_ns = (due_ns.saturating_sub(self.shared.get_time())).min(MAX_SLEEP_NS);
+        if timeout_ns == 0 {
+            return Ok(());
+        }
+        let mut descriptors: Vec<_> = (shard.list_descriptors())
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
+            .chain([PollFd::new(&self.epoll, PollFlags::IN)])
+            .collect();
+        let timeout = Timespec::try_from(Duration::from_nanos(timeout_ns))?;
+        retry_on_intr(|| rustix::event::poll(&mut descriptors, Some(&timeout)))?;
+        // The time to wake up is part of the noise floor, not of the read delay.
+        self.last_port_poll_ns = self.shared.get_time();
+        shard.end_sleep(self.last_port_poll_ns);
+        Ok(())
+    }
+}
