@@ -10,7 +10,7 @@ use tframe_proto::Packet;
 
 use crate::Ports;
 use crate::error::{self, Error};
-use crate::packet::PacketDevice;
+use crate::packet::{self, PacketDevice};
 use crate::ring::{self, RingDevice, RingQueue};
 
 const MAX_ENGINES: usize = 64;
@@ -136,7 +136,7 @@ fn open_group(
         let (queues, info) = RingDevice::open_queues(path, *side, engine_count)?;
         return Ok((queues.into_iter().map(Device::from).collect(), info));
     }
-    let (devices, info) = PacketDevice::open_group(address, subnet, ports, engine_count)?;
+    let (devices, info) = packet::open_group(address, subnet, ports, choice, engine_count)?;
     let devices = devices
         .into_iter()
         .map(|device| Device::new(Backend::Packet(Box::new(device))));
@@ -227,7 +227,7 @@ impl Device {
     /// Carries out [`tframe_proto::Action::Steer`] if the device can steer flows.
     pub fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         match &mut self.backend {
-            Backend::Packet(_) => {}
+            Backend::Packet(device) => device.steer_flow(remote, local_port, engine),
             Backend::Ring(device) => device.queue.steer_flow(remote, local_port, engine),
         }
     }

@@ -39,6 +39,17 @@ pub enum Error {
          another interface, or use TCP-only mode"
     )]
     UnsupportedInterface(String),
+    /// The XDP device was requested and cannot be used.
+    #[error(
+        "cannot use AF_XDP on {interface} ({cause}); it needs CAP_BPF, 5 MiB of locked memory per \
+         queue, and an Ethernet interface without another XDP user; or choose the packet device"
+    )]
+    XdpUnavailable {
+        /// Name of the interface.
+        interface: String,
+        /// The kernel's answer.
+        cause: io::Error,
+    },
     /// The kernel refused to create a user or network namespace.
     #[error(
         "cannot create a network namespace ({0}); run as root, or allow user namespaces \

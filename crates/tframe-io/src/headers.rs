@@ -30,8 +30,13 @@ pub(crate) mod tcp {
 
     pub(crate) const FIN: u8 = 0x01;
     pub(crate) const SYN: u8 = 0x02;
+    pub(crate) const RST: u8 = 0x04;
     pub(crate) const PSH: u8 = 0x08;
     pub(crate) const ACK: u8 = 0x10;
+
+    /// Bits of the window field's first byte.
+    pub(crate) const TAG_PRESENT: u8 = 0x80;
+    pub(crate) const TAG_SLOT: u8 = 0x7c;
 
     /// NOP, NOP, timestamp kind and length: how Linux starts the options after the handshake.
     pub(crate) const TIMESTAMP_PREFIX: u32 = 0x0101_080a;
@@ -44,9 +49,9 @@ pub(crate) struct IpLayout {
     pub(crate) protocol: usize,
     pub(crate) source: usize,
     pub(crate) destination: usize,
-    length: usize,
+    pub(crate) length: usize,
     /// Bytes of the packet that the length field does not count.
-    uncounted_bytes: usize,
+    pub(crate) uncounted_bytes: usize,
 }
 
 const IPV4: IpLayout = IpLayout {
@@ -84,7 +89,7 @@ impl IpLayout {
     }
 
     #[inline]
-    fn is_ipv4(&self) -> bool {
+    pub(crate) fn is_ipv4(&self) -> bool {
         self.ethertype == IPV4.ethertype
     }
 }
@@ -102,6 +107,15 @@ pub(crate) fn list_address_words(address: IpAddr) -> Vec<u32> {
             .rev()
             .map(|index| (address.to_bits() >> (32 * index)) as u32)
             .collect(),
+    }
+}
+
+/// Returns the last 32 bits of an address.
+#[inline]
+pub(crate) fn get_low_bits(address: IpAddr) -> u32 {
+    match address {
+        IpAddr::V4(address) => address.to_bits(),
+        IpAddr::V6(address) => address.to_bits() as u32,
     }
 }
 
@@ -157,6 +171,24 @@ pub(crate) fn complete_checksum(packet: &mut [u8]) {
     let segment = &mut packet[tcp_offset..];
     let checksum = internet_checksum::checksum(segment);
     segment[tcp::CHECKSUM..][..2].copy_from_slice(&checksum);
+}
+
+/// Returns whether the checksum of a TCP packet is right or, if `accepts_offloaded`, is the
+/// pseudo-header sum that a sender on the same machine leaves for checksum offload.
+#[inline]
+pub(crate) fn verify_checksum(packet: &[u8], accepts_offloaded: bool) -> bool {
+    let tcp_offset = IpLayout::for_packet(packet).header_bytes;
+    if packet.len() < tcp_offset + tcp::OPTIONS {
+        return false;
+    }
+    let (sum, offset) = sum_pseudo_header(packet);
+    if accepts_offloaded && packet[offset..][..2] == sum {
+        return true;
+    }
+    let mut checksum = Checksum::new();
+    checksum.add_bytes(&sum);
+    checksum.add_bytes(&packet[tcp_offset..]);
+    checksum.checksum() == [0, 0]
 }
 
 /// Does the work of segmentation and checksum offload, and passes each segment to `handler`.

@@ -48,7 +48,8 @@ pub struct Interface {
     kind: Option<InfoKind>,
     /// Whether a bond or bridge takes the packets that arrive here.
     is_port: bool,
-    is_on_pci_bus: bool,
+    pub(crate) is_on_pci_bus: bool,
+    pub(crate) has_queue_discipline: bool,
     /// The interface below a VLAN or MACVLAN, if it is in the same namespace.
     lower_index: Option<u32>,
 }
@@ -93,6 +94,10 @@ impl Interface {
     /// Returns the name of the driver.
     pub fn get_driver_name(&self) -> Option<String> {
         ethtool::get_driver_name(&self.name)
+    }
+
+    pub(crate) fn is_veth(&self) -> bool {
+        self.kind == Some(InfoKind::Veth)
     }
 
     /// Returns the interfaces on which packets to `address`, an address of this interface, are
@@ -179,6 +184,7 @@ impl Interface {
             kind: None,
             is_port: false,
             is_on_pci_bus: false,
+            has_queue_discipline: false,
             lower_index: None,
         };
         let mut is_lower_foreign = false;
@@ -195,6 +201,7 @@ impl Interface {
                     let limit = (size as usize).saturating_sub(BURST_MARGIN_BYTES);
                     interface.max_burst_bytes = interface.max_burst_bytes.min(limit);
                 }
+                LinkAttribute::Qdisc(name) => interface.has_queue_discipline = name != "noqueue",
                 LinkAttribute::Controller(_) => interface.is_port = true,
                 LinkAttribute::ParentDevBusName(bus) => interface.is_on_pci_bus = bus == "pci",
                 LinkAttribute::Link(index) => interface.lower_index = Some(index),

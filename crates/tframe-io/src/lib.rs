@@ -7,6 +7,7 @@
 //! This is the only crate of the workspace that contains `unsafe` code.
 #![allow(unsafe_code)]
 
+mod bpf;
 mod device;
 mod error;
 mod ethtool;
@@ -21,6 +22,7 @@ pub mod ring;
 mod route;
 mod sys;
 mod thread;
+mod xdp;
 
 pub use device::{Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, open_devices};
 pub use error::Error;

@@ -144,6 +144,17 @@ impl Mapping {
         Ok(Self { start, length })
     }
 
+    /// Maps `length` zeroed bytes.
+    pub(crate) fn map_anonymous(length: usize) -> io::Result<Self> {
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: The kernel chooses the address, so no existing memory is replaced.
+        let start = unsafe {
+            rustix::mm::mmap_anonymous(ptr::null_mut(), length, protection, MapFlags::SHARED)?
+        };
+        let start = NonNull::new(start.cast()).expect("mmap does not return address 0");
+        Ok(Self { start, length })
+    }
+
     /// Returns a pointer to `length` bytes at `offset`. Panics unless they are inside the mapping.
     #[inline]
     pub(crate) fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {

@@ -1,138 +1,106 @@
-//! The `AF_PACKET` device, with segmentation, coalescing and checksum offload.
+//! The `AF_PACKET` device, with segmentation, coalescing and checksum offload, and the
+//! accelerations that privileges allow.
 
 mod receiver;
 mod sender;
+mod setup;
 
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
-use ipnet::IpNet;
 use tframe_proto::Packet;
 
 use self::receiver::Receiver;
 use self::sender::Sender;
-use crate::error::{Context, Error};
-use crate::filter::{self, Selector};
-use crate::interface::{Interface, LinkLayer};
+pub(crate) use self::setup::open_group;
+use crate::bpf::programs::{self, SteeringTable};
 use crate::route::RouteCache;
-use crate::{DeviceInfo, DeviceKind};
+use crate::xdp::XdpPath;
 
-/// The largest jumbo frame. It limits the segment size on the loopback interface.
-const MAX_MTU: usize = 9216;
+/// The eBPF objects that an endpoint's devices share.
+#[derive(Default)]
+struct Attachments {
+    steering: Option<SteeringTable>,
+    links: Vec<OwnedFd>,
+}
 
 pub(crate) struct PacketDevice {
     receiver: Receiver,
     sender: Sender,
+    xdp: XdpPath,
     routes: RouteCache,
+    attachments: Arc<Attachments>,
 }
 
 impl PacketDevice {
-    /// Opens devices on the interface of `address` that receive TCP to `subnet` and `ports`.
-    pub(crate) fn open_group(
-        address: SocketAddr,
-        subnet: IpNet,
-        ports: Vec<u16>,
-        engine_count: usize,
-    ) -> Result<(Vec<Self>, DeviceInfo), Error> {
-        let interface = Interface::find_by_address(address.ip())?;
-        if interface.link_layer == LinkLayer::Unsupported {
-            return Err(Error::UnsupportedInterface(interface.name));
-        }
-        let selector = Selector {
-            subnet,
-            ports,
-            interfaces: interface.list_ingress_interfaces(address.ip())?,
-        };
-        let filter = filter::build_device_filter(&selector);
-        let receivers = (0..engine_count)
-            .map(|_| Receiver::open(&filter))
-            .collect::<Result<Vec<_>, _>>()?;
-        let mut features = vec!["AF_PACKET".to_owned()];
-        if engine_count > 1 && selector.ports.is_empty() {
-            Receiver::join_fanout(&receivers, libc::PACKET_FANOUT_CBPF)
-                .and_then(|()| {
-                    receivers[0].set_fanout_filter(&filter::build_address_sum(address.ip()))
-                })
-                .context("spread packets over the devices")?;
-        } else if engine_count > 1 {
-            Receiver::join_fanout(&receivers, libc::PACKET_FANOUT_HASH)
-                .context("spread packets over the engines")?;
-            features.push("engines selected by flow hash".into());
-        }
-        let queue_limit = receivers[0]
-            .get_queue_limit()
-            .context("read the receive buffer size")?;
-        if queue_limit < receiver::QUEUE_BYTES / 4 {
-            features.push(format!(
-                "{queue_limit} bytes for received bursts (raise net.core.rmem_max to 4194304)"
-            ));
-        }
-        let devices = receivers
-            .into_iter()
-            .zip(RouteCache::create_group(address, engine_count)?)
-            .map(|(receiver, routes)| {
-                Ok(Self {
-                    receiver,
-                    sender: Sender::open()?,
-                    routes,
-                })
-            })
-            .collect::<Result<_, Error>>()?;
-        let info = DeviceInfo {
-            kind: DeviceKind::Packet,
-            mtu: selector
-                .interfaces
-                .iter()
-                .map(|other| other.mtu)
-                .fold(MAX_MTU, usize::min),
-            max_burst_bytes: interface.max_burst_bytes,
-            link_bits_per_second: interface.link_bits_per_second,
-            description: features.join(", "),
-            interface: interface.name,
-        };
-        Ok((devices, info))
-    }
-
     #[inline]
     pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
-        self.receiver.receive(handler)
+        self.xdp.receive(handler) + self.receiver.receive(handler)
     }
 
     #[inline]
     pub(crate) fn has_capacity(&mut self) -> bool {
-        self.sender.has_capacity()
+        if self.sender.is_full() {
+            self.flush();
+            return self.sender.is_empty();
+        }
+        true
     }
 
+    /// The packets of a batch leave in order: the XDP path takes a packet only while the packet
+    /// socket has none, and is flushed first.
     #[inline]
     pub(crate) fn send_packet(&mut self, packet: Packet<'_>) {
-        match self.routes.find_next_hop(&packet) {
-            Some(next_hop) => self.sender.queue_packet(&next_hop, packet),
-            None => {
-                self.flush();
-                self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));
-            }
+        let Some(next_hop) = self.routes.find_next_hop(&packet) else {
+            self.flush();
+            self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));
+            return;
+        };
+        if !self.has_capacity() {
+            self.sender.dropped_packets += 1;
+        } else if !(self.sender.is_empty() && self.xdp.queue_packet(&next_hop, &packet)) {
+            self.sender.queue_packet(&next_hop, packet);
         }
     }
 
     #[inline]
     pub(crate) fn flush(&mut self) {
-        self.routes.apply_updates();
+        self.xdp.flush();
         if !self.sender.is_empty() {
             self.sender.flush();
         }
+        self.routes.apply_updates();
     }
 
     pub(crate) fn prepare_sleep(&mut self) -> bool {
         self.flush();
-        self.sender.is_empty() && !self.receiver.has_packets()
+        self.sender.is_empty() && self.xdp.is_idle() && !self.receiver.has_packets()
     }
 
     pub(crate) fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
-        vec![self.receiver.as_fd()]
+        self.xdp
+            .list_descriptors()
+            .chain([self.receiver.as_fd()])
+            .collect()
+    }
+
+    pub(crate) fn steer_flow(&self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
+        if let Some(table) = &self.attachments.steering {
+            // The engines forward the packets of a flow that is not in the table.
+            let _ = table.set_value(
+                programs::build_steering_key(remote, local_port),
+                engine.map(|engine| engine as u32),
+            );
+        }
     }
 
     /// Returns the packets dropped when sending and when receiving.
     pub(crate) fn count_drops(&mut self) -> (u64, u64) {
-        (self.sender.dropped_packets, self.receiver.count_drops())
+        let (send_drops, receive_drops) = self.xdp.count_drops();
+        (
+            self.sender.dropped_packets + send_drops,
+            self.receiver.count_drops() + receive_drops,
+        )
     }
 }

@@ -1,13 +1,14 @@
 //! The receiving packet socket and its memory-mapped ring.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use libc::{SOL_PACKET, tpacket2_hdr};
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockFilter, Socket};
 
+use crate::bpf::Program;
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES, VIRTIO_HEADER_BYTES};
 use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
@@ -81,6 +82,16 @@ impl Receiver {
         };
         // The kernel only reads the instructions, and `SockFilter` wraps a `sock_filter`.
         sys::set_option(&self.socket, SOL_PACKET, libc::PACKET_FANOUT_DATA, program)
+    }
+
+    /// Sets the program of a `PACKET_FANOUT_EBPF` group.
+    pub(super) fn set_fanout_program(&self, program: &Program) -> io::Result<()> {
+        sys::set_option(
+            &self.socket,
+            SOL_PACKET,
+            libc::PACKET_FANOUT_DATA,
+            program.0.as_raw_fd(),
+        )
     }
 
     pub(super) fn get_queue_limit(&self) -> io::Result<usize> {

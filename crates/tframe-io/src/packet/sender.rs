@@ -55,12 +55,8 @@ impl Sender {
     }
 
     #[inline]
-    pub(super) fn has_capacity(&mut self) -> bool {
-        if self.queue.len() < BATCH_PACKETS && self.queued_bytes < BATCH_BYTES {
-            return true;
-        }
-        self.flush();
-        self.is_empty()
+    pub(super) fn is_full(&self) -> bool {
+        self.queue.len() >= BATCH_PACKETS || self.queued_bytes >= BATCH_BYTES
     }
 
     #[inline]
@@ -71,7 +67,7 @@ impl Sender {
             .map_or(&[][..], |header| header);
         let offload =
             VirtioHeader::request_offload(link_header.len(), packet.headers, packet.segment_size);
-        let Some(offload) = offload.filter(|_| self.has_capacity()) else {
+        let Some(offload) = offload else {
             self.dropped_packets += 1;
             return;
         };

@@ -22,7 +22,8 @@ use self::channel::{Consumer, Producer};
 use self::link::LinkMemory;
 pub use self::link::RingLink;
 use crate::error::{Context, Error};
-use crate::{DeviceInfo, DeviceKind, headers};
+use crate::headers::{self, get_low_bits};
+use crate::{DeviceInfo, DeviceKind};
 
 const MTU: usize = 1500;
 const BATCH_PACKETS: usize = 64;
@@ -191,10 +192,22 @@ impl RingQueue {
     #[inline]
     pub fn get_steered_queue(&self, packet: &[u8]) -> Option<usize> {
         let (source, destination) = headers::parse_flow(packet)?;
-        self.memory.get_steering(
-            self.side.get_opposite(),
+        let hashes = [
+            hash_connection(source, destination),
             hash_flow(source, destination.port()),
-        )
+        ];
+        hashes
+            .into_iter()
+            .find_map(|hash| self.memory.get_steering(self.side.get_opposite(), hash))
+    }
+
+    /// Makes the other side send the connection of a received IP packet to `queue` of this side.
+    /// Connections whose hashes collide share a queue.
+    pub fn steer_packet(&self, packet: &[u8], queue: usize) {
+        if let Some((source, destination)) = headers::parse_flow(packet) {
+            self.memory
+                .set_steering(self.side, hash_connection(source, destination), Some(queue));
+        }
     }
 
     pub(crate) fn steer_flow(&self, remote: SocketAddr, local_port: u16, queue: Option<usize>) {
@@ -210,17 +223,17 @@ impl AsFd for RingQueue {
 }
 
 #[inline]
-fn get_low_bits(address: IpAddr) -> u32 {
-    match address {
-        IpAddr::V4(address) => address.to_bits(),
-        IpAddr::V6(address) => address.to_bits() as u32,
-    }
-}
-
-#[inline]
 fn hash_flow(remote: SocketAddr, local_port: u16) -> u64 {
     let ports = u64::from(remote.port()) << 16 | u64::from(local_port);
     FxBuildHasher.hash_one(u64::from(get_low_bits(remote.ip())) << 32 | ports)
+}
+
+#[inline]
+fn hash_connection(source: SocketAddr, destination: SocketAddr) -> u64 {
+    FxBuildHasher.hash_one((
+        hash_flow(source, destination.port()),
+        get_low_bits(destination.ip()),
+    ))
 }
 
 /// Returns the queue to which a [`Device`](crate::Device) sends a flow that is not steered: the sum

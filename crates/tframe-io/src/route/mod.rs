@@ -9,6 +9,7 @@ mod resolver;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use rustc_hash::FxHashMap;
@@ -42,10 +43,17 @@ enum Update {
     Clear,
 }
 
+struct Signals {
+    /// Wakes the resolver thread.
+    wake_event: OwnedFd,
+    /// Updates published so far. Reading it is cheaper than polling an empty channel.
+    update_count: AtomicU64,
+}
+
 /// The engines' end of the resolver thread, which exits when this is dropped.
 struct ResolverHandle {
     requests: Option<SyncSender<IpAddr>>,
-    wake_event: Arc<OwnedFd>,
+    signals: Arc<Signals>,
     /// Raw IP sockets, through which the kernel routes a packet. Packets to dead neighbours wait
     /// in the kernel and fill a socket's buffer, so `probe_socket` takes only one packet per
     /// destination and `PROBE_INTERVAL_NS`, and `bulk_socket` takes the rest.
@@ -66,7 +74,7 @@ impl ResolverHandle {
 
     fn wake_thread(&self) {
         // This fails only if the counter is at its maximum, which also wakes the thread.
-        let _ = rustix::io::write(&self.wake_event, &1_u64.to_ne_bytes());
+        let _ = rustix::io::write(&self.signals.wake_event, &1_u64.to_ne_bytes());
     }
 }
 
@@ -82,6 +90,8 @@ pub(crate) struct RouteCache {
     next_hops: FxHashMap<IpAddr, Option<NextHop>>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
     updates: Receiver<Update>,
+    /// The count of published updates when `updates` was last read.
+    applied_update_count: u64,
     resolver: Arc<ResolverHandle>,
     source: SocketAddr,
     segment_buffer: Vec<u8>,
@@ -92,14 +102,17 @@ impl RouteCache {
     pub(crate) fn create_group(source: SocketAddr, count: usize) -> Result<Vec<Self>, Error> {
         let (probe_socket, bulk_socket) = (open_kernel_path(source)?, open_kernel_path(source)?);
         let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let wake_event = Arc::new(wake_event.context("create an eventfd")?);
+        let signals = Arc::new(Signals {
+            wake_event: wake_event.context("create an eventfd")?,
+            update_count: AtomicU64::new(0),
+        });
         let (request_sender, requests) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
         let (subscribers, updates): (_, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
-        resolver::start_thread(source, requests, wake_event.clone(), subscribers)
+        resolver::start_thread(source, requests, signals.clone(), subscribers)
             .context("start the route resolver")?;
         let resolver = Arc::new(ResolverHandle {
             requests: Some(request_sender),
-            wake_event,
+            signals,
             probe_socket,
             bulk_socket,
         });
@@ -107,6 +120,7 @@ impl RouteCache {
             next_hops: FxHashMap::default(),
             next_probe_times: FxHashMap::default(),
             updates,
+            applied_update_count: 0,
             resolver: resolver.clone(),
             source,
             segment_buffer: Vec::new(),
@@ -117,6 +131,10 @@ impl RouteCache {
     /// Applies what the resolver has published.
     #[inline]
     pub(crate) fn apply_updates(&mut self) {
+        let update_count = self.resolver.signals.update_count.load(Ordering::Acquire);
+        if std::mem::replace(&mut self.applied_update_count, update_count) == update_count {
+            return;
+        }
         while let Ok(update) = self.updates.try_recv() {
             match update {
                 Update::Set(destination, next_hop) => {

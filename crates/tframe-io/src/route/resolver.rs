@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use netlink_packet_route::route::{
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::{MAX_DESTINATIONS, NextHop, Update};
+use super::{MAX_DESTINATIONS, NextHop, Signals, Update};
 use crate::headers::IpLayout;
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
 use crate::netlink::{self, Netlink};
@@ -40,6 +40,7 @@ struct Resolver {
     netlink: Netlink,
     notifications: netlink_sys::Socket,
     subscribers: Vec<Sender<Update>>,
+    signals: Arc<Signals>,
     interfaces: Vec<Interface>,
     neighbours: HashMap<NeighbourKey, Neighbour>,
     /// `None` for a destination that has no route, or a route that only the kernel can use.
@@ -51,7 +52,7 @@ struct Resolver {
 pub(super) fn start_thread(
     source: SocketAddr,
     requests: Receiver<IpAddr>,
-    wake_event: Arc<OwnedFd>,
+    signals: Arc<Signals>,
     subscribers: Vec<Sender<Update>>,
 ) -> io::Result<()> {
     let notifications = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
@@ -75,6 +76,7 @@ pub(super) fn start_thread(
         netlink: Netlink::open()?,
         notifications,
         subscribers,
+        signals,
         interfaces: Vec::new(),
         neighbours: HashMap::new(),
         routes: HashMap::new(),
@@ -82,17 +84,15 @@ pub(super) fn start_thread(
     };
     resolver.reload_tables()?;
     let thread = std::thread::Builder::new().name("tframe-routes".into());
-    thread
-        .spawn(move || resolver.run(&requests, &wake_event))
-        .map(drop)
+    thread.spawn(move || resolver.run(&requests)).map(drop)
 }
 
 impl Resolver {
-    fn run(mut self, requests: &Receiver<IpAddr>, wake_event: &OwnedFd) {
+    fn run(mut self, requests: &Receiver<IpAddr>) {
         // Reading the tables needs no capability, and the application cannot drop this thread's.
         let _ = crate::drop_capabilities();
         loop {
-            let _ = rustix::io::read(wake_event, &mut [0; 8]);
+            let _ = rustix::io::read(&self.signals.wake_event, &mut [0; 8]);
             self.read_notifications();
             if self.is_outdated {
                 self.is_outdated = self.reload_tables().is_err();
@@ -106,7 +106,7 @@ impl Resolver {
             }
             let retry_timeout = RETRY_INTERVAL.try_into().ok().filter(|_| self.is_outdated);
             let mut descriptors = [
-                PollFd::new(wake_event, PollFlags::IN),
+                PollFd::new(&self.signals.wake_event, PollFlags::IN),
                 PollFd::new(&self.notifications, PollFlags::IN),
             ];
             let _ = poll(&mut descriptors, retry_timeout.as_ref());
@@ -210,6 +210,7 @@ impl Resolver {
             // This fails if the device has been closed.
             let _ = subscriber.send(update);
         }
+        self.signals.update_count.fetch_add(1, Ordering::Release);
     }
 
     fn query_route(&self, destination: IpAddr) -> Option<NeighbourKey> {

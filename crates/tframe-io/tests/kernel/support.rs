@@ -271,6 +271,14 @@ impl Host {
         }
     }
 
+    /// Returns whether the kernel loaded the device's eBPF programs. It must, given the privilege,
+    /// which a user namespace does not give.
+    pub fn has_bpf(&self) -> bool {
+        let description = &self.info.description;
+        assert!(!description.contains("os error"), "{description}");
+        !description.contains("needs CAP_BPF")
+    }
+
     /// Checks that one segment reaches `receiver` unchanged.
     pub fn check_delivery(&mut self, receiver: &mut Host, payload_length: usize) {
         let segment = Segment::new(self.address, receiver.address, payload_length);

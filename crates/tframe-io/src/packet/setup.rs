@@ -1,0 +1,209 @@
+//! Opening an endpoint's packet devices, and choosing their accelerations.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+
+use super::receiver::{self, Receiver};
+use super::sender::Sender;
+use super::{Attachments, PacketDevice};
+use crate::bpf::Hook;
+use crate::bpf::programs::{self, SteeringTable};
+use crate::error::{Context, Error};
+use crate::filter::{self, Selector};
+use crate::headers::{ETHERNET_HEADER_BYTES, IpLayout};
+use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
+use crate::route::RouteCache;
+use crate::xdp::XdpPath;
+use crate::{DeviceChoice, DeviceInfo, DeviceKind};
+
+/// The largest jumbo frame. It limits the segment size on the loopback interface.
+const MAX_MTU: usize = 9216;
+const MAX_STEERED_FLOWS: u32 = 65_536;
+
+struct Setup {
+    interface: Interface,
+    selector: Selector,
+    attachments: Attachments,
+    /// The parts of [`DeviceInfo::description`].
+    features: Vec<String>,
+}
+
+/// Opens devices on the interface of `address` that receive TCP to `subnet` and `ports`.
+pub(crate) fn open_group(
+    address: SocketAddr,
+    subnet: IpNet,
+    ports: Vec<u16>,
+    choice: &DeviceChoice,
+    engine_count: usize,
+) -> Result<(Vec<PacketDevice>, DeviceInfo), Error> {
+    let interface = Interface::find_by_address(address.ip())?;
+    if interface.link_layer == LinkLayer::Unsupported {
+        return Err(Error::UnsupportedInterface(interface.name));
+    }
+    let selector = Selector {
+        subnet,
+        ports,
+        interfaces: interface.list_ingress_interfaces(address.ip())?,
+    };
+    let mut setup = Setup {
+        interface,
+        selector,
+        attachments: Attachments::default(),
+        features: vec!["AF_PACKET".into()],
+    };
+    let receivers = setup.open_receivers(engine_count)?;
+    setup.bypass_stack();
+    let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
+    let Setup {
+        interface,
+        selector,
+        attachments,
+        features,
+    } = setup;
+    let attachments = Arc::new(attachments);
+    let devices = receivers
+        .into_iter()
+        .zip(xdp_paths)
+        .zip(RouteCache::create_group(address, engine_count)?)
+        .map(|((receiver, xdp), routes)| {
+            Ok(PacketDevice {
+                receiver,
+                sender: Sender::open()?,
+                xdp,
+                routes,
+                attachments: attachments.clone(),
+            })
+        })
+        .collect::<Result<_, Error>>()?;
+    let info = DeviceInfo {
+        kind: if *choice == DeviceChoice::Xdp {
+            DeviceKind::Xdp
+        } else {
+            DeviceKind::Packet
+        },
+        interface: interface.name,
+        mtu: selector
+            .interfaces
+            .iter()
+            .map(|other| other.mtu)
+            .fold(MAX_MTU, usize::min),
+        max_burst_bytes: interface.max_burst_bytes,
+        link_bits_per_second: interface.link_bits_per_second,
+        description: features.join(", "),
+    };
+    Ok((devices, info))
+}
+
+impl Setup {
+    /// Records whether an optional feature is in use.
+    fn report_feature<T>(&mut self, name: &str, result: io::Result<T>) -> Option<T> {
+        self.features.push(match &result {
+            Ok(_) => name.into(),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                format!("no {name} (needs CAP_BPF)")
+            }
+            Err(error) => format!("no {name} ({error})"),
+        });
+        result.ok()
+    }
+
+    fn open_receivers(&mut self, engine_count: usize) -> Result<Vec<Receiver>, Error> {
+        let filter = filter::build_device_filter(&self.selector);
+        let receivers = (0..engine_count)
+            .map(|_| Receiver::open(&filter))
+            .collect::<Result<Vec<_>, _>>()?;
+        if engine_count > 1 {
+            self.spread_flows(&receivers)
+                .context("spread packets over the engines")?;
+        }
+        let queue_limit = receivers[0]
+            .get_queue_limit()
+            .context("read the receive buffer size")?;
+        if queue_limit < receiver::QUEUE_BYTES / 4 {
+            self.features.push(format!(
+                "only {queue_limit} bytes for received bursts (raise net.core.rmem_max to 4194304)"
+            ));
+        }
+        Ok(receivers)
+    }
+
+    fn spread_flows(&mut self, receivers: &[Receiver]) -> io::Result<()> {
+        let address = self.selector.subnet.addr();
+        if self.selector.ports.is_empty() {
+            Receiver::join_fanout(receivers, libc::PACKET_FANOUT_CBPF)?;
+            return receivers[0].set_fanout_filter(&filter::build_address_sum(address));
+        }
+        let steering = SteeringTable::create_hash_table(MAX_STEERED_FLOWS).and_then(|table| {
+            Ok((
+                programs::load_steering(IpLayout::for_address(address), &table)?,
+                table,
+            ))
+        });
+        let Some((program, table)) = self.report_feature("flow steering", steering) else {
+            return Receiver::join_fanout(receivers, libc::PACKET_FANOUT_HASH);
+        };
+        self.attachments.steering = Some(table);
+        Receiver::join_fanout(receivers, libc::PACKET_FANOUT_EBPF)?;
+        receivers[0].set_fanout_program(&program)
+    }
+
+    fn bypass_stack(&mut self) {
+        let attach = |interface: &Interface| {
+            let ip_offset = if interface.link_layer == LinkLayer::Ip {
+                0
+            } else {
+                ETHERNET_HEADER_BYTES
+            };
+            programs::load_stack_bypass(&self.selector, ip_offset)?
+                .attach(interface.index, Hook::TcxIngress)
+        };
+        // An interface takes 64 programs, and all endpoints of the machine share the loopback one.
+        let interfaces = self.selector.interfaces.iter();
+        let interfaces = interfaces
+            .filter(|other| other.index != LOOPBACK_INDEX || other.index == self.interface.index);
+        let links = interfaces.map(attach).collect::<io::Result<Vec<OwnedFd>>>();
+        let links = self.report_feature("tcx bypass of the IP layer", links);
+        self.attachments.links.extend(links.into_iter().flatten());
+    }
+
+    fn open_xdp_paths(
+        &mut self,
+        choice: &DeviceChoice,
+        engine_count: usize,
+    ) -> Result<Vec<XdpPath>, Error> {
+        if *choice == DeviceChoice::Xdp {
+            let unavailable = |cause| Error::XdpUnavailable {
+                interface: self.interface.name.clone(),
+                cause,
+            };
+            if self.interface.link_layer == LinkLayer::Ip {
+                return Err(unavailable(io::Error::other("it has no Ethernet header")));
+            }
+            let paths =
+                XdpPath::open_group(&self.interface, engine_count, true).map_err(unavailable)?;
+            let (link, mode) = XdpPath::attach_program(&paths, &self.interface, &self.selector)
+                .map_err(unavailable)?;
+            self.attachments.links.push(link);
+            self.features
+                .push(format!("AF_XDP for slot 0 in {mode} mode"));
+            return Ok(paths);
+        }
+        let paths = match choice {
+            // AF_XDP bypasses the queueing discipline, which the machine's other traffic shares.
+            DeviceChoice::Auto
+                if self.interface.is_veth() && !self.interface.has_queue_discipline =>
+            {
+                self.report_feature(
+                    "AF_XDP transmit",
+                    XdpPath::open_group(&self.interface, engine_count, false),
+                )
+            }
+            _ => None,
+        };
+        Ok(paths.unwrap_or_else(|| (0..engine_count).map(|_| XdpPath::default()).collect()))
+    }
+}

@@ -1,0 +1,309 @@
+//! An `AF_XDP` socket with its own packet memory and four rings.
+
+use std::io;
+use std::marker::PhantomData;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, Ordering, fence};
+
+use libc::{SOL_XDP, xdp_desc, xdp_ring_offset};
+use rustix::io::Errno;
+use rustix::net::xdp::{SocketAddrXdp, SocketAddrXdpFlags};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+
+use crate::sys::{self, Mapping};
+
+const FRAME_BYTES: usize = 2048;
+/// The kernel reserves 256 bytes at the start of a received frame.
+pub(super) const MAX_FRAME_BYTES: usize = FRAME_BYTES - 256;
+const TRANSMIT_FRAMES: u32 = 512;
+const RECEIVE_FRAMES: u32 = 2048;
+
+/// A ring that this process either only produces to or only consumes from.
+struct Ring<T> {
+    mapping: Mapping,
+    offsets: xdp_ring_offset,
+    length: u32,
+    /// This process's index, ahead of the shared one until it is published.
+    index: u32,
+    entry_type: PhantomData<T>,
+}
+
+impl<T: Copy> Ring<T> {
+    fn map(
+        socket: &OwnedFd,
+        page_offset: u64,
+        offsets: xdp_ring_offset,
+        length: u32,
+    ) -> io::Result<Self> {
+        let mapping = Mapping::map_shared(
+            socket,
+            page_offset,
+            offsets.desc as usize + length as usize * size_of::<T>(),
+        )?;
+        Ok(Self {
+            mapping,
+            offsets,
+            length,
+            index: 0,
+            entry_type: PhantomData,
+        })
+    }
+
+    #[inline]
+    fn get_word(&self, offset: u64) -> &AtomicU32 {
+        // SAFETY: The kernel's offsets are those of aligned words that it accesses atomically.
+        unsafe { AtomicU32::from_ptr(self.mapping.get_pointer(offset as usize, 4).cast()) }
+    }
+
+    #[inline]
+    fn advance(&mut self) -> *mut T {
+        let offset =
+            self.offsets.desc as usize + (self.index & (self.length - 1)) as usize * size_of::<T>();
+        self.index = self.index.wrapping_add(1);
+        self.mapping.get_pointer(offset, size_of::<T>()).cast()
+    }
+
+    /// There is always room, because a ring is as long as the number of frames that use it.
+    #[inline]
+    fn push(&mut self, entry: T) {
+        // SAFETY: The entry is aligned, and the kernel does not read it before it is published.
+        unsafe { self.advance().write(entry) };
+    }
+
+    #[inline]
+    fn publish(&self) {
+        self.get_word(self.offsets.producer)
+            .store(self.index, Ordering::Release);
+    }
+
+    #[inline]
+    fn count_unconsumed(&self) -> u32 {
+        self.index
+            .wrapping_sub(self.get_word(self.offsets.consumer).load(Ordering::Acquire))
+    }
+
+    #[inline]
+    fn count_available(&self) -> u32 {
+        self.get_word(self.offsets.producer)
+            .load(Ordering::Acquire)
+            .wrapping_sub(self.index)
+    }
+
+    /// The caller has checked `count_available`.
+    #[inline]
+    fn pop(&mut self) -> T {
+        // SAFETY: The entry is aligned and consists of integers.
+        unsafe { self.advance().read() }
+    }
+
+    #[inline]
+    fn release(&self) {
+        self.get_word(self.offsets.consumer)
+            .store(self.index, Ordering::Release);
+    }
+
+    #[inline]
+    fn needs_wakeup(&self) -> bool {
+        self.get_word(self.offsets.flags).load(Ordering::Relaxed) & libc::XDP_RING_NEED_WAKEUP != 0
+    }
+}
+
+pub(super) struct XdpSocket {
+    socket: OwnedFd,
+    frames: Mapping,
+    fill: Ring<u64>,
+    received: Ring<xdp_desc>,
+    transmit: Ring<xdp_desc>,
+    completed: Ring<u64>,
+    free_frames: Vec<u64>,
+    pub(super) is_zero_copy: bool,
+    pub(super) dropped_packets: u64,
+}
+
+impl XdpSocket {
+    /// Binds a socket to a queue. Unless it `is_receiver`, it only transmits, in copy mode, which
+    /// changes nothing about the interface. A receiver is zero-copy if the driver supports that.
+    pub(super) fn open(interface_index: u32, queue: u32, is_receiver: bool) -> io::Result<Self> {
+        let socket = rustix::net::socket_with(
+            AddressFamily::XDP,
+            SocketType::RAW,
+            SocketFlags::CLOEXEC,
+            None,
+        )?;
+        let receive_frames = if is_receiver { RECEIVE_FRAMES } else { 1 };
+        let memory_bytes = (TRANSMIT_FRAMES + receive_frames) as usize * FRAME_BYTES;
+        let frames = Mapping::map_anonymous(memory_bytes)?;
+        let registration = libc::xdp_umem_reg {
+            addr: frames.get_pointer(0, memory_bytes).expose_provenance() as u64,
+            len: memory_bytes as u64,
+            chunk_size: FRAME_BYTES as u32,
+            headroom: 0,
+            flags: 0,
+            tx_metadata_len: 0,
+        };
+        sys::set_option(&socket, SOL_XDP, libc::XDP_UMEM_REG, registration)?;
+        for (option, length) in [
+            (libc::XDP_UMEM_FILL_RING, receive_frames),
+            (libc::XDP_RX_RING, receive_frames),
+            (libc::XDP_TX_RING, TRANSMIT_FRAMES),
+            (libc::XDP_UMEM_COMPLETION_RING, TRANSMIT_FRAMES),
+        ] {
+            sys::set_option(&socket, SOL_XDP, option, length)?;
+        }
+        sys::set_send_buffer(&socket, 2 * TRANSMIT_FRAMES as usize * FRAME_BYTES)?;
+        // SAFETY: `xdp_mmap_offsets` consists of integers.
+        let offsets: libc::xdp_mmap_offsets =
+            unsafe { sys::get_option(&socket, SOL_XDP, libc::XDP_MMAP_OFFSETS)? };
+        let mut addresses = (0..memory_bytes as u64).step_by(FRAME_BYTES);
+        let mut this = Self {
+            fill: Ring::map(
+                &socket,
+                libc::XDP_UMEM_PGOFF_FILL_RING,
+                offsets.fr,
+                receive_frames,
+            )?,
+            received: Ring::map(
+                &socket,
+                libc::XDP_PGOFF_RX_RING as u64,
+                offsets.rx,
+                receive_frames,
+            )?,
+            transmit: Ring::map(
+                &socket,
+                libc::XDP_PGOFF_TX_RING as u64,
+                offsets.tx,
+                TRANSMIT_FRAMES,
+            )?,
+            completed: Ring::map(
+                &socket,
+                libc::XDP_UMEM_PGOFF_COMPLETION_RING,
+                offsets.cr,
+                TRANSMIT_FRAMES,
+            )?,
+            free_frames: addresses.by_ref().take(TRANSMIT_FRAMES as usize).collect(),
+            socket,
+            frames,
+            is_zero_copy: false,
+            dropped_packets: 0,
+        };
+        addresses.for_each(|address| this.fill.push(address));
+        this.fill.publish();
+        let mut flags = SocketAddrXdpFlags::XDP_USE_NEED_WAKEUP;
+        flags.set(SocketAddrXdpFlags::XDP_COPY, !is_receiver);
+        rustix::net::bind(
+            &this.socket,
+            &SocketAddrXdp::new(flags, interface_index, queue),
+        )?;
+        // SAFETY: Every bit pattern is a valid `u32`.
+        let options: u32 = unsafe { sys::get_option(&this.socket, SOL_XDP, libc::XDP_OPTIONS)? };
+        this.is_zero_copy = options & libc::XDP_OPTIONS_ZEROCOPY != 0;
+        Ok(this)
+    }
+
+    #[inline]
+    pub(super) fn has_packets(&self) -> bool {
+        self.received.count_available() != 0
+    }
+
+    /// Passes at most `max_frames` Ethernet frames to `handler` and returns their number.
+    #[inline]
+    pub(super) fn receive(&mut self, max_frames: u32, mut handler: impl FnMut(&[u8])) -> usize {
+        let frame_count = self.received.count_available().min(max_frames);
+        for _ in 0..frame_count {
+            let descriptor = self.received.pop();
+            let length = descriptor.len as usize;
+            // SAFETY: The frame belongs to this process until it is published on the fill ring.
+            let frame = unsafe {
+                std::slice::from_raw_parts(
+                    self.frames.get_pointer(descriptor.addr as usize, length),
+                    length,
+                )
+            };
+            sys::prefetch(frame);
+            handler(frame);
+            self.fill.push(descriptor.addr);
+        }
+        if frame_count != 0 {
+            self.received.release();
+            self.fill.publish();
+        }
+        if self.is_zero_copy && self.fill.needs_wakeup() {
+            let _ = rustix::net::recv(&self.socket, &mut [0_u8; 0], RecvFlags::DONTWAIT);
+        }
+        frame_count as usize
+    }
+
+    /// Returns the number of frames that the kernel has not yet taken.
+    #[inline]
+    pub(super) fn count_queued(&self) -> u32 {
+        self.transmit.count_unconsumed()
+    }
+
+    /// Queues a frame of `length` bytes that `fill` writes. Returns `false` if no frame is free.
+    #[inline]
+    pub(super) fn queue_frame(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
+        assert!(length <= MAX_FRAME_BYTES);
+        let Some(address) = self.free_frames.pop() else {
+            return false;
+        };
+        // SAFETY: A free frame belongs to this process, and holds `length` initialized bytes.
+        fill(unsafe {
+            std::slice::from_raw_parts_mut(
+                self.frames.get_pointer(address as usize, length),
+                length,
+            )
+        });
+        self.transmit.push(xdp_desc {
+            addr: address,
+            len: length as u32,
+            options: 0,
+        });
+        true
+    }
+
+    /// Starts the transmission of the queued frames and takes back the transmitted ones. Returns
+    /// whether it must be called again soon.
+    pub(super) fn flush(&mut self) -> bool {
+        self.transmit.publish();
+        let mut is_link_up = true;
+        if self.is_zero_copy {
+            // The driver sees the frames, or this sees its request for a wake-up.
+            fence(Ordering::SeqCst);
+        }
+        let mut queued_count = self.count_queued();
+        // In copy mode one call sends a limited batch, and ends at a dropped packet.
+        while queued_count != 0 && (!self.is_zero_copy || self.transmit.needs_wakeup()) {
+            match rustix::net::send(&self.socket, &[], SendFlags::DONTWAIT) {
+                Err(Errno::BUSY) => self.dropped_packets += 1,
+                Err(Errno::NETDOWN | Errno::NXIO) => is_link_up = false,
+                _ => {}
+            }
+            let previous_count = std::mem::replace(&mut queued_count, self.count_queued());
+            if queued_count == previous_count || self.is_zero_copy {
+                break;
+            }
+        }
+        for _ in 0..self.completed.count_available() {
+            self.free_frames.push(self.completed.pop());
+        }
+        self.completed.release();
+        queued_count != 0 && is_link_up
+    }
+
+    /// Returns the packets lost to a full receive ring since the socket was opened.
+    pub(super) fn count_receive_drops(&self) -> u64 {
+        // SAFETY: `xdp_statistics` consists of integers.
+        let statistics = unsafe {
+            sys::get_option::<libc::xdp_statistics>(&self.socket, SOL_XDP, libc::XDP_STATISTICS)
+        };
+        statistics.map_or(0, |statistics| {
+            statistics.rx_dropped + statistics.rx_ring_full
+        })
+    }
+}
+
+impl AsFd for XdpSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
