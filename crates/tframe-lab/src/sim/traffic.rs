@@ -47,7 +47,7 @@ pub(super) struct TrafficProgram {
     addresses: Vec<SocketAddr>,
     /// Peers to connect to before time 0, last first, each with its time.
     pub connections: Vec<(Nanos, u32)>,
-    /// The application reads nothing in this interval of virtual time.
+    /// The application reads no one-way message or request in this interval of virtual time.
     pub stall: Range<Nanos>,
     /// When to cancel the long messages to which peer.
     pub cancellation: Option<(Nanos, u32)>,
@@ -210,9 +210,10 @@ impl Program for TrafficProgram {
     }
 
     fn poll(&mut self, core: &mut Core) -> bool {
-        let mut event_count = 0;
+        core.engine.set_delivery_paused(self.stall.contains(&core.now));
+let mut event_count = 0;
         while event_count < BATCH_SIZE
-            && !self.stall.contains(&core.now)
+            
             && let Some(event) = core.engine.poll_event(core.now)
         {
             event_count += 1;

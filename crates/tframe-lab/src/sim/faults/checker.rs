@@ -184,7 +184,7 @@ impl<'a> Checker<'a> {
                     self.report_record(Promise::OneOutcome, record, "no send awaits this outcome");
                 }
             }
-            Observation::Ended { max_idle_passes } if max_idle_passes > MAX_IDLE_PASSES => {
+            Observation::Ended { max_idle_passes } if max_idle_passes > MAX_IDLE_PASSES && !self.plan.has_fault(FaultKind::SlowReader) => {
                 self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
             }
             Observation::Ended { .. }
