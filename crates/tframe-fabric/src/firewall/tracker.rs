@@ -329,7 +329,10 @@ impl Tracker {
         if matches!(kind, Kind::Syn | Kind::SynAck) {
             let is_first = !sender.is_initialized();
             let is_opening = matches!(self.state, State::SynSent | State::SynReceived);
-            if is_first || (is_opening && is_before(sender.end, end)) {
+            // A SYN-ACK that acknowledges the SYN exactly overrides an earlier stray answer.
+            let answers_syn =
+                kind == Kind::SynAck && self.state == State::SynSent && header.ack == receiver.end;
+            if is_first || answers_syn || (is_opening && is_before(sender.end, end)) {
                 sender.restart(header, end);
                 if is_reply {
                     sender.negotiate_scale(receiver);

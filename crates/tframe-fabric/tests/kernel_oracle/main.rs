@@ -1,0 +1,65 @@
+//! Compares the firewall, TSO and GRO models with the running kernel.
+//!
+//! Each test runs in its own network namespace, around one veth pair.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod conntrack;
+mod offloads;
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use tframe_fabric::{Checksum, Packet};
+use tframe_io::Offloads;
+use tframe_io::lab::{self, Namespace, TunPacket, TunQueue};
+
+const NEAR_END: &str = "near";
+const FAR_END: &str = "far";
+/// Addressed to the far end, with the IPv4 type.
+const ETHERNET_HEADER: [u8; 14] = [2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1, 8, 0];
+
+fn run_program(program: &str, arguments: &[&str]) {
+    let status = Command::new(program).args(arguments).status();
+    assert!(
+        status.as_ref().is_ok_and(|status| status.success()),
+        "{program} failed: {status:?}"
+    );
+}
+
+/// Creates a veth pair that segments and checksums in software.
+fn create_link(far_end_gro: bool) {
+    lab::create_veth(NEAR_END, FAR_END, &Namespace::get_current().unwrap(), 1).unwrap();
+    lab::set_hardware_address(FAR_END, ETHERNET_HEADER[..6].try_into().unwrap()).unwrap();
+    for (name, gro) in [(NEAR_END, false), (FAR_END, far_end_gro)] {
+        let offloads = Offloads {
+            transmit_checksum: false,
+            tso: false,
+            gro,
+            lro: false,
+        };
+        lab::set_offloads(name, offloads).unwrap();
+        lab::disable_arp(name).unwrap();
+        lab::set_link_up(name, 1500).unwrap();
+    }
+}
+
+fn build_frame(packet: &Packet) -> Vec<u8> {
+    let mut frame = ETHERNET_HEADER.to_vec();
+    packet.append_to(&mut frame, Checksum::Complete);
+    frame
+}
+
+/// Waits for the next IPv4 TCP packet and returns it without its Ethernet header.
+fn receive_packet<'a>(socket: &TunQueue, buffer: &'a mut [u8]) -> (&'a [u8], TunPacket) {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    loop {
+        match socket.receive(buffer).unwrap() {
+            Some(received) if buffer[12..14] == [8, 0] && buffer[23] == 6 => {
+                return (&buffer[ETHERNET_HEADER.len()..received.length], received);
+            }
+            Some(_) => {}
+            None => assert!(Instant::now() < deadline, "no packet arrived within 10 s"),
+        }
+    }
+}
