@@ -59,6 +59,11 @@ impl Span {
         self.position + self.length as u64
     }
 
+    /// Orders spans by transmission, also the parts of a burst that was split.
+    fn get_order(&self) -> (u64, u64) {
+        (self.serial, self.position)
+    }
+
     fn is_waiting(&self) -> bool {
         matches!(self.state, State::Lost | State::TimedOut)
     }
@@ -70,8 +75,8 @@ struct ClassState {
     slow_start_threshold: usize,
     in_flight: usize,
     waiting_spans: usize,
-    /// The newest transmission known to have arrived.
-    delivered_serial: u64,
+    /// The serial number and position of the newest transmission known to have arrived.
+    delivered: (u64, u64),
     /// Losses up to this transmission have already reduced the window.
     recovery_serial: u64,
 }
@@ -83,7 +88,7 @@ impl ClassState {
             slow_start_threshold: MAX_WINDOW_BYTES,
             in_flight: 0,
             waiting_spans: 0,
-            delivered_serial: 0,
+            delivered: (0, 0),
             recovery_serial: 0,
         }
     }
@@ -295,7 +300,7 @@ impl Sender {
                 }
             };
             if is_latest_copy {
-                state.delivered_serial = state.delivered_serial.max(span.serial);
+                state.delivered = state.delivered.max(span.get_order());
             }
             if span.state == State::Sent {
                 self.rtt.minimum = self.rtt.minimum.min(elapsed);
@@ -319,7 +324,7 @@ impl Sender {
         sack_blocks: impl Iterator<Item = Range<u64>>,
         records: &mut RecordStore,
     ) {
-        let serials = self.get_delivered_serials();
+        let orders = self.get_delivered_orders();
         let mut sample = None;
         let has_advanced = position > self.acknowledged_position;
         if has_advanced {
@@ -342,31 +347,28 @@ impl Sender {
                 None => now + self.get_timeout(AckPolicy::Immediate),
             };
         }
-        if serials != self.get_delivered_serials() {
+        if orders != self.get_delivered_orders() {
             self.detect_losses(now);
         }
     }
 
     /// Returns, for each class, the newest delivered transmission that cannot have overtaken it.
-    fn get_delivered_serials(&self) -> [u64; 2] {
+    fn get_delivered_orders(&self) -> [(u64, u64); 2] {
         let [short, long] = &self.classes;
-        [
-            short.delivered_serial.max(long.delivered_serial),
-            long.delivered_serial,
-        ]
+        [short.delivered.max(long.delivered), long.delivered]
     }
 
     /// Marks spans as lost when a later one has arrived and a reordering window has passed.
     #[inline]
     fn detect_losses(&mut self, now: Nanos) {
         self.loss_check_at = Nanos::MAX;
-        let serials = self.get_delivered_serials();
+        let orders = self.get_delivered_orders();
         for index in 0..self.spans.len() {
             let span = &self.spans[index];
-            if span.state == State::Sent && span.serial > serials[0] {
+            if span.state == State::Sent && span.get_order() > orders[0] {
                 break;
             }
-            if span.is_waiting() || span.serial > serials[span.class as usize] {
+            if span.is_waiting() || span.get_order() > orders[span.class as usize] {
                 continue;
             }
             let lost_at = span.sent_at + self.rtt.get_upper_bound();
