@@ -165,7 +165,7 @@ impl Bench {
         let lead_time = Duration::from_millis(20 + u64::from(self.options.run.hosts) / 4);
         let end = Instant::now() + lead_time + duration;
         let origin_ns = tframe_io::get_time() + lead_time.as_nanos() as u64;
-        emulator.set_origin(origin_ns, main.window);
+        emulator.set_origin(origin_ns, main.window.start_ns);
         hosts.execute(Command::Start { origin_ns })?;
         bar.set_message("sending");
         while let Some(remaining) = end.checked_duration_since(Instant::now())

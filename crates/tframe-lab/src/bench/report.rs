@@ -20,6 +20,11 @@ use crate::transport::TransportStats;
 /// short latency, at the median or the 99th percentile.
 const MAX_DELAY_SHARE: f64 = 0.5;
 
+/// A thread that polls on a core of its own is not this late at the 99th percentile.
+const MAX_POLLING_NOISE_US: f64 = 1000.0;
+/// A host that keeps up does not send this much later than the noise floor at the median.
+const MAX_SEND_LATENESS_US: f64 = 200.0;
+
 /// Quantiles of a delay, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Quantiles {
@@ -249,9 +254,13 @@ impl BenchReport {
                  more cores, or use --attach ring",
             );
         }
-        if host_delay > 1000.0
-            && (host_delay > MAX_DELAY_SHARE * short_p50 || short_p50.is_infinite())
-        {
+        if self.hosts_busy_poll && self.noise_floor_us.p99 > MAX_POLLING_NOISE_US {
+            warnings.push(
+                "other programs are using the cores, as the noise floor shows; stop them, or \
+                 select idle cores with taskset",
+            );
+        }
+        if host_delay > MAX_SEND_LATENESS_US && short_p50 > 0.0 {
             warnings.push("the hosts' cores cannot keep up with the schedule; lower --link-gbps");
         }
         warnings

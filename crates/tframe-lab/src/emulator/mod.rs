@@ -15,7 +15,6 @@ mod ring;
 mod shard;
 mod worker;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -28,7 +27,7 @@ use tframe_fabric::{Network, Stats};
 use tframe_io::lab::Namespace;
 use tframe_io::ring::RingLink;
 
-use crate::report::{Distribution, Window};
+use crate::report::Distribution;
 use capture::Capture;
 pub use ingress::Transmission;
 pub use kernel::{KernelPort, KernelReader, KernelWriter};
@@ -67,12 +66,13 @@ pub struct EmulatorResult {
     pub stats: Stats,
     /// Packets that the emulator or a host's interface dropped because the emulator was behind.
     pub overload_drops: u64,
-    /// For each packet read in the measured interval, the time since its queue was last empty.
+    /// For each packet read after the warm-up, the time since its queue was last empty.
     /// It is an upper bound of the time that the packet waited.
     pub read_delay: Distribution,
-    /// For each packet delivered in the measured interval, the time since it was due.
+    /// For each packet delivered after the warm-up, the time since it was due.
     pub delivery_lateness: Distribution,
-    /// The busiest thread's share of the measured interval in iterations that moved packets.
+    /// The busiest thread's share of time, from the warm-up to its last packet, in iterations that
+    /// moved packets.
     pub busiest_thread_load: f64,
 }
 
@@ -86,10 +86,10 @@ impl EmulatorResult {
     }
 }
 
-/// Time 0 and the measured interval, in model time.
+/// Time 0 and the end of the warm-up, in model time.
 struct Timeline {
     origin_ns: u64,
-    measured: Range<u64>,
+    warmup_end_ns: u64,
 }
 
 /// The state that all threads share.
@@ -110,7 +110,7 @@ impl Shared {
     }
 
     fn is_measured(&self, time_ns: u64) -> bool {
-        (self.timeline.get()).is_some_and(|timeline| timeline.measured.contains(&time_ns))
+        (self.timeline.get()).is_some_and(|timeline| time_ns >= timeline.warmup_end_ns)
     }
 }
 
@@ -190,13 +190,13 @@ impl Emulator {
         self.interface_kind
     }
 
-    /// Sets time 0 on the machine's clock, from which `window` and the network's scheduled changes
+    /// Sets time 0 on the machine's clock, from which the warm-up and the network's scheduled changes
     /// count. Only the first call has an effect.
-    pub fn set_origin(&self, origin_ns: u64, window: Window) {
+    pub fn set_origin(&self, origin_ns: u64, warmup_ns: u64) {
         let origin_ns = origin_ns - self.shared.epoch_ns;
         self.shared.timeline.get_or_init(|| Timeline {
             origin_ns,
-            measured: origin_ns + window.start_ns..origin_ns + window.end_ns,
+            warmup_end_ns: origin_ns + warmup_ns,
         });
     }
 

@@ -110,7 +110,7 @@ impl Worker {
     pub fn run(mut self) -> Result<EmulatorResult> {
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         let shared = self.shared.clone();
-        let (mut busy_ns, mut now_ns) = (0, shared.get_time());
+        let (mut busy_ns, mut last_busy_ns, mut now_ns) = (0, 0, shared.get_time());
         while !shared.is_stopping.load(Ordering::Relaxed) {
             let is_busy = self.run_iteration(now_ns)?;
             if !is_busy && !shared.layout.busy_poll {
@@ -119,11 +119,12 @@ impl Worker {
             let start_ns = std::mem::replace(&mut now_ns, shared.get_time());
             if is_busy && shared.is_measured(start_ns) {
                 busy_ns += now_ns - start_ns;
+last_busy_ns = now_ns;
             }
         }
         if let Some(timeline) = shared.timeline.get() {
-            let measured_ns = timeline.measured.end - timeline.measured.start;
-            self.result.busiest_thread_load = (busy_ns as f64 / measured_ns as f64).min(1.0);
+            let measured_ns = last_busy_ns.saturating_sub(timeline.warmup_end_ns).max(1);
+            self.result.busiest_thread_load = busy_ns as f64 / measured_ns as f64;
         }
         if let Some(shard) = &self.shard {
             self.result.stats.merge(&shard.get_stats());
