@@ -105,8 +105,3 @@ fn write_burst(ring: &mut RingQueue, rss_queue: usize, burst: &Burst, stats: &mu
         stats.count_drop(DropReason::RxQueueFull, burst.payload_len);
     }
 }
-// TEMP
-trait Temp {
-    fn steer_packet(&self, _: &[u8], _: usize) {}
-}
-impl Temp for RingQueue {}
