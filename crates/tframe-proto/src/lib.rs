@@ -35,6 +35,7 @@ pub use event::{
     Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
 pub use link::Link;
+pub use queues::is_within_share;
 pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
 
 /// Nanoseconds: a duration, or a time on a monotonic clock that keeps running during suspend.

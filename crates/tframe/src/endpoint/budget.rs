@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Destination, Limits, PeerId, SHORT_MESSAGE_BYTES, SendError};
+use tframe_proto::{Destination, Limits, PeerId, SHORT_MESSAGE_BYTES, SendError, is_within_share};
 
 /// An owned [`Destination`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,17 +63,11 @@ impl Usage {
             long_bytes: self.long_bytes - other.long_bytes,
         }
     }
-
-    fn is_within(self, limit: Self) -> bool {
-        self.short_messages <= limit.short_messages && self.long_bytes <= limit.long_bytes
-    }
 }
 
 /// Counts the messages without an outcome, per target and in total.
 pub(super) struct Budget {
-    max_message_bytes: usize,
-    target_limit: Usage,
-    total_limit: Usage,
+    limits: Limits,
     targets: FxHashMap<Target, Usage>,
     total: Usage,
 }
@@ -81,15 +75,7 @@ pub(super) struct Budget {
 impl Budget {
     pub(super) fn new(limits: &Limits) -> Self {
         Self {
-            max_message_bytes: limits.max_message_bytes,
-            target_limit: Usage {
-                short_messages: limits.short_messages_per_peer,
-                long_bytes: limits.long_bytes_per_peer,
-            },
-            total_limit: Usage {
-                short_messages: limits.short_messages,
-                long_bytes: limits.long_bytes,
-            },
+            limits: limits.clone(),
             targets: FxHashMap::default(),
             total: Usage::default(),
         }
@@ -97,23 +83,30 @@ impl Budget {
 
     /// Returns the refusal that a message of `length` bytes to `target` would get.
     pub(super) fn check(&self, target: &Target, length: usize) -> Result<(), SendError> {
-        let limit = self.max_message_bytes;
+        let limit = self.limits.max_message_bytes;
         if length > limit {
             return Err(SendError::TooLarge { length, limit });
         }
-        let cost = Usage::of_message(length);
-        let total = self.total.add(cost);
-        let is_within_target_limit = || {
-            let usage = self.targets.get(target).copied().unwrap_or_default();
-            usage.add(cost).is_within(self.target_limit)
-        };
-        if total.is_within(self.total_limit)
-            && (total.is_within(self.target_limit) || is_within_target_limit())
-        {
-            Ok(())
+        let usage = self.targets.get(target).copied().unwrap_or_default();
+        let (total, limits) = (self.total, &self.limits);
+        let has_capacity = if length <= SHORT_MESSAGE_BYTES {
+            is_within_share(
+                1,
+                usage.short_messages,
+                limits.short_messages_per_peer,
+                total.short_messages,
+                limits.short_messages,
+            )
         } else {
-            Err(SendError::Backpressure)
-        }
+            is_within_share(
+                length,
+                usage.long_bytes,
+                limits.long_bytes_per_peer,
+                total.long_bytes,
+                limits.long_bytes,
+            )
+        };
+        has_capacity.then_some(()).ok_or(SendError::Backpressure)
     }
 
     pub(super) fn charge(&mut self, target: Target, length: usize) {

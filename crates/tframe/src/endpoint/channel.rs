@@ -69,12 +69,19 @@ enum Progress {
     Complete(Outcome),
 }
 
-/// An accepted send. Its index in the slab is its tag.
+/// An accepted send.
 struct Slot {
+    /// A serial number above the slot's 32-bit index. A cancellation that other engines forward
+    /// can arrive after the slot has been reused, and must not match then.
+    tag: u64,
     target: Target,
     /// The length that is charged to the budget, until the first outcome.
     charged_length: Option<usize>,
     progress: Progress,
+}
+
+fn get_slot_index(tag: u64) -> usize {
+    tag as u32 as usize
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,6 +94,7 @@ enum Phase {
 struct State {
     batch: Batch,
     slots: Slab<Slot>,
+    serial_number: u32,
     budget: Budget,
     phase: Phase,
 }
@@ -106,6 +114,7 @@ impl Channel {
             state: Mutex::new(State {
                 batch: Batch::default(),
                 slots: Slab::new(),
+                serial_number: 0,
                 budget: Budget::new(limits),
                 phase: Phase::Open,
             }),
@@ -162,7 +171,10 @@ impl Channel {
         let mut state = self.state.lock();
         state.check(operation, &target, length)?;
         state.budget.charge(target.clone(), length);
+        state.serial_number = state.serial_number.wrapping_add(1);
+        let tag = u64::from(state.serial_number) << 32 | state.slots.vacant_key() as u64;
         let index = state.slots.insert(Slot {
+            tag,
             target: target.clone(),
             charged_length: Some(length),
             progress: Progress::Pending(None),
@@ -172,10 +184,7 @@ impl Channel {
             state.batch.bytes.extend_from_slice(payload.as_slice());
             Body::Inline(start..start + length)
         });
-        let options = SendOptions {
-            tag: index as u64,
-            timeout_ns,
-        };
+        let options = SendOptions { tag, timeout_ns };
         self.push_and_unlock(
             state,
             Command::Submit {
@@ -241,7 +250,7 @@ impl Channel {
         let state = self.state.lock();
         let slot = &state.slots[index];
         if matches!(slot.progress, Progress::Pending(_)) {
-            let command = Command::Cancel(slot.target.clone(), index as u64);
+            let command = Command::Cancel(slot.target.clone(), slot.tag);
             self.push_and_unlock(state, command);
         }
     }
@@ -279,7 +288,7 @@ impl Channel {
         let has_outcomes = !outcomes.is_empty();
         let mut state = self.state.lock();
         for (tag, outcome) in outcomes.drain(..) {
-            wakers.extend(state.complete(tag as usize, outcome));
+            wakers.extend(state.complete(get_slot_index(tag), outcome));
         }
         mem::swap(&mut state.batch, batch);
         drop(state);
@@ -301,7 +310,7 @@ impl Channel {
         let mut wakers = Vec::new();
         for command in mem::take(&mut state.batch).commands {
             if let Command::Submit { options, .. } = command {
-                wakers.extend(state.complete(options.tag as usize, fail(Delivery::No)));
+                wakers.extend(state.complete(get_slot_index(options.tag), fail(Delivery::No)));
             }
         }
         let is_open = |slot: &Slot| !matches!(slot.progress, Progress::Complete(_));
@@ -311,7 +320,11 @@ impl Channel {
             .filter_map(|(index, slot)| is_open(slot).then_some(index))
             .collect();
         for index in open {
-            wakers.extend(state.complete(index, fail(Delivery::Unknown)));
+            // An open slot without a charge had a reply, which was requeued.
+            let delivery = state.slots[index]
+                .charged_length
+                .map_or(Delivery::Yes, |_| Delivery::Unknown);
+            wakers.extend(state.complete(index, fail(delivery)));
         }
         drop(state);
         wakers.into_iter().for_each(Waker::wake);

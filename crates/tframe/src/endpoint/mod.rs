@@ -384,7 +384,7 @@ impl Endpoint {
     }
 
     /// Like [`recv`](Self::recv), but the receipt waits for [`confirm`](Self::confirm) or for the
-    /// reply. Until then the message counts against the receive limits.
+    /// reply.
     pub async fn recv_deferred(&self) -> Option<Received> {
         let shared = self.get_shared();
         retry_on_event(&shared.inbox.arrival, || {

@@ -165,10 +165,7 @@ impl Poller {
     pub fn flush(&mut self) {
         let now = self.clock.read_precisely();
         self.is_busy |= self.backend.transmit(now, &mut self.engine);
-        if self.backend.run_actions(now, &mut self.engine) {
-            // A failed connection attempt can produce events, which the next wait must report.
-            self.signal.raise(signal::WORK);
-        }
+        self.backend.run_actions(now, &mut self.engine);
     }
 
     /// Polls until there may be new events, the [waker](Self::get_waker) is called or `timeout`
@@ -236,8 +233,7 @@ impl Poller {
     }
 
     /// Like [`poll_event`](Self::poll_event), but a message's receipt waits for
-    /// [`confirm`](Self::confirm) or for the reply. Until then the message counts against the
-    /// receive limits.
+    /// [`confirm`](Self::confirm) or for the reply.
     #[inline]
     pub fn poll_event_deferred(&mut self) -> Option<Event> {
         self.dequeue_event(Engine::poll_event_deferred)
@@ -338,11 +334,23 @@ impl Poller {
         self.engine.reply(now, request, payload.into(), options)
     }
 
+    /// Like [`send`](Self::send), but the receiving engine confirms and discards the message. Its
+    /// application does not see it.
+    pub fn probe<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.engine
+            .probe(now, destination.into(), payload.into(), options)
+    }
+
     /// Fails the sends and calls to `destination` that have this tag, and tells the receiver.
     pub fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
         let now = self.get_send_time();
         self.engine.cancel(now, destination.into(), tag);
-        self.signal.raise(signal::WORK);
     }
 
     /// Opens a path to `address` ahead of the first send.
@@ -369,7 +377,6 @@ impl Poller {
     pub fn shut_down(&mut self, timeout: Duration) {
         let now = self.get_send_time();
         self.engine.shut_down(now, now + convert_to_nanos(timeout));
-        self.signal.raise(signal::WORK);
     }
 
     /// Returns whether the shutdown is complete and every event has been returned.

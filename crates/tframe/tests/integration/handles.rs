@@ -295,3 +295,29 @@ fn backlog_larger_than_the_hand_off_queue_is_delivered() {
     assert_eq!(received.len(), 8000);
     assert!(receipts.into_iter().all(|receipt| receipt.wait().is_ok()));
 }
+
+#[test]
+fn dead_peers_leave_capacity_for_a_live_one() {
+    let limits = Limits {
+        short_messages: 64,
+        ..Limits::default()
+    };
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(
+        &MemoryNetwork::new(),
+        &Config {
+            limits,
+            ..Config::default()
+        },
+    );
+    for port in 1..=4 {
+        let dead_address = std::net::SocketAddr::new(address.ip(), port);
+        while client.send(dead_address, b"").is_ok() {}
+    }
+    let receipt = client.send(address, b"live").unwrap();
+    assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "live");
+    receipt.wait().unwrap();
+}
