@@ -236,6 +236,8 @@ pub struct MessageId {
     pub(crate) peer: PeerId,
     pub(crate) session: u32,
     pub(crate) number: u64,
+    /// Of a reply: when its call times out, also if the reply is requeued.
+    pub(crate) call_deadline: Nanos,
     /// How long the receipt may wait for other traffic.
     pub(crate) receipt_policy: AckPolicy,
 }

@@ -257,5 +257,11 @@ impl Engine {
             directory.set_address(peer.id, address);
         }
         peer.dialer.address = dialled.or(peer.dialer.address).or(stated);
+        // Messages may wait for that address under a peer whose dials have backed off.
+        let holder = stated.and_then(|address| directory.find_address(address));
+        drop(directory);
+        if let Some(holder) = holder.filter(|&holder| holder != binding.peer) {
+            self.route_command(now, Target::Peer(holder), Command::Redial);
+        }
     }
 }

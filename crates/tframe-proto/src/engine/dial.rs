@@ -34,6 +34,9 @@ impl Engine {
                     || (peer.dialer.is_required(now) && context.shutdown_deadline.is_none())
             }
         };
+        if peer.dialer.address.is_none() {
+            peer.dialer.address = context.group.lock_directory().find_next_address(id, None);
+        }
         let Some(address) = peer.dialer.address.filter(|_| is_needed) else {
             let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
                 && !has_path
@@ -165,26 +168,41 @@ impl Engine {
             context.group.lock_directory().end_probe(now, id);
         }
         context.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
+        let has_round_ended = peer.dialer.step == DialStep::Tcp;
         if let Some(reason) = peer.dialer.handle_failure(now, failure, has_path, context) {
             peer.fail_all(reason, context);
         }
+        if has_round_ended {
+            let address = peer.dialer.address;
+            peer.dialer.address = context
+                .group
+                .lock_directory()
+                .find_next_address(id, address)
+                .or(address);
+        }
     }
 
-    /// Gives `address` and the messages that wait for it to the peer that answers there.
+    /// Gives `address` and the messages that wait for it to the peer that answers there. The other
+    /// messages stay if their peer has another address.
     fn redirect_address(&mut self, now: Nanos, id: PeerId, answering: PeerId, address: SocketAddr) {
         let (Some(peer), context) = (self.peers.find(id), &mut self.context) else {
             return;
         };
         let messages = peer.take_redirectable(address, context);
-        peer.fail_all(FailureReason::PeerRestarted, context);
-        peer.dialer.address = None;
-        peer.dialer.set_idle(now, false);
+
         let is_forced_tcp = peer.dialer.is_forced_tcp;
         let mut directory = context.group.lock_directory();
         if directory.get_entry(answering).is_some() {
             directory.set_address(answering, address);
         }
+        peer.dialer.address = directory.find_next_address(id, None);
         drop(directory);
+        peer.dialer.set_idle(now, false);
+        if peer.dialer.address.is_some() {
+            peer.dialer.request_path(now, 0);
+        } else {
+            peer.fail_all(FailureReason::PeerRestarted, context);
+        }
         context.group.invalidate_caches();
         if is_forced_tcp {
             self.route_command(now, Target::Peer(answering), Command::ForceTcp(true));

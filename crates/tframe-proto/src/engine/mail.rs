@@ -53,6 +53,10 @@ impl Engine {
                 peer.mark_ready(context);
             }
             Command::Connect => {}
+            Command::Redial => {
+                peer.dialer.skip_backoff(now);
+                peer.mark_ready(context);
+            }
             Command::Cancel { tag, engine } => peer.cancel_messages(tag, engine, context),
             Command::Confirm(message) => peer.confirm_message(now, message, context),
             Command::Requeue(held) => peer.offer_message(now, *held, context),

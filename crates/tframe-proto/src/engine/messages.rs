@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::Engine;
 use crate::group::{Command, Target};
-use crate::peer::{HeldMessage, Submission};
+use crate::peer::{HeldMessage, Submission, hash_address};
 use crate::queues::{Charge, Ticket};
 use crate::wire::frame::Role;
 use crate::{
@@ -133,7 +133,10 @@ impl Engine {
             },
             role,
             session,
-            is_by_address: matches!(target, Target::Address(_)),
+            address_hash: match target {
+                Target::Address(address) => hash_address(address),
+                Target::Peer(_) => 0,
+            },
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
         };

@@ -130,6 +130,19 @@ impl Directory {
         self.peers[peer.index as usize].addresses.push(address);
     }
 
+    /// Returns the peer's address that follows `current`, cyclically, or else its first.
+    pub fn find_next_address(
+        &self,
+        peer: PeerId,
+        current: Option<SocketAddr>,
+    ) -> Option<SocketAddr> {
+        let addresses = &self.peers[peer.index as usize].addresses;
+        let mut rest = addresses
+            .iter()
+            .skip_while(|&&other| Some(other) != current);
+        rest.nth(1).or(addresses.first()).copied()
+    }
+
     pub fn has_address(&self, peer: PeerId) -> bool {
         !self.peers[peer.index as usize].addresses.is_empty()
     }

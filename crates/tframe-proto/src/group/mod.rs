@@ -32,7 +32,12 @@ pub enum Target {
 pub enum Command {
     Submit(Submission, Bytes),
     Connect,
-    Cancel { tag: u64, engine: u32 },
+    /// Ends the wait before the next dial.
+    Redial,
+    Cancel {
+        tag: u64,
+        engine: u32,
+    },
     Confirm(MessageId),
     Requeue(Box<HeldMessage>),
     ForceTcp(bool),

@@ -151,6 +151,15 @@ impl Dialer {
         }
     }
 
+    /// Dials now if a dial is scheduled, and keeps the next rounds close together.
+    pub fn skip_backoff(&mut self, now: Nanos) {
+        self.round_count = 0;
+        self.earliest_at = now;
+        if let DialState::Scheduled(time) = &mut self.state {
+            *time = now.min(*time);
+        }
+    }
+
     pub fn set_idle(&mut self, now: Nanos, has_path: bool) {
         let lifetime = if self.last_rtt_ns.is_some() {
             FORGET_NS

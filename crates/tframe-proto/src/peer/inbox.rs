@@ -33,9 +33,9 @@ pub struct HeldMessage {
 impl HeldMessage {
     pub fn new(now: Nanos, message: Message, ticket: Option<Ticket>) -> Self {
         Self {
+            expires_at: message.id.call_deadline.min(now + MAX_HOLD_NS),
             message,
             ticket,
-            expires_at: now + MAX_HOLD_NS,
         }
     }
 
@@ -263,14 +263,16 @@ impl Peer {
             return;
         };
         let message = Message {
-            id: self.build_message_id(number, receipt_policy),
+            id: MessageId {
+                call_deadline: call.map_or(Nanos::MAX, |call| call.deadline),
+                ..self.build_message_id(number, receipt_policy)
+            },
             from,
             kind,
             data,
             valid_until: 0,
         };
-        let mut held = HeldMessage::new(now, message, call.map(|call| call.ticket));
-        held.expires_at = call.map_or(held.expires_at, |call| call.deadline.min(held.expires_at));
+        let held = HeldMessage::new(now, message, call.map(|call| call.ticket));
         self.offer_message(now, held, context);
     }
 

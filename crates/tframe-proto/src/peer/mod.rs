@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub use dialer::{DialFailure, DialResult, DialState, DialStep, Dialer};
 pub use inbox::HeldMessage;
-pub use outbox::Submission;
+pub use outbox::{Submission, hash_address};
 pub use session::{Binding, Verdict};
 pub use window::DecayingSum;
 

@@ -2,10 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
 
 use super::Peer;
 use super::long_send::LongMessage;
@@ -33,10 +35,17 @@ pub struct Submission {
     pub role: Role,
     /// For a reply, the serial number of the request's session.
     pub session: u32,
-    /// Whether the message is for whoever answers at the peer's address.
-    pub is_by_address: bool,
+    /// The hash of the address that the message is for, whoever answers there. 0 if it is for the
+    /// peer. A peer behind a load balancer has several addresses.
+    pub address_hash: u32,
     pub accepted_at: Nanos,
     pub deadline: Nanos,
+}
+
+/// Returns the value of `Submission::address_hash` for `address`.
+#[inline]
+pub fn hash_address(address: SocketAddr) -> u32 {
+    (FxBuildHasher.hash_one(address) as u32).max(1)
 }
 
 impl Submission {
@@ -404,10 +413,9 @@ impl Peer {
         address: SocketAddr,
         context: &mut Context,
     ) -> Vec<(Submission, Bytes)> {
-        let is_own_address = self.dialer.address == Some(address);
+        let address_hash = hash_address(address);
         let numbers = self.outbox.select_numbers(|message| {
-            is_own_address
-                && message.submission.is_by_address
+            message.submission.address_hash == address_hash
                 && message.get_delivery(&context.records) == Delivery::No
         });
         let mut messages = Vec::new();
@@ -603,6 +611,7 @@ impl Peer {
             session: self.session.serial,
             number,
             receipt_policy,
+            call_deadline: Nanos::MAX,
         }
     }
 }
