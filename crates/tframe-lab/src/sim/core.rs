@@ -40,6 +40,8 @@ pub(super) struct Core {
     pub index: usize,
     /// During a pass the current time, and afterwards the end of that pass.
     pub now: Nanos,
+    /// Start of the current pass. Passes run whole, so this orders the actions of different cores.
+    pub pass_start: Nanos,
     pub costs: CostTable,
     receive_queue: VecDeque<Delivery>,
     /// Consecutive passes that sent and received nothing although the engine had work pending.
@@ -53,6 +55,7 @@ impl Core {
             engine,
             index,
             now: 0,
+            pass_start: 0,
             costs,
             receive_queue: VecDeque::new(),
             idle_pass_count: 0,

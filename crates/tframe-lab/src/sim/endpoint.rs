@@ -290,6 +290,7 @@ impl<P: Program> Endpoint<P> {
     fn run_pass(&mut self, start: Nanos, index: usize, nic: &mut Nic) {
         let is_measured = self.setup.measured.contains(&start);
         let core = &mut self.cores[index];
+        core.pass_start = start;
         core.now = start + core.costs.poll_ns;
         let mut has_worked = core.has_packets();
         if has_worked {

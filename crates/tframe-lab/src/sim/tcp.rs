@@ -51,6 +51,8 @@ pub(super) struct Connection {
     peer_scale: Option<u8>,
     timer: Nanos,
     timeout_count: u32,
+    /// A core runs ahead of the kernel, which must not send bytes before they are written.
+    written_at: Nanos,
 
     initial_sequence: u32,
     /// The bytes from position `acknowledged`.
@@ -88,6 +90,7 @@ impl Connection {
             peer_scale: Some(0),
             timer: Nanos::MAX,
             timeout_count: 0,
+            written_at: 0,
             initial_sequence,
             send_buffer: VecDeque::new(),
             acknowledged: 1,
@@ -166,7 +169,7 @@ impl Connection {
             (_, Some(_)) => options.len(),
         };
         header.options = TcpOptions::new(options[..word_count].as_flattened());
-        nic.send_packet(now, header, payload, None);
+        nic.send_packet(now.max(self.written_at), header, payload, None);
     }
 
     fn send_ack(&self, now: Nanos, nic: &mut Nic) {
@@ -250,6 +253,7 @@ impl Connection {
         let room = MAX_UNSENT_BYTES.saturating_sub(self.get_unsent_bytes());
         let length = bytes.len().min(room as usize);
         self.send_buffer.extend(&bytes[..length]);
+        self.written_at = now;
         self.send_new_data(now, nic);
         length
     }

@@ -210,10 +210,10 @@ impl Program for TrafficProgram {
     }
 
     fn poll(&mut self, core: &mut Core) -> bool {
-        core.engine.set_delivery_paused(self.stall.contains(&core.now));
-let mut event_count = 0;
+        core.engine
+            .set_delivery_paused(self.stall.contains(&core.now));
+        let mut event_count = 0;
         while event_count < BATCH_SIZE
-            
             && let Some(event) = core.engine.poll_event(core.now)
         {
             event_count += 1;

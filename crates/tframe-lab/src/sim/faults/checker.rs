@@ -14,6 +14,8 @@ use crate::workload::Role;
 
 /// How long after its timeout an outcome may be reported.
 const TIMEOUT_SLACK_NS: Nanos = 20 * MILLISECOND;
+/// How far the clocks of an endpoint's cores can differ, because each pass runs whole.
+const CORE_SKEW_NS: Nanos = MILLISECOND;
 /// The driver spaces idle passes by up to 1 ms, so this is about 100 ms of spinning.
 const MAX_IDLE_PASSES: u32 = 120;
 
@@ -71,7 +73,8 @@ struct Lifetime {
 struct Trail<'a> {
     sent: Option<(&'a Record, Result<(), SendError>)>,
     delivered: Option<&'a Record>,
-    stored_time: Option<Nanos>,
+    /// Whether the message was stored before its outcome.
+    is_stored: bool,
     outcome: Option<(Nanos, Outcome)>,
 }
 
@@ -86,7 +89,7 @@ struct Checker<'a> {
     violations: Vec<Violation>,
 }
 
-/// Checks `history`, which is in time order.
+/// Checks `history`, which is in causal order.
 pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
     let mut checker = Checker {
         plan,
@@ -175,7 +178,9 @@ impl<'a> Checker<'a> {
             } => {
                 self.check_delivery(record, id, (name, incarnation), role);
             }
-            Observation::Stored { id } => _ = self.trails[id].stored_time.get_or_insert(time),
+            Observation::Stored { id } => {
+                self.trails[id].is_stored |= self.trails[id].outcome.is_none()
+            }
             Observation::Resolved { id, outcome } => {
                 let trail = self.trails.get_mut(id).filter(|trail| {
                     matches!(trail.sent, Some((sent, Ok(()))) if sent.incarnation == incarnation)
@@ -184,7 +189,10 @@ impl<'a> Checker<'a> {
                     self.report_record(Promise::OneOutcome, record, "no send awaits this outcome");
                 }
             }
-            Observation::Ended { max_idle_passes } if max_idle_passes > MAX_IDLE_PASSES && !self.plan.has_fault(FaultKind::SlowReader) => {
+            Observation::Ended { max_idle_passes }
+                if max_idle_passes > MAX_IDLE_PASSES
+                    && !self.plan.has_fault(FaultKind::SlowReader) =>
+            {
                 self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
             }
             Observation::Ended { .. }
@@ -302,12 +310,12 @@ impl<'a> Checker<'a> {
         if end > self.get_observable_time(sent.endpoint, deadline) {
             return Some(Promise::OneOutcome);
         }
-        let is_stored = trail.stored_time.is_some_and(|time| time <= end);
+
         let is_call = message.role == Role::Request;
         let broken = match trail.outcome?.1 {
             Outcome::Confirmed(_) if is_call => Some(Promise::OneOutcome),
             Outcome::Confirmed(_) | Outcome::Replied | Outcome::Failed(_, Delivery::Yes)
-                if !is_stored =>
+                if !trail.is_stored =>
             {
                 Some(Promise::SuccessIsTrue)
             }
@@ -315,7 +323,7 @@ impl<'a> Checker<'a> {
                 Some(Promise::FailureIsTrue)
             }
             Outcome::Failed(FailureReason::Timeout, _)
-                if end < deadline && message.role != Role::Reply =>
+                if end + CORE_SKEW_NS < deadline && message.role != Role::Reply =>
             {
                 Some(Promise::OneOutcome)
             }

@@ -86,7 +86,7 @@ pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
     result
 }
 
-/// Returns what the applications saw, in time order, and the log.
+/// Returns what the applications saw, in causal order, and the log.
 fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
     let hosts = plan.endpoints.iter().enumerate().map(|(index, endpoint)| {
         let link = create_link(&plan.network);
@@ -130,7 +130,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
             totals.push(format!("host {index}: {}", counters.join(" ")));
         }
     }
-    history.sort_by_key(|record| record.time);
+    history.sort_by_key(|record| record.pass_start);
     if !options.verbose {
         return (history, Vec::new());
     }

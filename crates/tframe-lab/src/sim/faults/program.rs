@@ -18,6 +18,8 @@ use crate::sim::core::Core;
 use crate::sim::endpoint::{Control, MAX_ENGINES, Program};
 use crate::workload::Role;
 
+const NAMES: [&str; 4] = ["0", "1", "2", "3"];
+
 /// The end of an accepted send, call or reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -65,6 +67,8 @@ pub(super) enum Observation {
 #[derive(Clone, Debug)]
 pub(super) struct Record {
     pub time: Nanos,
+    /// Start of the pass, which orders causes before their effects.
+    pub pass_start: Nanos,
     pub endpoint: usize,
     pub incarnation: u64,
     pub observation: Observation,
@@ -109,6 +113,8 @@ pub(super) struct FaultProgram<'a> {
     index: usize,
     incarnation: u64,
     rng: Rng,
+    /// Set during a pass.
+    pass_start: Option<Nanos>,
     operations: &'a [(Nanos, Operation)],
     /// By time and message: an engine and its task.
     delayed: BTreeMap<(Nanos, usize), (usize, Task)>,
@@ -125,6 +131,7 @@ impl<'a> FaultProgram<'a> {
             plan,
             index,
             incarnation: 0,
+            pass_start: None,
             rng: Rng::with_seed(seed),
             operations: &plan.endpoints[index].operations,
             delayed: BTreeMap::new(),
@@ -138,6 +145,7 @@ impl<'a> FaultProgram<'a> {
     fn record(&mut self, time: Nanos, observation: Observation) {
         self.records.push(Record {
             time,
+            pass_start: self.pass_start.unwrap_or(time),
             endpoint: self.index,
             incarnation: self.incarnation,
             observation,
@@ -170,7 +178,7 @@ impl<'a> FaultProgram<'a> {
         let message = &self.plan.messages[id];
         match message.route {
             Route::Address => self.get_address(message.destination).into(),
-            Route::Name => Destination::Name(["0", "1", "2", "3"][message.destination]),
+            Route::Name => Destination::Name(NAMES[message.destination]),
             Route::LoadBalancer => SocketAddr::from((LOAD_BALANCER_ADDRESS, SERVICE_PORT)).into(),
         }
     }
@@ -215,6 +223,14 @@ impl<'a> FaultProgram<'a> {
                     Operation::ForceTcp { peer, forced } => {
                         let destination = peer.map(|peer| self.get_address(peer).into());
                         core.engine.set_forced_tcp(core.now, destination, forced);
+                        // After a migration the address no longer names the peer.
+                        if let Some(peer) = peer.filter(|_| !forced) {
+                            core.engine.set_forced_tcp(
+                                core.now,
+                                Some(Destination::Name(NAMES[peer])),
+                                false,
+                            );
+                        }
                     }
                     Operation::ShutDown { deadline } => core.engine.shut_down(core.now, deadline),
                     Operation::Send(_) | Operation::SetReading(_) => {}
@@ -345,6 +361,7 @@ impl Program for FaultProgram<'_> {
     }
 
     fn poll(&mut self, core: &mut Core) -> bool {
+        self.pass_start = Some(core.pass_start);
         while let Some(task) = self.assigned[core.index].pop_front() {
             self.run_task(core, task);
         }
@@ -375,6 +392,7 @@ impl Program for FaultProgram<'_> {
             }
             core.charge_message();
         }
+        self.pass_start = None;
         false
     }
 
