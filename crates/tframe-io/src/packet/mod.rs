@@ -1,6 +1,7 @@
 //! The `AF_PACKET` device, with segmentation, coalescing and checksum offload, and the
 //! accelerations that privileges allow.
 
+mod backlog;
 mod receiver;
 mod sender;
 mod setup;
@@ -11,12 +12,17 @@ use std::sync::Arc;
 
 use tframe_proto::Packet;
 
+use self::backlog::Backlog;
 use self::receiver::Receiver;
 use self::sender::Sender;
 pub(crate) use self::setup::open_group;
 use crate::bpf::programs::{self, SteeringTable};
 use crate::route::RouteCache;
 use crate::xdp::XdpPath;
+
+/// Limits of one call to `receive`, which bound the time until the engine transmits again.
+const BATCH_PACKETS: usize = 64;
+const BATCH_BYTES: usize = 256 << 10;
 
 /// The eBPF objects that an endpoint's devices share.
 #[derive(Default)]
@@ -27,6 +33,7 @@ struct Attachments {
 
 pub(crate) struct PacketDevice {
     receiver: Receiver,
+    backlog: Backlog,
     sender: Sender,
     xdp: XdpPath,
     routes: RouteCache,
@@ -36,7 +43,26 @@ pub(crate) struct PacketDevice {
 impl PacketDevice {
     #[inline]
     pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
-        self.xdp.receive(handler) + self.receiver.receive(handler)
+        let packet_count = if self.backlog.is_empty() {
+            self.xdp.receive(handler) + self.receiver.receive(handler)
+        } else {
+            self.backlog.pop(handler)
+        };
+        if packet_count >= BATCH_PACKETS || !self.backlog.is_empty() {
+            self.relieve_rings();
+        }
+        packet_count
+    }
+
+    /// Moves packets to the backlog until the rings are at most half full.
+    fn relieve_rings(&mut self) {
+        while !self.backlog.is_full() && (self.receiver.is_half_full() || self.xdp.is_half_full()) {
+            let mut store =
+                |packet: &[u8], checksum_verified| self.backlog.push(packet, checksum_verified);
+            if self.xdp.receive(&mut store) + self.receiver.receive(&mut store) == 0 {
+                return;
+            }
+        }
     }
 
     #[inline]
@@ -75,7 +101,10 @@ impl PacketDevice {
 
     pub(crate) fn prepare_sleep(&mut self) -> bool {
         self.flush();
-        self.sender.is_empty() && self.xdp.is_idle() && !self.receiver.has_packets()
+        self.sender.is_empty()
+            && self.backlog.is_empty()
+            && self.xdp.is_idle()
+            && !self.receiver.has_packets()
     }
 
     pub(crate) fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {

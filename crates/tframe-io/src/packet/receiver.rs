@@ -8,6 +8,7 @@ use libc::{SOL_PACKET, tpacket2_hdr};
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockFilter, Socket};
 
+use super::{BATCH_BYTES, BATCH_PACKETS};
 use crate::bpf::Program;
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES, VIRTIO_HEADER_BYTES};
@@ -22,9 +23,6 @@ const BLOCK_COUNT: usize = 40;
 const FRAME_COUNT: usize = FRAMES_PER_BLOCK * BLOCK_COUNT;
 /// Limit of the socket's queue, which takes memory only while packets wait.
 pub(super) const QUEUE_BYTES: usize = 32 << 20;
-/// Limits of one call to `receive`, which bound the time until the engine transmits again.
-const BATCH_PACKETS: usize = 64;
-const BATCH_BYTES: usize = 256 << 10;
 const FANOUT_FLAG_IGNORE_OUTGOING: u32 = 0x4000;
 
 pub(super) struct Receiver {
@@ -119,6 +117,10 @@ impl Receiver {
     #[inline]
     pub(super) fn has_packets(&self) -> bool {
         self.is_filled(self.next_frame)
+    }
+
+    pub(super) fn is_half_full(&self) -> bool {
+        self.is_filled((self.next_frame + FRAME_COUNT / 2) % FRAME_COUNT)
     }
 
     #[inline]

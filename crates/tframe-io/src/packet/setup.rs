@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 
+use super::backlog::Backlog;
 use super::receiver::{self, Receiver};
 use super::sender::Sender;
 use super::{Attachments, PacketDevice};
@@ -72,6 +73,7 @@ pub(crate) fn open_group(
         .map(|((receiver, xdp), routes)| {
             Ok(PacketDevice {
                 receiver,
+                backlog: Backlog::default(),
                 sender: Sender::open()?,
                 xdp,
                 routes,

@@ -163,6 +163,10 @@ impl XdpPath {
         }
     }
 
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.sockets.iter().any(XdpSocket::is_half_full)
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         !self.has_queued_frames && !self.sockets.iter().any(XdpSocket::has_packets)
     }

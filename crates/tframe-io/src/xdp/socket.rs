@@ -205,6 +205,10 @@ impl XdpSocket {
         self.received.count_available() != 0
     }
 
+    pub(super) fn is_half_full(&self) -> bool {
+        self.received.count_available() > RECEIVE_FRAMES / 2
+    }
+
     /// Passes at most `max_frames` Ethernet frames to `handler` and returns their number.
     #[inline]
     pub(super) fn receive(&mut self, max_frames: u32, mut handler: impl FnMut(&[u8])) -> usize {

@@ -284,6 +284,37 @@ fn counts_drops_when_the_ring_is_full_and_recovers() {
 }
 
 #[test]
+fn holds_more_than_the_ring_while_the_engine_is_behind() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let (mut sender, mut receiver) = (Host::open("127.0.0.1"), Host::open("127.0.0.1"));
+    sender.resolve_next_hop(&mut receiver);
+    // Packets that are sent from different CPUs can pass each other.
+    tframe_io::pin_thread(tframe_io::list_allowed_cpus().unwrap()[0]).unwrap();
+    let mut received = Vec::new();
+    for number in 0..12_000 {
+        Segment::new(sender.address, receiver.address, 700)
+            .with_header(|header| header.sequence_number = number)
+            .send(&mut sender.device, None);
+        if number % 300 == 0 {
+            receiver
+                .device
+                .receive(|bytes, verified| received.push(Segment::decode(bytes, verified)));
+        }
+    }
+    while received.len() < 12_000 {
+        received.extend(receive_segments(&mut receiver.device));
+    }
+    assert!(
+        received
+            .iter()
+            .map(|segment| segment.header.sequence_number)
+            .eq(0..12_000)
+    );
+}
+
+#[test]
 fn reports_no_capacity_while_the_interface_queue_is_full() {
     if !lab::isolate_test() {
         return;

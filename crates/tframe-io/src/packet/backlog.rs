@@ -1,0 +1,50 @@
+//! Received packets that have been moved out of the kernel's rings.
+//!
+//! The rings are small because their memory is pinned for as long as the endpoint exists. The
+//! backlog takes memory only while the engine is behind, as when thousands of peers reply at once.
+
+use std::collections::VecDeque;
+
+use super::{BATCH_BYTES, BATCH_PACKETS};
+
+const MAX_BYTES: usize = 32 << 20;
+/// Counted for each packet in addition to its length.
+const OVERHEAD_BYTES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// Each packet and whether its checksum is verified.
+    packets: VecDeque<(Box<[u8]>, bool)>,
+    byte_count: usize,
+}
+
+impl Backlog {
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.packets.is_empty()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.byte_count >= MAX_BYTES
+    }
+
+    pub(super) fn push(&mut self, packet: &[u8], checksum_verified: bool) {
+        self.byte_count += packet.len() + OVERHEAD_BYTES;
+        self.packets.push_back((packet.into(), checksum_verified));
+    }
+
+    /// Passes a batch of the oldest packets to `handler` and returns their number.
+    pub(super) fn pop(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+        let remaining_bytes = self.byte_count.saturating_sub(BATCH_BYTES);
+        let mut packet_count = 0;
+        while packet_count < BATCH_PACKETS
+            && self.byte_count > remaining_bytes
+            && let Some((packet, checksum_verified)) = self.packets.pop_front()
+        {
+            self.byte_count -= packet.len() + OVERHEAD_BYTES;
+            packet_count += 1;
+            handler(&packet, checksum_verified);
+        }
+        packet_count
+    }
+}
