@@ -53,9 +53,6 @@ section! {
         /// Hosts `0..inside_hosts` are behind the firewall and the NAT. The default is the first
         /// half of the hosts, and at most the first two racks.
         inside_hosts: Option<usize> = None,
-        /// The host that receives packets for addresses outside the network. Without one they
-        /// are dropped.
-        gateway_host: Option<usize> = None,
         /// Every host's NIC.
         nic: NicConfig = NicConfig::default(),
         /// Every switch.

@@ -95,7 +95,7 @@ impl<P: Payload> Middleboxes<P> {
             }
         }
         let destination = *header.destination.ip();
-        match network.find_route(destination) {
+        match network.find_host(destination) {
             Some(host) if faults.is_partitioned(packet.get_source_host(), host) => {
                 return Err(DropReason::Partitioned);
             }
@@ -131,7 +131,7 @@ impl<P: Payload> Middleboxes<P> {
                 .translate_from_client(now, network, header)?;
         }
         let host = network
-            .find_route(*header.destination.ip())
+            .find_host(*header.destination.ip())
             .ok_or(DropReason::NoRoute)?;
         if is_balanced && faults.is_partitioned(packet.get_source_host(), host) {
             return Err(DropReason::Partitioned);

@@ -194,14 +194,6 @@ impl Network {
             .filter(|&host| host < self.0.host_count)
     }
 
-    /// Returns the host that owns `address`, or the gateway if the address is not the network's.
-    #[inline]
-    pub(crate) fn find_route(&self, address: Ipv4Addr) -> Option<usize> {
-        let is_middlebox = || [NAT_ADDRESS, LOAD_BALANCER_ADDRESS].contains(&address);
-        self.find_host(address)
-            .or_else(|| self.0.config.gateway_host.filter(|_| !is_middlebox()))
-    }
-
     #[inline]
     pub(crate) fn is_inside(&self, address: Ipv4Addr) -> bool {
         let first_address = Ipv4Addr::new(10, 0, 0, 1).to_bits();

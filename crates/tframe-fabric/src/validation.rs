@@ -85,7 +85,6 @@ impl NetworkConfig {
             spines in 1..=64,
             oversubscription in 0.01..=100.0,
             inside_hosts in 0..=host_count.min(MAX_INSIDE_HOSTS),
-            gateway_host in 0..=host_count - 1,
             nic.delay_ns in 0..=SECOND_NS,
             nic.tx_queue_bytes in self.mtu as u64 + 38..=1 << 30,
             nic.rss_queues in 1..=128,

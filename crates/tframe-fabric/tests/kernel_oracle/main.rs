@@ -42,6 +42,25 @@ fn create_link(far_end_gro: bool) {
         lab::disable_arp(name).unwrap();
         lab::set_link_up(name, 1500).unwrap();
     }
+    wait_for_carrier();
+}
+
+fn open_sockets() -> [TunQueue; 2] {
+    [NEAR_END, FAR_END].map(|name| TunQueue::open_packet_socket(name).unwrap())
+}
+
+/// The near end discards packets until a kernel worker has noticed that the far end is up.
+fn wait_for_carrier() {
+    let [sender, receiver] = open_sockets();
+    // The EtherType is reserved for experiments.
+    let probe = [&ETHERNET_HEADER[..12], &[0x88, 0xb5], &[0; 46]].concat();
+    let mut buffer = [0; 2048];
+    let has_arrived = (0..10_000).any(|_| {
+        let is_sent = sender.send(&probe, None, false).is_ok();
+        std::thread::sleep(Duration::from_millis(1));
+        is_sent && receiver.receive(&mut buffer).unwrap().is_some() && buffer.starts_with(&probe)
+    });
+    assert!(has_arrived, "{NEAR_END} did not transmit within 10 s");
 }
 
 fn build_frame(packet: &Packet) -> Vec<u8> {

@@ -11,7 +11,7 @@ use tframe_fabric::{
 use tframe_io::lab::{self, TunQueue};
 
 use crate::common::{build_packet, get_endpoints};
-use crate::{FAR_END, NEAR_END, build_frame, create_link, receive_packet, run_program};
+use crate::{FAR_END, build_frame, create_link, open_sockets, receive_packet, run_program};
 
 fn create_random_header(rng: &mut Rng, flow_index: u32) -> Header {
     let [source, destination] = get_endpoints(flow_index + 1);
@@ -33,10 +33,6 @@ fn create_random_header(rng: &mut Rng, flow_index: u32) -> Header {
         options: TcpOptions::new(if rng.bool() { &options } else { &[] }),
         ..Header::new_tcp(source, destination, ACK)
     }
-}
-
-fn open_sockets() -> [TunQueue; 2] {
-    [NEAR_END, FAR_END].map(|name| TunQueue::open_packet_socket(name).unwrap())
 }
 
 #[test]

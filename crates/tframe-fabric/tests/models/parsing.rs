@@ -107,7 +107,7 @@ proptest! {
             "",
             "firewall = { strict = false, scope = 'all', randomize_isn = false }",
             "firewall.normalizer = { strip_options = true, mss_clamp = 500, rewrite_window = 9 }",
-            "nat.enabled = false\nswitch.kind = 'priority'\ngateway_host = 4",
+            "nat.enabled = false\nswitch.kind = 'priority'",
             "firewall = { in_order_queue_segments = 2, normalizer.resegment_bytes = 99, rules = [{ action = 'reset' }] }",
         ][..]),
         sends in vec((0..6_usize, generate_packet(), any::<bool>(), prop::option::of(0..2000_u16)), 1..200),

@@ -111,19 +111,14 @@ fn connection_moves_only_when_its_backend_is_removed() {
 }
 
 #[test]
-fn foreign_addresses_go_to_the_gateway() {
-    for (network_file, expected) in [("", Err(NoRoute)), ("gateway_host = 3", Ok(3))] {
-        let mut harness = Harness::new(4, network_file);
-        for from in [0, 2] {
-            let mut client = harness.create_end(from, 3, 40_000);
-            client
-                .header
-                .destination
-                .set_ip(Ipv4Addr::new(192, 0, 2, 1));
-            assert_eq!(
-                harness.try_connect(client).map(|(_, server)| server.host),
-                expected
-            );
-        }
+fn foreign_addresses_have_no_route() {
+    let mut harness = Harness::new(4, "");
+    for from in [0, 2] {
+        let mut client = harness.create_end(from, 3, 40_000);
+        client
+            .header
+            .destination
+            .set_ip(Ipv4Addr::new(192, 0, 2, 1));
+        assert_eq!(harness.try_connect(client).err(), Some(NoRoute));
     }
 }
