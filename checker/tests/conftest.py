@@ -13,6 +13,7 @@ from tframe_checker.lab import Lab
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full", action="store_true", help="run every test at its full size")
     parser.addoption("--soak-minutes", type=float, default=0, help="run the soak test alone for this long")
+    parser.addoption("--capture-router", action="store_true", help="write router.pcapng for each test")
     parser.addoption("--seed", type=int, default=1, help="seed of loads, faults and impairments")
 
 
@@ -38,7 +39,7 @@ def binary() -> Path:
 def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterator[Lab]:
     options = request.config.option
     with ExitStack() as resources:
-        lab = Lab(Cluster(binary, tmp_path, options.seed), resources, options.full)
+        lab = Lab(Cluster(binary, tmp_path, options.seed), resources, options.full, options.capture_router)
         yield lab
         lab.cluster.close()
     if lab.figures:

@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, mix_lengths
-from tframe_checker.network import HOST_INTERFACE, PORT, Host, Network
+from tframe_checker.network import HOST_INTERFACE, PORT, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.record import CONFIRMED_FRAMED
 
@@ -58,14 +58,6 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: 
     assert client_bytes > 2**32 or not lab.is_full
 
 
-def start_capture(lab: Lab, host: Host, path: Path) -> subprocess.Popen[bytes]:
-    """Starts dumpcap, which unlike tcpdump does not change its user and so works in a user namespace."""
-    command = ["dumpcap", "-q", "-i", HOST_INTERFACE, "-B", "64", "-f", "tcp", "-w", str(path)]
-    capture = lab.start_program(host.namespace, command, f"{path.stem}.log")
-    lab.cluster.wait_until(lambda: path.exists() and path.stat().st_size, 20, "capture file")
-    return capture
-
-
 def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str]]:
     command = [
         "tshark",
@@ -85,8 +77,13 @@ def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str
 
 def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> None:
     network = create_nat_network(lab)
-    paths = [lab.output_directory / f"capture{host.index}.pcapng" for host in network.hosts]
-    captures = [start_capture(lab, host, path) for host, path in zip(network.hosts, paths, strict=True)]
+    captures, paths = zip(
+        *(
+            lab.start_capture(host.namespace, f"host{host.index}", "-i", HOST_INTERFACE, "-f", "tcp")
+            for host in network.hosts
+        ),
+        strict=True,
+    )
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
     index = lab.cluster.send(pair.client, pair.to_server, MAX_BYTES)

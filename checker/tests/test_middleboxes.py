@@ -154,7 +154,7 @@ def test_path_mtu_below_the_mss_does_not_hang(lab: Lab, sends_icmp: bool) -> Non
             f"route replace 10.77.{host.index}.0/24 dev {host.router_interface} mtu lock 1300"
         )
     if not sends_icmp:
-        network.set_rules("icmp", "ip protocol icmp drop", hook="output priority 0")
+        network.set_rules("black_hole", "ip protocol icmp drop", hook="output priority 0")
     pair = lab.start_pair(network)
     measured = lab.cluster.send(pair.client, pair.to_server, 100_000)
     lab.cluster.wait_for_outcome(measured)
@@ -174,7 +174,7 @@ def test_syn_proxy_costs_at_most_a_fallback(lab: Lab) -> None:
     )
     network.clear_rules("invalid")
     network.set_rules(
-        "synproxy",
+        "proxy",
         f"iifname port0 tcp dport {PORT} ct state invalid,untracked counter name hits"
         " synproxy mss 1460 wscale 7 timestamp sack-perm",
         "ct state invalid drop",
@@ -186,5 +186,5 @@ def test_syn_proxy_costs_at_most_a_fallback(lab: Lab) -> None:
     exchange_messages(lab, pair)
     lab.cluster.check_promises()
     lab.figures.update(first_message_s=delay_s, messages=lab.cluster.summarize())
-    assert network.get_hit_count("synproxy") > 0
+    assert network.get_hit_count("proxy") > 0
     assert delay_s < 1

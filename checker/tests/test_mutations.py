@@ -41,7 +41,8 @@ MUTATIONS = {
             (
                 "tframe-proto/src/peer/inbox.rs",
                 r"self\.inbox\.message_count \+= 1;",
-                r"\g<0> self.confirm_message(now, self.build_message_id(number, AckPolicy::Immediate), context);",
+                r"\g<0> self.confirm_message("
+                "now, self.build_message_id(number, AckPolicy::Immediate), context);",
             )
         ],
         partial(

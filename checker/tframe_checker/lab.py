@@ -35,6 +35,7 @@ class Lab:
     cluster: Cluster
     resources: ExitStack
     is_full: bool
+    captures_router: bool
     # Measured values, printed at the end of the run.
     figures: dict[str, object] = field(default_factory=dict)
 
@@ -43,7 +44,20 @@ class Lab:
         network = Network(host_count)
         self.resources.callback(network.close)
         network.enable_firewall()
+        if self.captures_router:
+            self.start_capture(network.router, "router", "-i", "any", "-s", "160")
         return network
+
+    def start_capture(
+        self, namespace: Namespace, name: str, *options: str
+    ) -> tuple[subprocess.Popen[bytes], Path]:
+        """Starts dumpcap, which unlike tcpdump keeps its user and so works in a user namespace."""
+        path = self.output_directory / f"{name}.pcapng"
+        capture = self.start_program(
+            namespace, ["dumpcap", "-q", "-B", "64", *options, "-w", str(path)], f"{name}.log"
+        )
+        self.cluster.wait_until(lambda: path.exists() and path.stat().st_size, 20, "capture file")
+        return capture, path
 
     def insert_middlebox(self, network: Network, host: Host, *filters: Filter) -> None:
         middlebox = Middlebox(network, host, filters)

@@ -6,7 +6,7 @@ import struct
 
 import xxhash
 
-ANNOUNCE, CHUNK, HELLO, BIND = 4, 7, 21, 22
+ANNOUNCE, CHUNK, HELLO, BIND = 5, 9, 23, 24
 MAX_INTEGER = (1 << 62) - 1
 MASK = (1 << 64) - 1
 
