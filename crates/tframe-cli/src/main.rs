@@ -4,6 +4,7 @@
 
 mod commands;
 mod endpoint;
+mod probe;
 mod text;
 
 use std::process::ExitCode;

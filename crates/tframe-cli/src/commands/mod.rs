@@ -5,12 +5,15 @@ mod bench;
 mod bench_host;
 mod demo;
 mod faults;
+mod doctor;
 mod fleet;
+mod ping;
 mod pipe;
 mod plot;
 mod rate;
 mod scenario;
 mod sim;
+mod stat;
 
 /// Declares the subcommand enum and its dispatch from `Variant => module` pairs.
 macro_rules! declare_commands {
@@ -38,6 +41,9 @@ declare_commands! {
     #[command(hide = true)]
     BenchHost => bench_host,
     Pipe => pipe,
+    Ping => ping,
+    Doctor => doctor,
+    Stat => stat,
     Fleet => fleet,
     Rate => rate,
     Sim => sim,

@@ -1,0 +1,445 @@
+//! `tframe doctor`.
+
+use std::io::{ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use tframe::{BindError, Config, DeviceChoice, FailureReason, PathKind, Poller};
+use tframe_io::Interface;
+
+use crate::endpoint::{ConfigOptions, resolve_peer};
+use crate::probe::{Prober, anonymize_config, find_source_ip};
+use crate::text::{escape_text, format_duration};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Long enough to need grants and several bursts.
+const LONG_PROBE_BYTES: usize = 256 << 10;
+
+/// Check this machine and the path to a peer, and print the fix for each problem
+#[derive(clap::Args)]
+pub struct Args {
+    /// A running endpoint, as IP:PORT or HOST:PORT
+    peer: Option<String>,
+    /// Local address to check [default: the route's source address, or every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    bind: Option<SocketAddr>,
+    #[command(flatten)]
+    config: ConfigOptions,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    Ok,
+    /// Messages move, with reduced performance.
+    Warning,
+    Failure,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    verdict: Verdict,
+    detail: String,
+    fix: Option<String>,
+}
+
+#[derive(Default, Serialize)]
+struct Diagnosis {
+    findings: Vec<Finding>,
+    /// `tagged`, `chunked` or `tcp`; `None` without a reachable peer.
+    mode: Option<&'static str>,
+}
+
+/// Prints the findings. Fails if one of them is a failure.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = anonymize_config(args.config.load_config()?);
+    let local_ip = args.bind.map(|address| address.ip());
+    let peer = args
+        .peer
+        .map(|peer| resolve_peer(&peer, local_ip))
+        .transpose()?;
+    let addresses = match (args.bind, peer) {
+        (Some(address), _) => vec![address],
+        (None, Some(peer)) => vec![(find_source_ip(peer)?, 0).into()],
+        (None, None) => list_interface_addresses()?,
+    };
+    let mut diagnosis = Diagnosis::default();
+    for &address in &addresses {
+        let can_frame = diagnosis.check_endpoint(address, &config);
+        if let Err(error) = diagnosis.check_interface(address.ip()) {
+            diagnosis.fail(
+                "interface",
+                error.to_string(),
+                "choose an address from `ip address`",
+            );
+        }
+        if let Some(peer) = peer {
+            diagnosis.check_path((address.ip(), 0).into(), peer, &config, can_frame)?;
+        }
+    }
+    diagnosis.print(args.json)?;
+    let failed_count = diagnosis
+        .findings
+        .iter()
+        .filter(|f| f.verdict == Verdict::Failure)
+        .count();
+    ensure!(
+        failed_count == 0,
+        "{failed_count} of {} checks failed",
+        diagnosis.findings.len()
+    );
+    Ok(())
+}
+
+/// Returns one address per interface, preferring IPv4; loopback only if there is no other.
+fn list_interface_addresses() -> anyhow::Result<Vec<SocketAddr>> {
+    let mut interfaces = if_addrs::get_if_addrs().context("cannot list the interfaces")?;
+    interfaces.retain(|interface| !interface.is_link_local());
+    if interfaces.iter().any(|interface| !interface.is_loopback()) {
+        interfaces.retain(|interface| !interface.is_loopback());
+    }
+    ensure!(
+        !interfaces.is_empty(),
+        "no interface has an address; check `ip address`"
+    );
+    interfaces.sort_by_key(|interface| (interface.index, interface.ip().is_ipv6()));
+    interfaces.dedup_by_key(|interface| interface.index);
+    Ok(interfaces
+        .iter()
+        .map(|interface| (interface.ip(), 0).into())
+        .collect())
+}
+
+/// Quotes `text` as one shell word.
+fn quote_word(text: &str) -> String {
+    shlex::try_quote(text).unwrap_or_default().into()
+}
+
+impl Diagnosis {
+    fn add_finding(
+        &mut self,
+        check: &'static str,
+        verdict: Verdict,
+        detail: String,
+        fix: Option<String>,
+    ) {
+        self.findings.push(Finding {
+            check,
+            verdict,
+            detail,
+            fix,
+        });
+    }
+
+    fn pass(&mut self, check: &'static str, detail: impl Into<String>) {
+        self.add_finding(check, Verdict::Ok, detail.into(), None);
+    }
+
+    fn warn(&mut self, check: &'static str, detail: impl Into<String>, fix: impl Into<String>) {
+        self.add_finding(check, Verdict::Warning, detail.into(), Some(fix.into()));
+    }
+
+    fn fail(&mut self, check: &'static str, detail: impl Into<String>, fix: impl Into<String>) {
+        self.add_finding(check, Verdict::Failure, detail.into(), Some(fix.into()));
+    }
+
+    /// Binds `address` as a service would, and returns whether framing is available.
+    fn check_endpoint(&mut self, address: SocketAddr, config: &Config) -> bool {
+        match Poller::bind(address, config) {
+            Ok(pollers) => {
+                let info = pollers[0].get_info();
+                self.pass(
+                    "bind",
+                    format!("{} and its dial ports are free", info.address),
+                );
+                self.pass(
+                    "device",
+                    format!("{}: {}", info.device, info.device_description),
+                );
+                return !config.tcp_only;
+            }
+            Err(BindError::MissingCapability) => {
+                let program = std::env::current_exe().unwrap_or_else(|_| "tframe".into());
+                self.fail(
+                    "capability",
+                    "CAP_NET_RAW is missing, so only tcp_only endpoints can start",
+                    format!(
+                        "sudo setcap cap_net_raw+ep {}",
+                        quote_word(&program.to_string_lossy())
+                    ),
+                );
+            }
+            Err(error) => {
+                self.add_finding("bind", Verdict::Failure, error.to_string(), None);
+                return !config.tcp_only && Poller::bind((address.ip(), 0), config).is_ok();
+            }
+        }
+        false
+    }
+
+    fn check_interface(&mut self, ip: IpAddr) -> Result<(), tframe_io::Error> {
+        let interface = Interface::find_by_address(ip)?;
+        let (name, mtu) = (quote_word(&interface.name), interface.mtu);
+        let rate = interface
+            .link_bits_per_second
+            .map_or("unknown rate".into(), |rate| {
+                format!("{} Gb/s", rate as f64 / 1e9)
+            });
+        self.pass("interface", format!("{name}, {ip}, {rate}"));
+        if mtu >= 1280 {
+            self.pass("mtu", format!("{mtu} bytes"));
+        } else {
+            let detail = format!("{mtu} bytes; a 1,024-byte message may need two segments");
+            self.warn("mtu", detail, format!("sudo ip link set {name} mtu 1500"));
+        }
+        let offloads = interface.get_offloads()?;
+        for (check, is_on, expected, feature, consequence) in [
+            (
+                "checksum offload",
+                offloads.transmit_checksum,
+                true,
+                "tx",
+                "the kernel computes checksums",
+            ),
+            (
+                "tso",
+                offloads.tso,
+                true,
+                "tso",
+                "the kernel segments long messages",
+            ),
+            (
+                "gro",
+                offloads.gro,
+                true,
+                "gro",
+                "each segment of a long message is handled separately",
+            ),
+            (
+                "lro",
+                offloads.lro,
+                false,
+                "lro",
+                "it merges segments of different messages, so long messages use chunk frames",
+            ),
+        ] {
+            let [state, expected_state] = [is_on, expected].map(|on| if on { "on" } else { "off" });
+            if is_on == expected {
+                self.pass(check, state);
+            } else {
+                let fix = format!("sudo ethtool -K {name} {feature} {expected_state}");
+                self.warn(check, format!("{state}: {consequence}"), fix);
+            }
+        }
+        self.check_rss(
+            &name,
+            interface.receive_queue_count,
+            interface.get_rss_table(),
+        );
+        Ok(())
+    }
+
+    fn check_rss(&mut self, name: &str, queue_count: usize, table: Option<Vec<u32>>) {
+        let Some(mut table) = table.filter(|table| !table.is_empty()) else {
+            let detail = format!(
+                "{queue_count} receive queues and no indirection table; engines share flows in software"
+            );
+            return self.pass("rss", detail);
+        };
+        table.sort_unstable();
+        let busiest_count = table
+            .chunk_by(|a, b| a == b)
+            .map(<[u32]>::len)
+            .max()
+            .unwrap_or(0);
+        let detail = format!(
+            "the busiest of {queue_count} queues has {busiest_count} of {} table entries",
+            table.len()
+        );
+        if busiest_count <= table.len().div_ceil(queue_count.max(1)) {
+            self.pass("rss", detail);
+        } else {
+            self.warn(
+                "rss",
+                detail,
+                format!("sudo ethtool -X {name} equal {queue_count}"),
+            );
+        }
+    }
+
+    fn check_path(
+        &mut self,
+        address: SocketAddr,
+        peer: SocketAddr,
+        config: &Config,
+        can_frame: bool,
+    ) -> anyhow::Result<()> {
+        let tcp_config = Config {
+            tcp_only: true,
+            device: DeviceChoice::Auto,
+            ..config.clone()
+        };
+        let has_fallback = self.check_fallback(Prober::open(address, peer, &tcp_config)?, peer);
+        self.mode = has_fallback.then_some("tcp");
+        if can_frame {
+            self.check_framing(Prober::open(address, peer, config)?, peer);
+        }
+        Ok(())
+    }
+
+    fn check_fallback(&mut self, mut prober: Prober, peer: SocketAddr) -> bool {
+        const CHECK: &str = "kernel tcp";
+        let reason = match prober.send_probe(0, PROBE_TIMEOUT) {
+            Ok(_) => {
+                let name = prober
+                    .get_peer_status()
+                    .and_then(|status| status.name)
+                    .unwrap_or_default();
+                self.pass(
+                    CHECK,
+                    format!("{peer} answers as {name}, so fallback works"),
+                );
+                return true;
+            }
+            Err(reason) => reason,
+        };
+        match TcpStream::connect_timeout(&peer, PROBE_TIMEOUT) {
+            Ok(_) if reason == FailureReason::Rejected => self.fail(
+                CHECK,
+                format!("{peer} rejected the handshake"),
+                "run a tframe version that shares a protocol version with the peer's",
+            ),
+            Ok(_) => self.fail(
+                CHECK,
+                format!("{peer} accepts connections, but the probe failed: {}", reason.as_str()),
+                "check that a tframe endpoint holds the port, is not paused, and has this host in allowed_subnets",
+            ),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => self.fail(
+                CHECK,
+                format!("{peer} refuses connections"),
+                format!("start an endpoint there, such as `tframe pipe --keep-open --bind {}`", quote_word(&peer.to_string())),
+            ),
+            Err(error) => self.fail(
+                CHECK,
+                format!("cannot connect to {peer}: {error}"),
+                format!("check that the host is up and that firewalls allow TCP to port {}", peer.port()),
+            ),
+        }
+        false
+    }
+
+    fn check_framing(&mut self, mut prober: Prober, peer: SocketAddr) {
+        const CHECK: &str = "framing";
+        // The first probe pays for the handshake, and the long one exposes problems with the tag.
+        let long_bytes = LONG_PROBE_BYTES.min(prober.poller.get_config().limits.max_message_bytes);
+        let mut probe = |length| match prober.send_probe(length, PROBE_TIMEOUT) {
+            Err(FailureReason::TooLarge) => prober.send_probe(0, PROBE_TIMEOUT),
+            result => result,
+        };
+        let answer = match probe(0)
+            .and_then(|_| probe(long_bytes))
+            .and_then(|_| probe(0))
+        {
+            Ok(answer) => answer,
+            Err(reason) => {
+                let fix = format!(
+                    "fix kernel TCP first, then allow framed segments to port {}",
+                    peer.port()
+                );
+                return self.fail(CHECK, format!("a probe failed: {}", reason.as_str()), fix);
+            }
+        };
+        let Some(status) = prober.get_peer_status() else {
+            return self.fail(
+                CHECK,
+                format!("{peer} shut down during the check"),
+                "run the check again",
+            );
+        };
+        let cause = status.degradation.as_deref();
+        let round_trip = format_duration(answer.round_trip);
+        if answer.path == PathKind::Tcp {
+            self.mode = Some("tcp");
+            return self.warn(
+                CHECK,
+                format!("unavailable ({}); round trip {round_trip} on kernel TCP", cause.unwrap_or("the peer chose TCP")),
+                "check that the peer is not tcp_only or forced to TCP, and exempt the port from proxies and payload inspection",
+            );
+        }
+        self.pass(
+            CHECK,
+            format!(
+                "round trip {round_trip}, {} bytes per segment",
+                status.segment_size
+            ),
+        );
+        self.mode = Some(if status.tagged { "tagged" } else { "chunked" });
+        match (status.tagged, cause) {
+            (true, None) => self.pass("long messages", "full-size tagged segments pass"),
+            (true, Some(cause)) => self.warn(
+                "long messages",
+                format!("segments are reduced: {cause}"),
+                "set the interface's MTU to the path's, or clamp the MSS at the smaller link",
+            ),
+            (false, cause) => self.warn(
+                "long messages",
+                format!(
+                    "chunk frames instead of tagged segments: {}",
+                    cause.unwrap_or("the tag does not survive")
+                ),
+                "turn off LRO at the peer, and window rewriting on the path",
+            ),
+        }
+    }
+
+    fn print(&self, as_json: bool) -> anyhow::Result<()> {
+        let mut output = std::io::stdout().lock();
+        if as_json {
+            return Ok(writeln!(output, "{}", serde_json::to_string(self)?)?);
+        }
+        for finding in &self.findings {
+            let verdict = match finding.verdict {
+                Verdict::Ok => "ok",
+                Verdict::Warning => "warn",
+                Verdict::Failure => "FAIL",
+            };
+            writeln!(
+                output,
+                "{verdict:6}{:18}{}",
+                finding.check,
+                escape_text(&finding.detail)
+            )?;
+            if let Some(fix) = &finding.fix {
+                writeln!(output, "{:24}fix: {}", "", escape_text(fix))?;
+            }
+        }
+        if let Some(mode) = self.mode {
+            writeln!(output, "mode: {mode}")?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uneven_rss_table_gets_a_fix() {
+        let mut diagnosis = Diagnosis::default();
+        diagnosis.check_rss("eth0", 6, Some((0..128).map(|entry| entry % 6).collect()));
+        diagnosis.check_rss("eth0", 6, Some((0..128).map(|entry| entry % 2).collect()));
+        let fixes: Vec<_> = diagnosis
+            .findings
+            .iter()
+            .map(|finding| finding.fix.as_deref())
+            .collect();
+        assert_eq!(fixes, [None, Some("sudo ethtool -X eth0 equal 6")]);
+    }
+}
