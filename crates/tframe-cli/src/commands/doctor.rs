@@ -168,9 +168,9 @@ impl Diagnosis {
                 let program = std::env::current_exe().unwrap_or_else(|_| "tframe".into());
                 self.fail(
                     "capability",
-                    "CAP_NET_RAW is missing, so only tcp_only endpoints can start",
+                    "CAP_NET_RAW or CAP_NET_ADMIN is missing, so only tcp_only endpoints can start",
                     format!(
-                        "sudo setcap cap_net_raw+ep {}",
+                        "sudo setcap cap_net_raw,cap_net_admin+ep {}",
                         quote_word(&program.to_string_lossy())
                     ),
                 );

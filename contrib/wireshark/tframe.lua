@@ -1,0 +1,335 @@
+-- Wireshark dissector for tframe. docs/protocol.md specifies the wire format.
+--
+-- Framed flows are decoded by a post-dissector, because Wireshark's TCP dissector withholds
+-- retransmitted and out-of-order segments from the protocols above it. Fallback connections are
+-- byte streams, and are decoded as an ordinary TCP protocol.
+
+local tframe = Proto("tframe", "tframe")
+local fallback = Proto("tframe_tcp", "tframe on kernel TCP")
+tframe.prefs.ports = Pref.range("Ports", "7000", "Ports of endpoints whose handshake is not in the capture", 65535)
+
+local SYN_WINDOW, MARKER, PHASE_COUNT = 0xf7a3, 0x8000, 1024
+local HEADER_BYTES, CHECKSUM_BYTES = 3, 8
+local PADDING, HELLO, GRANT, FIRST_EXTENSION = 0, 21, 9, 0x80
+
+-- The name and fields of each frame type. A field is a variable-length integer unless `readers`
+-- has an entry for it.
+local frame_layouts = {
+    [1] = { "Message", "number", "data" },
+    [2] = { "Request", "number", "timeout_us", "data" },
+    [3] = { "Reply", "number", "request", "data" },
+    [4] = { "Announce", "number", "length", "unscheduled" },
+    [5] = { "AnnounceRequest", "number", "timeout_us", "length", "unscheduled" },
+    [6] = { "AnnounceReply", "number", "request", "length", "unscheduled" },
+    [7] = { "Chunk", "number", "offset", "data" },
+    [8] = { "Finish", "number", "message_checksum" },
+    [GRANT] = { "Grant", "number", "granted_slot", "limit" },
+    [10] = { "Cancel", "number" },
+    [11] = { "Receipt", "number", "count" },
+    [12] = { "Query", "number", "count" },
+    [13] = { "Missing", "number", "count" },
+    [14] = { "Refuse", "number", "refusal" },
+    [15] = { "Floor", "number" },
+    [16] = { "Token", "token", "urgent" },
+    [17] = { "Echo", "token" },
+    [18] = { "Closing" },
+    [19] = { "Drained" },
+    [20] = { "Goodbye" },
+    [HELLO] = {
+        "Hello", "body_length", "version", "version_count", "features", "session", "epoch",
+        "segment_size", "window_scale", "verify_size", "key", "incarnation", "address", "port",
+        "observed_address", "name",
+    },
+    [22] = { "Bind", "session", "epoch" },
+    [23] = { "Reject", "rejection" },
+}
+local extension_layout = { "Extension", "data" }
+
+local frame_names = { [PADDING] = "Padding" }
+for frame_type, layout in pairs(frame_layouts) do
+    frame_names[frame_type] = layout[1]
+end
+
+local fields = {
+    slot = ProtoField.uint8("tframe.slot", "Slot"),
+    phase = ProtoField.uint16("tframe.phase", "Phase"),
+    position = ProtoField.uint64("tframe.position", "Position"),
+    record = ProtoField.none("tframe.record", "Record"),
+    record_length = ProtoField.uint16("tframe.record_length", "Length"),
+    ack_policy = ProtoField.uint8("tframe.ack_policy", "ACK policy", base.DEC,
+        { [0] = "immediate", "prompt", "delayed", "background" }, 3),
+    checksum = ProtoField.uint64("tframe.checksum", "Checksum (not verified)", base.HEX),
+    frame = ProtoField.uint8("tframe.frame", "Frame", base.DEC, frame_names),
+    data = ProtoField.bytes("tframe.data", "Data"),
+    name = ProtoField.string("tframe.name", "Name"),
+    address = ProtoField.ipv6("tframe.address", "Address"),
+    observed_address = ProtoField.ipv6("tframe.observed_address", "Observed address"),
+    port = ProtoField.uint16("tframe.port", "Port"),
+    key = ProtoField.uint64("tframe.key", "Checksum key", base.HEX),
+    incarnation = ProtoField.uint64("tframe.incarnation", "Incarnation", base.HEX),
+    message_checksum = ProtoField.uint64("tframe.message_checksum", "Message checksum", base.HEX),
+}
+for _, layout in pairs(frame_layouts) do
+    for index = 2, #layout do
+        local name = layout[index]
+        local label = name:gsub("_", " "):gsub("^%l", string.upper)
+        fields[name] = fields[name] or ProtoField.uint64("tframe." .. name, label)
+    end
+end
+tframe.fields = fields
+
+local invalid_record = ProtoExpert.new("tframe.invalid", "Truncated or invalid record",
+    expert.group.MALFORMED, expert.severity.ERROR)
+tframe.experts = { invalid_record }
+
+local tcp = {}
+for _, name in ipairs({ "stream", "seq_raw", "window_size_value", "flags", "payload" }) do
+    tcp[name] = Field.new("tcp." .. name)
+end
+
+-- By direction: the state that later packets need. By packet number: what the first pass derived.
+local directions, derived
+
+function tframe.init()
+    directions, derived = {}, {}
+end
+
+-- Returns a variable-length integer and its range.
+local function read_integer(bytes, offset)
+    local prefix = bytes:range(offset, 1):bitfield(0, 2)
+    local range = bytes:range(offset, ({ 1, 2, 4, 8 })[prefix + 1])
+    local value = UInt64(range:bitfield(2, 6))
+    for index = 1, range:len() - 1 do
+        value = value * 256 + range:range(index, 1):uint()
+    end
+    return value, range
+end
+
+-- A reader adds one field to `tree`, and returns the offset after it and its numeric value.
+local function add_integer(tree, field, bytes, offset)
+    local value, range = read_integer(bytes, offset)
+    tree:add(field, range, value)
+    return offset + range:len(), value:tonumber()
+end
+
+local function add_prefixed(tree, field, bytes, offset)
+    local value, range = read_integer(bytes, offset)
+    local start, length = offset + range:len(), value:tonumber()
+    if length > 0 then
+        tree:add_packet_field(field, bytes:range(start, length), field == fields.name and ENC_UTF_8 or ENC_NA)
+    end
+    return start + length
+end
+
+local function create_fixed_reader(length)
+    return function(tree, field, bytes, offset)
+        tree:add(field, bytes:range(offset, length))
+        return offset + length
+    end
+end
+
+local readers = {
+    data = add_prefixed,
+    name = add_prefixed,
+    address = create_fixed_reader(16),
+    observed_address = create_fixed_reader(16),
+    port = create_fixed_reader(2),
+    key = create_fixed_reader(8),
+    incarnation = create_fixed_reader(8),
+    message_checksum = create_fixed_reader(8),
+}
+
+-- Adds the frame at `offset`, appends its values to `frames`, and returns the offset after it.
+local function dissect_frame(tree, bytes, offset, frames)
+    local start, frame_type = offset, bytes:range(offset, 1):uint()
+    local item = tree:add(fields.frame, bytes:range(offset, 1))
+    if frame_type == PADDING then
+        offset = offset + #bytes:raw(offset):match("^\0*")
+    else
+        local layout = frame_type >= FIRST_EXTENSION and extension_layout or assert(frame_layouts[frame_type])
+        local values = { type = frame_type, label = layout[1] }
+        offset = offset + 1
+        for index = 2, #layout do
+            local name = layout[index]
+            offset, values[name] = (readers[name] or add_integer)(item, fields[name], bytes, offset)
+        end
+        if values.body_length then
+            -- Later versions may add fields after the name.
+            offset = start + 1 + select(2, read_integer(bytes, start + 1)):len() + values.body_length
+        end
+        frames[#frames + 1] = values
+    end
+    item:set_len(offset - start)
+    return offset
+end
+
+local function dissect_record(tree, range, frames)
+    local item = tree:add(fields.record, range)
+    item:add(fields.record_length, range:range(0, 2))
+    item:add(fields.ack_policy, range:range(2, 1))
+    local body = range:range(0, range:len() - CHECKSUM_BYTES):tvb()
+    local offset = HEADER_BYTES
+    while offset < body:len() do
+        offset = dissect_frame(item, body, offset, frames)
+    end
+    item:add(fields.checksum, range:range(body:len(), CHECKSUM_BYTES))
+end
+
+local function get_record_length(bytes, _, offset)
+    return math.max(bytes:range(offset, 2):uint(), HEADER_BYTES + CHECKSUM_BYTES)
+end
+
+-- Adds the records of `bytes`, summarizes them in the Info column, and returns their frames.
+local function dissect_records(tree, bytes, pinfo)
+    local frames, offset = {}, 0
+    local is_valid = pcall(function()
+        while offset < bytes:len() do
+            local length = get_record_length(bytes, pinfo, offset)
+            dissect_record(tree, bytes:range(offset, length), frames)
+            offset = offset + length
+        end
+    end)
+    if not is_valid then
+        tree:add_proto_expert_info(invalid_record)
+    end
+    for index = 1, math.min(#frames, 8) do
+        local number = frames[index].number
+        pinfo.cols.info:append(" " .. frames[index].label .. (number and string.format("(%.0f)", number) or ""))
+    end
+    return frames
+end
+
+local function get_direction(stream, address, port)
+    local key = string.format("%d %s %d", stream, tostring(address), port)
+    directions[key] = directions[key] or { grants = {} }
+    return directions[key]
+end
+
+local function has_flag(flags, flag)
+    return flags % (2 * flag) >= flag
+end
+
+-- Returns the 64-bit position of a segment, and for a tagged one its message number and offset.
+local function locate_segment(direction, sequence, slot, phase)
+    if not direction.base then
+        return {}
+    end
+    local distance = (sequence - direction.base - direction.position + 2 ^ 31) % 2 ^ 32 - 2 ^ 31
+    local position = math.max(direction.position + distance, 0)
+    direction.position = position
+    local grant, size = direction.grants[slot], direction.segment_size
+    if slot == 0 or not grant or not size or size == 0 then
+        return { position = position }
+    end
+    -- The segment index is the highest one below the grant's limit that matches the tag.
+    local last_index = math.ceil(grant.limit / size) - 1
+    local index = last_index - (last_index - math.floor(position / size) - phase) % PHASE_COUNT
+    return { position = position, number = grant.number, offset = index >= 0 and index * size or nil }
+end
+
+local function is_listed_port(port)
+    for first, last in tostring(tframe.prefs.ports):gmatch("(%d+)%-?(%d*)") do
+        if port >= tonumber(first) and port <= (tonumber(last) or tonumber(first)) then
+            return true
+        end
+    end
+    return false
+end
+
+local function is_framed(pinfo)
+    return get_direction(tcp.stream().value, pinfo.src, pinfo.src_port).base ~= nil
+        or tcp.window_size_value().value >= MARKER
+end
+
+function tframe.dissector(_, pinfo, root)
+    if not (tcp.stream() and tcp.flags() and tcp.window_size_value()) then
+        return
+    end
+    local stream, flags, window = tcp.stream().value, tcp.flags().value, tcp.window_size_value().value
+    local direction = get_direction(stream, pinfo.src, pinfo.src_port)
+    if has_flag(flags, 0x02) then
+        if window == SYN_WINDOW or has_flag(flags, 0x08) then
+            if not pinfo.visited then
+                direction.base, direction.position = tcp.seq_raw().value + 1, 0
+            end
+            -- Keeps the dissector of another protocol on this port away from the payload.
+            pinfo.conversation = fallback
+            pinfo.cols.protocol = "tframe"
+            root:add(tframe, "tframe, framed handshake")
+        end
+        return
+    end
+    if not (direction.base or window >= MARKER and (is_listed_port(pinfo.src_port) or is_listed_port(pinfo.dst_port))) then
+        return
+    end
+    pinfo.cols.protocol = "tframe"
+    if not tcp.payload() then
+        return
+    end
+    local payload = tcp.payload().range:tvb()
+    local tag = math.max(window - MARKER, 0)
+    local slot, phase = math.floor(tag / PHASE_COUNT), tag % PHASE_COUNT
+    derived[pinfo.number] = derived[pinfo.number] or locate_segment(direction, tcp.seq_raw().value, slot, phase)
+    local location = derived[pinfo.number]
+
+    local tree = root:add(tframe, payload:range())
+    tree:add(fields.slot, slot):set_generated()
+    for _, name in ipairs({ "position", "number", "offset" }) do
+        if location[name] then
+            tree:add(fields[name], UInt64(location[name])):set_generated()
+        end
+    end
+    pinfo.cols.info = string.format("%d → %d", pinfo.src_port, pinfo.dst_port)
+    if slot > 0 then
+        tree:add(fields.phase, phase):set_generated()
+        tree:add(fields.data, payload:range())
+        pinfo.cols.info:append(string.format(" Slot=%d Len=%d", slot, payload:len()))
+        if location.offset then
+            pinfo.cols.info:append(string.format(" Message=%.0f Offset=%.0f", location.number, location.offset))
+        end
+        return
+    end
+    for _, frame in ipairs(dissect_records(tree, payload, pinfo)) do
+        if frame.type == HELLO then
+            direction.segment_size = frame.segment_size
+        elseif frame.type == GRANT then
+            local grants = get_direction(stream, pinfo.dst, pinfo.dst_port).grants
+            local known = grants[frame.granted_slot]
+            if not (known and known.number == frame.number and known.limit > frame.limit) then
+                grants[frame.granted_slot] = frame
+            end
+        end
+    end
+end
+
+function fallback.dissector(bytes, pinfo, root)
+    if not is_framed(pinfo) then
+        pinfo.cols.protocol = "tframe/TCP"
+        pinfo.cols.info = string.format("%d → %d", pinfo.src_port, pinfo.dst_port)
+        dissect_tcp_pdus(bytes, root, 2, get_record_length, function(record)
+            dissect_records(root:add(tframe, record:range()), record, pinfo)
+            return record:len()
+        end)
+    end
+    return bytes:len()
+end
+
+-- A fallback connection starts with a record that holds a Hello frame.
+fallback:register_heuristic("tcp", function(bytes, pinfo, root)
+    if bytes:len() < 80 or get_record_length(bytes, pinfo, 0) > bytes:len() or bytes:range(2, 2):uint() ~= HELLO then
+        return false
+    end
+    pinfo.conversation = fallback
+    return fallback.dissector(bytes, pinfo, root) > 0
+end)
+
+local registered_ports = tframe.prefs.ports
+DissectorTable.get("tcp.port"):add(registered_ports, fallback)
+
+function tframe.prefs_changed()
+    DissectorTable.get("tcp.port"):remove(registered_ports, fallback)
+    registered_ports = tframe.prefs.ports
+    DissectorTable.get("tcp.port"):add(registered_ports, fallback)
+end
+
+register_postdissector(tframe)

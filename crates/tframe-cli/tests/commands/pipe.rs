@@ -1,0 +1,245 @@
+//! `tframe pipe`.
+
+use std::collections::BTreeSet;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tframe_io::lab::isolate_test;
+
+use crate::process::{Pipe, create_command, encode_data, send_signal};
+
+/// Its `received` line exceeds the capacity of a kernel pipe.
+const BLOCKING_MESSAGE: &[u8] = &[7; 2 << 20];
+
+fn get_failure(event: &Value) -> (&str, &str) {
+    (
+        event["reason"].as_str().unwrap(),
+        event["delivery"].as_str().unwrap(),
+    )
+}
+
+/// Returns once `receiver` has dequeued a message whose line it cannot finish.
+fn block_output(sender: &mut Pipe, receiver: &mut Pipe) {
+    sender.send_message(0, &receiver.address, BLOCKING_MESSAGE);
+    receiver.wait_for_partial_message();
+}
+
+#[test]
+fn carries_every_length_on_both_paths() {
+    if !isolate_test() {
+        return;
+    }
+    for (options, expected_path) in [("", "framed"), ("--tcp-only", "tcp")] {
+        let mut sender = Pipe::start(&format!("--name \"a\\ {options}"));
+        let mut receiver = Pipe::start(options);
+        for length in [0, 1, 1024, 1025, 100_000, 4 << 20] {
+            let data: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(..))
+                .take(length)
+                .collect();
+            sender.send_message(length, &receiver.address, &data);
+            let received = receiver.expect_event("received");
+            assert_eq!(received["from"], "\"a\\");
+            assert!(received["data"] == encode_data(&data), "length {length}");
+            let expected = json!({"event": "confirmed", "id": length, "path": expected_path});
+            assert_eq!(sender.expect_event("confirmed"), expected);
+        }
+    }
+}
+
+#[test]
+fn sends_to_host_names_and_peer_names() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut client, mut server) = (Pipe::start("--name client:1"), Pipe::start(""));
+    client.send_message(
+        1,
+        &server.address.replace("127.0.0.1", "localhost"),
+        b"request",
+    );
+    server.expect_event("received");
+    server.send_message(2, "client:1", b"response");
+    assert_eq!(server.expect_event("confirmed")["id"], 2);
+    server.send_message(3, "nobody", b"");
+    assert_eq!(
+        get_failure(&server.expect_event("failed")),
+        ("unreachable", "no")
+    );
+}
+
+#[test]
+fn answers_every_line_and_exits_at_end_of_input() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, receiver) = (Pipe::start(""), Pipe::start(""));
+    sender.send_message(1, &receiver.address, b"first");
+    sender.write_line("not json");
+    sender.write_line(json!({"id": 3, "to": receiver.address, "data": "*"}));
+    sender.send_message(4, &receiver.address, &vec![0; (4 << 20) + 1]);
+    sender.send_message(5, &receiver.address, &vec![0; 12 << 20]);
+    sender.send_message(6, &receiver.address, b"last");
+    let (events, status) = sender.finish();
+    let summarize = |event: &Value| {
+        let outcome = event
+            .get("reason")
+            .unwrap_or(&event["event"])
+            .as_str()
+            .unwrap();
+        format!("{} {outcome}", event.get("id").unwrap_or(&event["line"]))
+    };
+    let mut outcomes: Vec<_> = events.iter().map(summarize).collect();
+    outcomes.sort();
+    assert_eq!(
+        outcomes,
+        [
+            "1 confirmed",
+            "2 error",
+            "3 invalid",
+            "4 too_large",
+            "5 too_large",
+            "6 confirmed"
+        ]
+    );
+    assert_eq!(status.code(), Some(1));
+    let (events, status) = receiver.finish();
+    assert_eq!((events.len(), status.code()), (2, Some(0)));
+}
+
+#[test]
+fn full_queue_refuses_or_waits() {
+    if !isolate_test() {
+        return;
+    }
+    const MESSAGE_COUNT: usize = 300;
+    let config = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&config, "limits.short_messages_per_peer = 4").unwrap();
+    for (options, expects_refusals) in [("", true), ("--wait-for-capacity", false)] {
+        let mut sender = Pipe::start(&format!("--config {} {options}", config.path().display()));
+        let receiver = Pipe::start("");
+        let create_line = |id| json!({"id": id, "to": receiver.address, "data": ""}).to_string();
+        sender.write_line(
+            (0..MESSAGE_COUNT)
+                .map(create_line)
+                .collect::<Vec<_>>()
+                .join("\n"),
+        );
+        let (events, _) = sender.finish();
+        let ids: BTreeSet<_> = events.iter().map(|event| event["id"].as_u64()).collect();
+        assert_eq!((events.len(), ids.len()), (MESSAGE_COUNT, MESSAGE_COUNT));
+        let refused_count = events
+            .iter()
+            .filter(|event| event["reason"] == "backpressure")
+            .count();
+        assert_eq!(refused_count > 0, expects_refusals);
+        assert_eq!(receiver.finish().0.len(), MESSAGE_COUNT - refused_count);
+    }
+}
+
+#[test]
+fn blocked_output_withholds_receipts_and_keeps_the_engine_running() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, mut receiver) = (Pipe::start(""), Pipe::start(""));
+    block_output(&mut sender, &mut receiver);
+    let mut late_sender = Pipe::start("");
+    late_sender.send_message(1, &receiver.address, b"late");
+    assert_eq!(late_sender.read_line().unwrap()["change"], "connected");
+    for pipe in [&mut sender, &mut late_sender] {
+        pipe.write_line(json!({"command": "status"}));
+        assert_eq!(
+            pipe.expect_event("status")["engine"]["counters"]["messages_confirmed"],
+            0
+        );
+    }
+    receiver.expect_event("received");
+    assert_eq!(
+        receiver.expect_event("received")["data"],
+        encode_data(b"late")
+    );
+    sender.expect_event("confirmed");
+    late_sender.expect_event("confirmed");
+}
+
+#[test]
+fn message_behind_blocked_output_is_not_delivered_after_its_sender_restarts() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut blocker, mut receiver) = (Pipe::start(""), Pipe::start(""));
+    block_output(&mut blocker, &mut receiver);
+    let start_sender = || Pipe::spawn(create_command("pipe --bind 127.0.0.1:7000"));
+    let mut sender = start_sender();
+    sender.send_message(1, &receiver.address, b"old");
+    assert_eq!(sender.read_line().unwrap()["change"], "connected");
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    drop(sender);
+    let mut sender = start_sender();
+    sender.send_message(1, &receiver.address, b"new");
+    receiver.expect_event("received");
+    assert_eq!(
+        receiver.expect_event("received")["data"],
+        encode_data(b"new")
+    );
+    assert_eq!(receiver.finish().0, [Value::Null; 0]);
+}
+
+#[test]
+fn forces_tcp_and_returns_to_framing() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, mut receiver) = (Pipe::start(""), Pipe::start(""));
+    let to = json!(receiver.address);
+    sender.send_message(0, &receiver.address, b"");
+    sender.expect_event("confirmed");
+    receiver.expect_event("received");
+    for to in [to, Value::Null] {
+        for (enabled, change, path) in [(true, "fallback", "tcp"), (false, "recovered", "framed")] {
+            sender.write_line(json!({"command": "force_tcp", "enabled": enabled, "to": to}));
+            sender.expect_event("done");
+            assert_eq!(sender.read_line().unwrap()["change"], change);
+            sender.send_message(1, &receiver.address, b"");
+            receiver.expect_event("received");
+            assert_eq!(sender.expect_event("confirmed")["path"], path);
+        }
+    }
+}
+
+#[test]
+fn cancels_by_id() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, receiver) = (Pipe::start(""), Pipe::start(""));
+    send_signal(&receiver.child, Signal::STOP);
+    sender.send_message(1, &receiver.address, b"cancelled");
+    sender.send_message(2, &receiver.address, b"kept");
+    sender.write_line(json!({"command": "cancel", "id": 1}));
+    sender.expect_event("done");
+    let failed = sender.expect_event("failed");
+    assert_eq!(
+        (&failed["id"], get_failure(&failed)),
+        (&json!(1), ("cancelled", "no"))
+    );
+    send_signal(&receiver.child, Signal::CONT);
+    assert_eq!(sender.expect_event("confirmed")["id"], 2);
+}
+
+#[test]
+fn sigterm_drains_accepted_sends() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, mut receiver) = (Pipe::start("--keep-open --drain-ms 20000"), Pipe::start(""));
+    block_output(&mut sender, &mut receiver);
+    send_signal(&sender.child, Signal::TERM);
+    receiver.expect_event("received");
+    let (events, status) = sender.finish();
+    assert_eq!(
+        events,
+        [json!({"event": "confirmed", "id": 0, "path": "framed"})]
+    );
+    assert!(status.success());
+}
