@@ -10,9 +10,12 @@ import pytest
 from test_conntrack import start_capture
 
 from tframe_checker.lab import Lab
+from tframe_checker.network import TAGGED
 from tframe_checker.payload import MAX_BYTES, encode_payload
 
 DISSECTOR = Path(__file__).parents[2] / "contrib/wireshark/tframe.lua"
+# A capture on the sending interface does not see what AF_XDP sends.
+FRAMED_CONFIG = 'device = "packet"'
 
 
 def dissect_capture(path: Path, display_filter: str, *fields: str) -> list[dict[str, list[str]]]:
@@ -37,11 +40,11 @@ def list_values(path: Path, display_filter: str, field: str) -> list[str]:
     return [value for packet in dissect_capture(path, display_filter, field) for value in packet[field]]
 
 
-@pytest.mark.parametrize("config", ["", "tcp_only = true"], ids=["framed", "fallback"])
+@pytest.mark.parametrize("config", [FRAMED_CONFIG, "tcp_only = true"], ids=["framed", "fallback"])
 def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> None:
     network = lab.create_network()
-    # Retransmissions must be decoded too.
-    network.set_rules("loss", "meta length > 1000 numgen inc mod 200 == 100 counter name hits drop")
+    # Retransmitted segments must be decoded too. On kernel TCP, that is Wireshark's own task.
+    network.set_rules("loss", f"{TAGGED} numgen inc mod 200 == 100 drop")
     path = lab.output_directory / "capture.pcapng"
     capture = start_capture(lab, network.hosts[0], path)
     pair = lab.start_pair(network, config)
@@ -56,9 +59,9 @@ def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> No
 
     assert dissect_capture(path, "_ws.malformed || _ws.lua.error || tframe.invalid", "frame.number") == []
     assert set(list_values(path, "tframe.name", "tframe.name")) == {pair.client.name, pair.server.name}
-    assert messages[0].hex() in list_values(path, "tframe.frame == 1", "tframe.data")
-    assert dissect_capture(path, "tframe.frame == 11", "tframe.count"), "no receipt frame"
-    assert bool(dissect_capture(path, "tframe.slot > 0", "tframe.phase")) == (config == "")
+    assert messages[0].hex() in list_values(path, 'tframe.frame == "Message"', "tframe.data")
+    assert dissect_capture(path, 'tframe.frame == "Receipt"', "tframe.count"), "no receipt frame"
+    assert bool(dissect_capture(path, "tframe.slot > 0", "tframe.phase")) == (config == FRAMED_CONFIG)
     reassembled = bytearray(MAX_BYTES)
     for packet in dissect_capture(path, "tframe.offset", "tframe.offset", "tframe.data"):
         for offset, data in zip(map(int, packet["tframe.offset"]), packet["tframe.data"], strict=True):

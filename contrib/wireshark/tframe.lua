@@ -10,7 +10,7 @@ tframe.prefs.ports = Pref.range("Ports", "7000", "Ports of endpoints whose hands
 
 local SYN_WINDOW, MARKER, PHASE_COUNT = 0xf7a3, 0x8000, 1024
 local HEADER_BYTES, CHECKSUM_BYTES = 3, 8
-local PADDING, HELLO, GRANT, FIRST_EXTENSION = 0, 21, 9, 0x80
+local PADDING, HELLO, GRANT, FIRST_EXTENSION = 0, 23, 11, 0x80
 
 -- The name and fields of each frame type. A field is a variable-length integer unless `readers`
 -- has an entry for it.
@@ -18,30 +18,32 @@ local frame_layouts = {
     [1] = { "Message", "number", "data" },
     [2] = { "Request", "number", "timeout_us", "data" },
     [3] = { "Reply", "number", "request", "data" },
-    [4] = { "Announce", "number", "length", "unscheduled" },
-    [5] = { "AnnounceRequest", "number", "timeout_us", "length", "unscheduled" },
-    [6] = { "AnnounceReply", "number", "request", "length", "unscheduled" },
-    [7] = { "Chunk", "number", "offset", "data" },
-    [8] = { "Finish", "number", "message_checksum" },
+    [4] = { "Probe", "number", "data" },
+    [5] = { "Announce", "number", "length", "unscheduled" },
+    [6] = { "AnnounceRequest", "number", "timeout_us", "length", "unscheduled" },
+    [7] = { "AnnounceReply", "number", "request", "length", "unscheduled" },
+    [8] = { "AnnounceProbe", "number", "length", "unscheduled" },
+    [9] = { "Chunk", "number", "offset", "data" },
+    [10] = { "Finish", "number", "message_checksum" },
     [GRANT] = { "Grant", "number", "granted_slot", "limit" },
-    [10] = { "Cancel", "number" },
-    [11] = { "Receipt", "number", "count" },
-    [12] = { "Query", "number", "count" },
-    [13] = { "Missing", "number", "count" },
-    [14] = { "Refuse", "number", "refusal" },
-    [15] = { "Floor", "number" },
-    [16] = { "Token", "token", "urgent" },
-    [17] = { "Echo", "token" },
-    [18] = { "Closing" },
-    [19] = { "Drained" },
-    [20] = { "Goodbye" },
+    [12] = { "Cancel", "number" },
+    [13] = { "Receipt", "number", "count" },
+    [14] = { "Query", "number", "count" },
+    [15] = { "Missing", "number", "count" },
+    [16] = { "Refuse", "number", "refusal" },
+    [17] = { "Floor", "number" },
+    [18] = { "Token", "token", "urgent" },
+    [19] = { "Echo", "token" },
+    [20] = { "Closing" },
+    [21] = { "Drained" },
+    [22] = { "Goodbye" },
     [HELLO] = {
         "Hello", "body_length", "version", "version_count", "features", "session", "epoch",
         "segment_size", "window_scale", "verify_size", "key", "incarnation", "address", "port",
         "observed_address", "name",
     },
-    [22] = { "Bind", "session", "epoch" },
-    [23] = { "Reject", "rejection" },
+    [24] = { "Bind", "session", "epoch" },
+    [25] = { "Reject", "rejection" },
 }
 local extension_layout = { "Extension", "data" }
 
@@ -305,7 +307,6 @@ end
 function fallback.dissector(bytes, pinfo, root)
     if not is_framed(pinfo) then
         pinfo.cols.protocol = "tframe/TCP"
-        pinfo.cols.info = string.format("%d → %d", pinfo.src_port, pinfo.dst_port)
         dissect_tcp_pdus(bytes, root, 2, get_record_length, function(record)
             dissect_records(root:add(tframe, record:range()), record, pinfo)
             return record:len()
@@ -314,9 +315,9 @@ function fallback.dissector(bytes, pinfo, root)
     return bytes:len()
 end
 
--- A fallback connection starts with a record that holds a Hello frame.
+-- The accepting side starts a fallback connection with a record of one padding byte.
 fallback:register_heuristic("tcp", function(bytes, pinfo, root)
-    if bytes:len() < 80 or get_record_length(bytes, pinfo, 0) > bytes:len() or bytes:range(2, 2):uint() ~= HELLO then
+    if bytes:len() ~= 12 or bytes:raw(0, 4) ~= "\0\12\0\0" then
         return false
     end
     pinfo.conversation = fallback

@@ -71,7 +71,7 @@ impl Prober {
         };
         let start = Instant::now();
         self.poller
-            .send(self.peer, &payload, options)
+            .probe(self.peer, &payload, options)
             .map_err(|error| error.get_reason())?;
         loop {
             // Messages from the peer's application are never confirmed.

@@ -4,8 +4,8 @@
 mod bench;
 mod bench_host;
 mod demo;
-mod faults;
 mod doctor;
+mod faults;
 mod fleet;
 mod ping;
 mod pipe;
