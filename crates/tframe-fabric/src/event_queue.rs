@@ -34,6 +34,11 @@ pub(crate) struct Batch<T> {
 }
 
 impl<T> Batch<T> {
+    /// Returns the bucket's events in no particular order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.events.iter().flatten()
+    }
+
     /// Calls `handle` with each event in order. It must take the event.
     #[inline]
     pub(crate) fn handle_events(&mut self, mut handle: impl FnMut(&mut Option<T>)) {

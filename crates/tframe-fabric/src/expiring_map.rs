@@ -50,6 +50,11 @@ impl<V> ExpiringMap<V> {
         self.entries.get_mut(&key)
     }
 
+    #[inline]
+    pub(crate) fn get(&self, key: TupleKey) -> Option<&Entry<V>> {
+        self.entries.get(&key)
+    }
+
     pub(crate) fn insert(&mut self, key: TupleKey, value: V, now: u64, timeout_ns: u64) -> &mut V {
         let timer_ns = now + self.min_timeout_ns;
         self.timers.push(Reverse((timer_ns, key)));

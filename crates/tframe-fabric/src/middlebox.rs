@@ -1,10 +1,12 @@
 //! The order of the middleboxes: inside hosts, firewall, NAT, then outside hosts and load balancer.
 
 use crate::faults::Faults;
+use crate::firewall::build_key;
 use crate::nat::{DYNAMIC_PORTS, LoadBalancer, Nat};
+use crate::packet::TupleKey;
 use crate::{
-    Change, DropReason, Firewall, LOAD_BALANCER_ADDRESS, NAT_ADDRESS, Network, Packet, Payload,
-    Scope, Stats,
+    Change, DropReason, Firewall, Header, LOAD_BALANCER_ADDRESS, NAT_ADDRESS, Network, Packet,
+    Payload, Scope, Stats,
 };
 
 pub(crate) struct Middleboxes<P> {
@@ -12,6 +14,7 @@ pub(crate) struct Middleboxes<P> {
     pub(crate) firewall: Firewall<P>,
     nat: Nat,
     load_balancer: LoadBalancer,
+    prefetch_keys: Vec<TupleKey>,
 }
 
 impl<P: Payload> Middleboxes<P> {
@@ -21,6 +24,7 @@ impl<P: Payload> Middleboxes<P> {
             nat: Nat::new(network, rng.u64(..)),
             load_balancer: LoadBalancer::new(network, rng.u64(..)),
             network: network.clone(),
+            prefetch_keys: Vec::new(),
         }
     }
 
@@ -32,6 +36,17 @@ impl<P: Payload> Middleboxes<P> {
             Change::Backends(hosts) => self.load_balancer.set_backends(hosts),
             Change::Faults(_) => {}
         }
+    }
+
+    /// Loads the table entries of several packets into the cache. These lookups are independent
+    /// of each other, so their cache misses overlap, which those of `process` do not.
+    pub(crate) fn prefetch<'a>(&mut self, headers: impl Iterator<Item = &'a Header>) {
+        self.prefetch_keys.clear();
+        self.prefetch_keys.extend(headers.map(|header| {
+            let destination = self.nat.prefetch(&self.network, header);
+            build_key(header.protocol, header.source, destination).0
+        }));
+        self.firewall.prefetch(&self.prefetch_keys);
     }
 
     /// Rewrites `packet` in place and returns whether it continues. Further packets that leave

@@ -115,6 +115,31 @@ impl Nat {
         self.ports.preserves_ports = false;
     }
 
+    /// Loads a packet's mapping into the cache, and returns its private destination.
+    #[inline]
+    pub(crate) fn prefetch(&self, network: &Network, header: &Header) -> SocketAddrV4 {
+        let Header {
+            protocol,
+            source,
+            destination,
+            ..
+        } = *header;
+        let private = if *destination.ip() == NAT_ADDRESS {
+            let key = pack_tuple(protocol, destination, source);
+            network
+                .resolve_forwarded_port(destination.port())
+                .or_else(|| self.ports.inbound.get(&key).copied())
+        } else {
+            let entry = self
+                .ports
+                .outbound
+                .get(pack_tuple(protocol, source, destination));
+            std::hint::black_box(entry.map(|entry| entry.expiry_ns));
+            None
+        };
+        private.unwrap_or(destination)
+    }
+
     #[inline]
     pub(crate) fn translate_outbound(
         &mut self,

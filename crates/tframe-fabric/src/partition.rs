@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 
-use crate::event_queue::EventQueue;
+use crate::event_queue::{Batch, EventQueue};
 use crate::faults::Faults;
 use crate::middlebox::Middleboxes;
 use crate::network::Topology;
@@ -21,6 +21,9 @@ use crate::{
     Change, Delivery, DropReason, Network, Output, Packet, Payload, Scope, Stage, Stats, Transit,
     segment_packet,
 };
+
+/// Smaller firewall tables stay in a core's cache.
+const MIN_PREFETCH_ENTRIES: u64 = 4096;
 
 /// Where a packet goes next. The models decide this on a reference to the packet, so that the
 /// packet itself moves once per hop.
@@ -174,6 +177,9 @@ impl<P: Payload> Partition<P> {
             // Serving a port creates events, but none before this time.
             let limit = until.min(self.get_service_time().saturating_add(self.lookahead_ns));
             if let Some(mut batch) = self.events.start_batch(limit) {
+                if self.stats.firewall_entries >= MIN_PREFETCH_ENTRIES {
+                    self.prefetch_middlebox_entries(&batch);
+                }
                 batch.handle_events(|event| self.handle_arrival(event, output));
                 self.events.finish_batch(batch);
             } else if self.get_service_time() < limit {
@@ -275,6 +281,17 @@ impl<P: Payload> Partition<P> {
         if let Some(middleboxes) = &mut self.middleboxes {
             middleboxes.apply_change(time, change);
         }
+    }
+
+    fn prefetch_middlebox_entries(&mut self, batch: &Batch<Transit<P>>) {
+        let Some(middleboxes) = &mut self.middleboxes else {
+            return;
+        };
+        let node = self.network.get_topology().get_middlebox_node();
+        let arrivals = batch
+            .iter()
+            .filter(|transit| usize::from(transit.target) == node);
+        middleboxes.prefetch(arrivals.map(|transit| &transit.packet.header));
     }
 
     #[inline(always)]

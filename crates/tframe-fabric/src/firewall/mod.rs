@@ -5,6 +5,9 @@ mod rewriting;
 mod tracker;
 mod window;
 
+use std::hint::black_box;
+use std::net::SocketAddrV4;
+
 use bytes::Bytes;
 
 use crate::expiring_map::ExpiringMap;
@@ -49,14 +52,22 @@ fn get_reset_timeout_ns(config: &FirewallConfig) -> u64 {
 /// Returns the key that both directions share, and whether the source is its first endpoint.
 #[inline]
 fn get_key(header: &Header) -> (TupleKey, bool) {
-    let (source, destination) = (header.source, header.destination);
+    build_key(header.protocol, header.source, header.destination)
+}
+
+#[inline]
+pub(crate) fn build_key(
+    protocol: Protocol,
+    source: SocketAddrV4,
+    destination: SocketAddrV4,
+) -> (TupleKey, bool) {
     let is_source_first = pack_endpoint(source) < pack_endpoint(destination);
     let (first, second) = if is_source_first {
         (source, destination)
     } else {
         (destination, source)
     };
-    (pack_tuple(header.protocol, first, second), is_source_first)
+    (pack_tuple(protocol, first, second), is_source_first)
 }
 
 impl<P: Payload> Firewall<P> {
@@ -81,6 +92,13 @@ impl<P: Payload> Firewall<P> {
 
     pub(crate) fn flush(&mut self) {
         self.connections.clear();
+    }
+
+    /// Loads the entries of `keys` into the cache.
+    pub(crate) fn prefetch(&self, keys: &[TupleKey]) {
+        for entry in keys.iter().filter_map(|&key| self.connections.get(key)) {
+            black_box((entry.expiry_ns, entry.value.tracker.get_acknowledged_seq(0)));
+        }
     }
 
     /// Returns the number of entries that have not expired at `now`.
