@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::Engine;
-use crate::group::{Command, Target};
+use crate::group::{Command, Mail, Target};
 use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
 use crate::peer::{DialFailure, DialResult, DialState, DialStep};
 use crate::wire::frame::Rejection;
@@ -73,6 +73,13 @@ impl Engine {
         // A probe replaces the path that it probes for, and does not evict another.
         if is_within_budget || has_path || self.evict_path(now) {
             self.start_dial(now, id, address);
+        } else {
+            // The budget is the endpoint's, so the idle paths may all be on other engines.
+            let engine = self
+                .context
+                .random
+                .usize(..self.context.group.get_engine_count());
+            self.context.group.post_mail(engine, Mail::Evict);
         }
     }
 
@@ -83,14 +90,12 @@ impl Engine {
         };
         let mut directory = context.group.lock_directory();
         let ports = &context.config.dial_ports;
+        let first_index = peer.dialer.port_index + usize::from(peer.dialer.was_unanswered);
         let free_port = (0..ports.len())
             .map(|offset| {
                 (
                     offset,
-                    FlowKey::new(
-                        address,
-                        ports[(peer.dialer.port_index + offset) % ports.len()],
-                    ),
+                    FlowKey::new(address, ports[(first_index + offset) % ports.len()]),
                 )
             })
             .find(|(_, key)| {

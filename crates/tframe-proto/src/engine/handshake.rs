@@ -282,7 +282,9 @@ impl Engine {
         };
         match (&handshake.state, handshake.path.get_flow_mut()) {
             (State::SynSent { .. }, Some(flow)) => {
-                if loss == PathLoss::KernelAnswered {
+                // A firewall that still tracks this SYN would drop half of the later ones on its
+                // 4-tuple: those whose sequence number is lower.
+                if loss != PathLoss::Refused {
                     self.final_packets.push_back(Envelope::new_reset(
                         flow.key,
                         flow.build_reset().sequence,

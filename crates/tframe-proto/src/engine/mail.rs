@@ -96,6 +96,12 @@ impl Engine {
                     });
                     self.bind_path(now, binding);
                 }
+                Mail::Evict => {
+                    let path_count = self.context.group.lock_directory().path_count;
+                    if path_count >= self.context.config.limits.flow_budget {
+                        self.evict_path(now);
+                    }
+                }
                 Mail::Peer(peer, records) => self.adopt_peer(now, peer, *records),
             }
         }

@@ -52,6 +52,8 @@ pub enum Mail {
     StreamRecords(StreamId, Bytes),
     Binding(Box<(Binding, ExportedRecords)>),
     Peer(Box<Peer>, Box<ExportedRecords>),
+    /// Asks for an idle path to be closed, if the flow budget is still exhausted.
+    Evict,
 }
 
 #[derive(Default)]

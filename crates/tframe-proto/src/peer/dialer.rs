@@ -67,6 +67,9 @@ pub struct Dialer {
     /// Whether the handshake must prove that full-size segments pass.
     pub verifies_size: bool,
     pub port_index: usize,
+    /// Whether the last framed SYN got no answer. The kernel then dials from the next port, because
+    /// it abandons a SYN without RST, which would obstruct the next framed SYN in a firewall.
+    pub was_unanswered: bool,
     /// Rounds of attempts that have failed since the last path.
     round_count: u32,
     /// No round starts before this time.
@@ -94,6 +97,7 @@ impl Dialer {
             size_reduction: 0,
             verifies_size: false,
             port_index: context.random.usize(..1 << 16),
+            was_unanswered: false,
             round_count: 0,
             earliest_at: 0,
             required_until: 0,
@@ -171,6 +175,7 @@ impl Dialer {
 
     fn restart_round(&mut self, at: Nanos) {
         self.step = DialStep::Framed;
+        self.was_unanswered = false;
         self.size_reduction = 0;
         self.earliest_at = at;
         self.state = DialState::Scheduled(at);
@@ -298,6 +303,7 @@ impl Dialer {
             }
             (DialStep::Framed, _) => {
                 self.degradation = Some(describe_failure(failure));
+                self.was_unanswered = failure == DialFailure::Unanswered;
                 self.uses_push_mark = false;
                 if !has_path {
                     self.step = DialStep::Tcp;
@@ -318,7 +324,7 @@ impl Dialer {
         }
         self.round_count += 1;
         // A middlebox may hold state for the 4-tuple that a SYN does not replace.
-        self.port_index += usize::from(self.round_count.is_multiple_of(4));
+        self.port_index += 2 * usize::from(self.round_count.is_multiple_of(4));
         // A known peer may be restarting, and its messages must then fail within a second.
         let is_quick =
             self.last_rtt_ns.is_some() || fatal_reason == Some(FailureReason::Unreachable);
