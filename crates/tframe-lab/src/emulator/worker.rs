@@ -119,7 +119,7 @@ impl Worker {
             let start_ns = std::mem::replace(&mut now_ns, shared.get_time());
             if is_busy && shared.is_measured(start_ns) {
                 busy_ns += now_ns - start_ns;
-last_busy_ns = now_ns;
+                last_busy_ns = now_ns;
             }
         }
         if let Some(timeline) = shared.timeline.get() {

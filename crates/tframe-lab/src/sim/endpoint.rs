@@ -161,7 +161,7 @@ impl<P: Program> Endpoint<P> {
             cores: Vec::new(),
             program,
             totals: EndpointTotals::default(),
-            kernel: Kernel::new(get_ipv4(address), setup.config.mtu, rng.fork()),
+            kernel: Kernel::new(get_ipv4(address), setup.config.mtu, rng.u64(..)),
             woken: Arc::default(),
             steering: FxHashMap::default(),
             controls: controls.into(),

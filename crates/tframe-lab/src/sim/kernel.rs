@@ -2,11 +2,11 @@
 //! ports, and the fallback connections.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bytes::Bytes;
-use fastrand::Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tframe_fabric::Header;
 use tframe_fabric::flags::{ACK, PSH, RST, SYN};
 use tframe_proto::wire::SYN_WINDOW;
@@ -72,7 +72,8 @@ impl Socket {
 pub(super) struct Kernel {
     address: Ipv4Addr,
     segment_size: usize,
-    rng: Rng,
+    /// Seed of the initial sequence numbers.
+    secret: u64,
     is_powered: bool,
     /// The listener's port and then the dial ports. Empty while the process is down.
     bound_ports: Vec<u16>,
@@ -83,11 +84,11 @@ pub(super) struct Kernel {
 }
 
 impl Kernel {
-    pub fn new(address: Ipv4Addr, mtu: usize, rng: Rng) -> Self {
+    pub fn new(address: Ipv4Addr, mtu: usize, secret: u64) -> Self {
         Self {
             address,
             segment_size: mtu - 40,
-            rng,
+            secret,
             is_powered: true,
             bound_ports: Vec::new(),
             sockets: BTreeMap::new(),
@@ -115,7 +116,7 @@ impl Kernel {
         }
         *self = Self {
             is_powered,
-            ..Self::new(self.address, self.segment_size + 40, self.rng.fork())
+            ..Self::new(self.address, self.segment_size + 40, self.secret)
         };
     }
 
@@ -157,10 +158,13 @@ impl Kernel {
         Some(result)
     }
 
-    fn insert_socket(&mut self, key: Key, owner: Owner, engine: usize) {
+    fn insert_socket(&mut self, now: Nanos, key: Key, owner: Owner, engine: usize) {
         let local = SocketAddrV4::new(self.address, key.0);
+        // As in Linux, it increases with time for one 4-tuple, which firewalls rely on.
+        let initial_sequence =
+            (FxBuildHasher.hash_one((self.secret, key)) as u32).wrapping_add((now / 64) as u32);
         let socket = Socket {
-            connection: Connection::new(local, key.1, self.segment_size, self.rng.u32(..)),
+            connection: Connection::new(local, key.1, self.segment_size, initial_sequence),
             owner,
             engine,
             is_blocked: false,
@@ -204,7 +208,7 @@ impl Kernel {
                 return false;
             }
             if is_syn && segment.flags & (ACK | RST) == 0 && !self.sockets.contains_key(&key) {
-                self.insert_socket(key, Owner::Listener, 0);
+                self.insert_socket(now, key, Owner::Listener, 0);
                 self.update_socket(key, |socket| socket.connection.accept(now, segment, nic));
                 return true;
             }
@@ -233,7 +237,7 @@ impl Kernel {
         let key = (ports.map(|port| (port, remote)))
             .find(|key| !self.sockets.contains_key(key))
             .expect("the ports are infinite");
-        self.insert_socket(key, Owner::Stream(stream), engine);
+        self.insert_socket(now, key, Owner::Stream(stream), engine);
         self.streams.insert(stream, key);
         self.update_socket(key, |socket| socket.connection.connect(now, nic));
     }

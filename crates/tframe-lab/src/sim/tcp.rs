@@ -25,7 +25,7 @@ const WINDOW_SCALE: u8 = 5;
 /// The driver clamps the window field, so that fallback packets do not look framed.
 const MAX_WINDOW_FIELD: usize = 32767;
 const MAX_UNSENT_BYTES: u64 = 128 << 10;
-const TIMESTAMP_BYTES: usize = 12;
+const TIMESTAMP_OPTION: [u8; 12] = [NOP, NOP, TIMESTAMP, 10, 0, 0, 0, 1, 0, 0, 0, 1];
 const SYN_TIMEOUT_NS: Nanos = SECOND;
 const PROBE_TIMEOUT_NS: Nanos = 4 * MILLISECOND;
 const MIN_TIMEOUT_NS: Nanos = 200 * MILLISECOND;
@@ -49,6 +49,7 @@ pub(super) struct Connection {
     segment_size: usize,
     /// The peer's window scale, if both sides use scaling.
     peer_scale: Option<u8>,
+    uses_timestamps: bool,
     timer: Nanos,
     timeout_count: u32,
     /// A core runs ahead of the kernel, which must not send bytes before they are written.
@@ -88,6 +89,7 @@ impl Connection {
             remote,
             segment_size,
             peer_scale: Some(0),
+            uses_timestamps: true,
             timer: Nanos::MAX,
             timeout_count: 0,
             written_at: 0,
@@ -156,19 +158,17 @@ impl Connection {
         }
         header.window = self.get_window_field();
         let [high, low] = (self.segment_size as u16).to_be_bytes();
-        let options = [
-            [NOP, NOP, TIMESTAMP, 10],
-            [0, 0, 0, 1],
-            [0, 0, 0, 1],
-            [MSS, 4, high, low],
-            [NOP, SCALE, 3, WINDOW_SCALE],
+        let is_syn = flags & SYN != 0;
+        let options: [(bool, &[u8]); 3] = [
+            (self.uses_timestamps, &TIMESTAMP_OPTION),
+            (is_syn, &[MSS, 4, high, low]),
+            (
+                is_syn && self.peer_scale.is_some(),
+                &[NOP, SCALE, 3, WINDOW_SCALE],
+            ),
         ];
-        let word_count = match (flags & SYN, self.peer_scale) {
-            (0, _) => TIMESTAMP_BYTES / 4,
-            (_, None) => options.len() - 1,
-            (_, Some(_)) => options.len(),
-        };
-        header.options = TcpOptions::new(options[..word_count].as_flattened());
+        let options = options.map(|(is_used, bytes)| if is_used { bytes } else { &[] });
+        header.options = TcpOptions::new(&options.concat());
         nic.send_packet(now.max(self.written_at), header, payload, None);
     }
 
@@ -192,7 +192,7 @@ impl Connection {
             self.send_segment(now, FIN | ACK, position, Bytes::new(), nic);
             return position + 1;
         }
-        let end = (position + (self.segment_size - TIMESTAMP_BYTES) as u64)
+        let end = (position + (self.segment_size - TIMESTAMP_OPTION.len()) as u64)
             .min(limit)
             .min(self.get_buffer_end());
         let range = (position - self.acknowledged) as usize..(end - self.acknowledged) as usize;
@@ -240,6 +240,7 @@ impl Connection {
 
     fn read_syn(&mut self, syn: &Header) {
         self.peer_initial_sequence = syn.seq;
+        self.uses_timestamps = find_option(syn, TIMESTAMP).is_some();
         self.peer_scale = find_option(syn, SCALE).map(|value| value[0]);
         self.window_end = 1 + u64::from(syn.window);
         let peer_size = find_option(syn, MSS).map_or(536, |mut value| value.get_u16());
@@ -312,6 +313,10 @@ impl Connection {
             if has_flag(ACK) && ack != 1 {
                 if !has_flag(RST) {
                     send_reset(now, segment, 0, nic);
+                    // The reset clears the peer's old connection, so Linux repeats the SYN early.
+                    if self.timeout_count == 0 {
+                        self.timer = self.timer.min(now + PROBE_TIMEOUT_NS);
+                    }
                 }
             } else if has_flag(ACK) && has_flag(RST) {
                 self.state = State::Refused;

@@ -346,7 +346,9 @@ impl<'a> Checker<'a> {
         end: Nanos,
     ) -> Option<Promise> {
         let plan = self.plan;
-        if plan.kinds == [FaultKind::Restart] {
+        // A sender that has no address for the receiver can learn of a restart only when it reconnects.
+        let has_address = message.route == Route::Address && message.role != Role::Reply;
+        if plan.kinds == [FaultKind::Restart] && has_address {
             // The first incarnation that starts after the send and stays up for a second.
             let successor = self.lifetimes.iter().find(|lifetime| {
                 lifetime.endpoint == message.destination
