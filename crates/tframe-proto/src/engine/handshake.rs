@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use super::{Engine, Route};
 use crate::collections::TimerHeap;
 use crate::group::{Command, Target};
-use crate::path::{Carrier, Cursor, Envelope, Flow, FlowKey, Path, PathLoss, Stream};
+use crate::path::{Carrier, Cursor, Flow, FlowKey, Path, PathLoss, Stream};
 use crate::peer::{Binding, DialFailure, DialResult, DialState};
 use crate::wire::frame::{Frame, Hello, Reader, Rejection};
 use crate::wire::packet::{self, ACK, PSH, RST, SYN, Segment};
@@ -25,13 +25,18 @@ use crate::{LEASE_NS, MILLISECOND, Nanos, Output, PeerId, SECOND, StreamId};
 /// Incoming handshakes beyond this number are refused, which bounds the cost of a SYN flood.
 const MAX_HANDSHAKES: usize = 4096;
 const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
+const GREETING_DELAY_NS: Nanos = 20 * MILLISECOND;
 const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
 
 enum State {
     SynSent {
         retry_at: Nanos,
     },
-    AwaitingGreeting,
+    /// Behind a SYN proxy the responder's kernel may complete the connection only on a further
+    /// packet, so a padding record is sent if the greeting is late.
+    AwaitingGreeting {
+        padding_at: Nanos,
+    },
     AwaitingHello,
     /// The initiator waits until the full-size records have passed, if it asked for them.
     Verifying(Remote),
@@ -175,7 +180,9 @@ impl Engine {
             Carrier::Stream(_) => Handshake::new(
                 now,
                 path,
-                State::AwaitingGreeting,
+                State::AwaitingGreeting {
+                    padding_at: now + GREETING_DELAY_NS,
+                },
                 2 * dialer.get_step_timeout(),
             ),
         };
@@ -274,7 +281,7 @@ impl Engine {
         };
         let mut closing_loss = loss;
         let failure = match (&handshake.state, loss) {
-            (State::SynSent { .. } | State::AwaitingGreeting, PathLoss::Stalled) => {
+            (State::SynSent { .. } | State::AwaitingGreeting { .. }, PathLoss::Stalled) => {
                 DialFailure::Unanswered
             }
             (State::Verifying(_), PathLoss::Stalled) => DialFailure::SegmentTooLarge,
@@ -285,11 +292,7 @@ impl Engine {
                 // A firewall that still tracks this SYN would drop half of the later ones on its
                 // 4-tuple: those whose sequence number is lower.
                 if loss != PathLoss::Refused {
-                    self.final_packets.push_back(Envelope::new_reset(
-                        flow.key,
-                        flow.build_reset().sequence,
-                        None,
-                    ));
+                    self.final_packets.push_back(flow.build_syn_reset());
                 }
                 closing_loss = PathLoss::Refused;
             }
@@ -339,6 +342,13 @@ impl Engine {
                 handshake.is_syn_due = true;
             }
             deadline = deadline.min(*retry_at);
+        }
+        if let State::AwaitingGreeting { padding_at } = &mut handshake.state {
+            if now >= *padding_at {
+                *padding_at = Nanos::MAX;
+                path.push_handshake_frame(&Frame::Padding, 0, &mut context.records);
+            }
+            deadline = deadline.min(*padding_at);
         }
         if let Some(flow) = path
             .get_flow_mut()
@@ -541,7 +551,9 @@ impl Engine {
             return Ok(true);
         };
         match (&mut handshake.state, reader.read_frame()) {
-            (State::AwaitingGreeting, Some(Frame::Padding)) => self.send_hello(now, index, 0),
+            (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
+                self.send_hello(now, index, 0)
+            }
             (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}
             (State::AwaitingHello, Some(Frame::Hello(hello))) => {
                 return self.handle_hello(now, index, hello, end);

@@ -78,7 +78,7 @@ impl Engine {
                         | PathLoss::Finished
                         | PathLoss::Refused
                 ) {
-                    self.final_packets.push_back(flow.build_reset());
+                    self.final_packets.extend(flow.build_reset());
                 }
             }
             Carrier::Stream(stream) if stream.is_loopback => {}

@@ -19,6 +19,9 @@ use crate::{Nanos, Output, Packet, PacketPayload};
 /// Segments that start further than this from the cumulative position are dropped.
 const RECEIVE_WINDOW_BYTES: u64 = 0x8000 << WINDOW_SCALE;
 
+/// How far a RST may trail the flow. A blind one matches with a probability of about 2^-17.
+const RESET_TOLERANCE_BYTES: u64 = 32 << 10;
+
 /// The MSS to assume when a middlebox has removed the option (RFC 9293, section 3.7.1).
 const DEFAULT_MSS: usize = 536;
 
@@ -228,10 +231,18 @@ impl Flow {
         );
     }
 
-    /// Returns the RST that ends this flow.
-    pub fn build_reset(&mut self) -> Envelope {
-        let envelope = self.build_envelope(self.sender.next_position, Class::Short, 0);
-        Envelope::new_reset(self.key, envelope.sequence, Some(envelope.acknowledgment))
+    /// Returns the packets that end this flow. Linux conntrack closes an entry only on a RST that
+    /// has the peer's acknowledgment number or directly follows a packet from the same side, so an
+    /// ACK goes first.
+    pub fn build_reset(&mut self) -> [Envelope; 2] {
+        let ack = self.build_envelope(self.sender.next_position, Class::Short, 0);
+        let reset = Envelope::new_reset(self.key, ack.sequence, Some(ack.acknowledgment));
+        [ack, reset]
+    }
+
+    /// Returns the RST that answers a SYN-ACK.
+    pub fn build_syn_reset(&self) -> Envelope {
+        Envelope::new_reset(self.key, self.local_base, None)
     }
 
     /// Returns this side's FIN.
@@ -441,13 +452,14 @@ impl Flow {
             floor,
         )
         .filter(|position| position.abs_diff(floor) <= RECEIVE_WINDOW_BYTES);
-        if segment.has_flag(RST) && position.is_some() {
-            // Without ACK the peer knows no such flow. With it, the peer chose to replace the flow.
-            return Err(if segment.has_flag(ACK) {
-                PathLoss::ResetByPeer
-            } else {
-                PathLoss::Forgotten
-            });
+        // A RST without ACK means that the peer knows no such flow. It echoes a recent acknowledgment.
+        if segment.has_flag(RST)
+            && !segment.has_flag(ACK)
+            && position.is_some_and(|position| {
+                position <= floor && floor - position <= RESET_TOLERANCE_BYTES
+            })
+        {
+            return Err(PathLoss::Forgotten);
         }
         let (acknowledged, next) = (self.sender.acknowledged_position, self.sender.next_position);
         let local_base = self.local_base;
@@ -464,6 +476,15 @@ impl Flow {
             context.counters.dropped_out_of_window += 1;
             return Ok(None);
         };
+        if segment.has_flag(RST) {
+            let is_recent = ack_position + RESET_TOLERANCE_BYTES >= acknowledged;
+            context.counters.dropped_out_of_window += u64::from(!is_recent);
+            return if is_recent {
+                Err(PathLoss::ResetByPeer)
+            } else {
+                Ok(None)
+            };
+        }
         if ack_position >= acknowledged {
             self.set_peer_window(
                 tag::get_usable_window(segment.header.window) << self.window_scale.unwrap_or(0),

@@ -324,7 +324,7 @@ impl Dialer {
         }
         self.round_count += 1;
         // A middlebox may hold state for the 4-tuple that a SYN does not replace.
-        self.port_index += 2 * usize::from(self.round_count.is_multiple_of(4));
+        self.port_index += 2 * usize::from(self.round_count % 4 == 1);
         // A known peer may be restarting, and its messages must then fail within a second.
         let is_quick =
             self.last_rtt_ns.is_some() || fatal_reason == Some(FailureReason::Unreachable);

@@ -13,7 +13,7 @@ use crate::{LEASE_NS, MILLISECOND, Nanos, SECOND};
 
 const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
 /// A path that stays silent for this long after an urgent token is dead.
-const ECHO_TIMEOUT_NS: Nanos = SECOND;
+const ECHO_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
 /// Well inside a firewall's 30 s idle timeout. The responder waits longer, so one side sends.
 const KEEPALIVE_NS: Nanos = 10 * SECOND;
 /// Behind NAT only this side can redial, so it must notice a blocked path by itself.
@@ -109,7 +109,7 @@ impl Peer {
         self.lease
             .requested_at
             .map_or(path.received_at + self.lease.keepalive_ns, |time| {
-                time + ECHO_TIMEOUT_NS
+                time + ECHO_TIMEOUT_NS + 4 * path.get_rtt()
             })
     }
 

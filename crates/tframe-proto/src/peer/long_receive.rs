@@ -17,6 +17,7 @@ use crate::wire::tag::{self, MAX_GRANTED_SEGMENTS, SLOT_COUNT};
 
 /// Announcements kept per peer. The sender repeats those that are dropped.
 const MAX_ANNOUNCEMENTS: usize = 4096;
+const RESERVATION_TIMEOUT_NS: Nanos = crate::SECOND;
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
 
@@ -92,12 +93,37 @@ pub struct Reassembly {
     slots: [Slot; SLOT_COUNT],
     last_slot: usize,
     reserved_bytes: usize,
+    /// When the peer last sent long data, or was given something new to send.
+    progress_at: Nanos,
     pub window: GrantWindow,
 }
 
 impl Reassembly {
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
+    }
+
+    /// Returns when the peer will have held reserved memory for too long without sending.
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        let is_waiting_for_peer = self.reserved_bytes > 0
+            && (self.window.outstanding_bytes > 0 || self.started.is_empty());
+        if is_waiting_for_peer {
+            self.progress_at + RESERVATION_TIMEOUT_NS
+        } else {
+            Nanos::MAX
+        }
+    }
+
+    /// Ends the path of a peer that holds memory without sending, if that memory is scarce.
+    pub fn check_progress(&mut self, now: Nanos, context: &Context) -> Result<(), PathLoss> {
+        if now >= self.get_deadline() {
+            if context.queues.received.long_bytes > context.config.limits.receive_long_bytes / 2 {
+                return Err(PathLoss::Stalled);
+            }
+            self.progress_at = now;
+        }
+        Ok(())
     }
 
     pub fn has_bound_slots(&self) -> bool {
@@ -260,6 +286,9 @@ impl Peer {
             checksum: None,
         });
         if is_unscheduled {
+            if reassembly.reserved_bytes == 0 {
+                reassembly.progress_at = now;
+            }
             message.granted_bytes = length;
             message.reserve_memory(&mut reassembly.reserved_bytes, context);
         } else {
@@ -333,6 +362,9 @@ impl Peer {
         if let Some(flow) = flow.filter(|_| is_first && is_tagged) {
             slot = reassembly.bind_slot(number, flow.receiver.received.get_floor());
             reassembly.messages.get_mut(&number)?.slot = slot;
+        }
+        if reassembly.window.outstanding_bytes == 0 {
+            reassembly.progress_at = now;
         }
         reassembly.window.add_grant(now, bytes);
         self.push_control(
@@ -475,6 +507,7 @@ impl Peer {
         if !message.is_unscheduled && context.grant_updates.last() != Some(&self.id.index) {
             context.grant_updates.push(self.id.index);
         }
+        reassembly.progress_at = now;
         if message.received_bytes < message.length || message.checksum.is_none() {
             return Ok(());
         }

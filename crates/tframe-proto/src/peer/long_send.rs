@@ -148,12 +148,14 @@ impl Peer {
             Some(Outgoing {
                 submission,
                 body: Body::Long(message),
+                is_announced,
                 ..
             }),
         ) = (&mut self.path, self.outbox.messages.get_mut(number))
         else {
             return;
         };
+        *is_announced = true;
         let length = message.data.len();
         message.digest = Digest::new(path.send_key, number, length);
         message.is_unscheduled = length

@@ -234,7 +234,12 @@ impl Peer {
                 .min(path.get_deadline())
                 .min(self.inbox.receipt_deadline)
                 .min(self.outbox.query_at)
-                .min(self.get_liveness_deadline(path)),
+                .min(self.get_liveness_deadline(path))
+                .min(
+                    self.reassembly
+                        .as_ref()
+                        .map_or(Nanos::MAX, |reassembly| reassembly.get_deadline()),
+                ),
             None => common,
         }
     }
@@ -245,6 +250,9 @@ impl Peer {
         self.expire_messages(now, context);
         self.expire_held_messages(now, context);
         self.query_messages(now, context);
+        if let Some(reassembly) = &mut self.reassembly {
+            reassembly.check_progress(now, context)?;
+        }
         self.check_liveness(now, context)
     }
 

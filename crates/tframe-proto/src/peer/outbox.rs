@@ -85,6 +85,8 @@ pub struct Outgoing {
     pub body: Body,
     /// Whether an earlier body was sent completely.
     was_sent: bool,
+    /// Whether the current session has been told of this long message.
+    pub is_announced: bool,
 }
 
 impl Outgoing {
@@ -103,6 +105,11 @@ impl Outgoing {
             _ if self.was_sent || self.get_sent_time(records).is_some() => Delivery::Unknown,
             _ => Delivery::No,
         }
+    }
+
+    /// Returns whether no incarnation has seen any part of the message, so that any may get it.
+    pub fn is_unseen(&self, records: &RecordStore) -> bool {
+        !self.is_announced && self.get_delivery(records) == Delivery::No
     }
 
     fn copy_data(&self, records: &RecordStore) -> Bytes {
@@ -341,6 +348,7 @@ impl Peer {
                 submission,
                 body,
                 was_sent: false,
+                is_announced: false,
             },
         );
         if is_long {
@@ -415,8 +423,7 @@ impl Peer {
     ) -> Vec<(Submission, Bytes)> {
         let address_hash = hash_address(address);
         let numbers = self.outbox.select_numbers(|message| {
-            message.submission.address_hash == address_hash
-                && message.get_delivery(&context.records) == Delivery::No
+            message.submission.address_hash == address_hash && message.is_unseen(&context.records)
         });
         let mut messages = Vec::new();
         for number in numbers {

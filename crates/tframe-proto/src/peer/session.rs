@@ -9,8 +9,7 @@ use crate::context::Context;
 use crate::path::Path;
 use crate::wire::frame::{Frame, Hello, Rejection};
 use crate::{
-    Delivery, FailureReason, LEASE_NS, MILLISECOND, Nanos, PathKind, PeerEvent, PeerId,
-    PeerIdentity, SECOND,
+    FailureReason, LEASE_NS, MILLISECOND, Nanos, PathKind, PeerEvent, PeerId, PeerIdentity, SECOND,
 };
 
 /// Superseded incarnations remembered per name.
@@ -148,7 +147,7 @@ impl Peer {
     /// other than replies, pass to the next session.
     fn end_session(&mut self, context: &mut Context) {
         self.fail_selected(FailureReason::PeerRestarted, context, |message, records| {
-            message.submission.is_reply() || message.get_delivery(records) != Delivery::No
+            message.submission.is_reply() || !message.is_unseen(records)
         });
         self.discard_held_messages(FailureReason::PeerRestarted, context);
         self.inbox = Inbox::new();
