@@ -89,9 +89,8 @@ impl FramedPhase {
         }
     }
 
-    /// Closes the endpoint and returns its peers' median round-trip time, from which the baseline
-    /// sizes its buffers.
-    pub(super) fn into_round_trip(self) -> Duration {
+    /// Returns the peers' median round-trip time, from which the baseline sizes its buffers.
+    pub(super) fn get_round_trip(&self) -> Duration {
         let peers = self.poller.list_peers();
         let mut times_ns: Vec<_> = peers
             .iter()

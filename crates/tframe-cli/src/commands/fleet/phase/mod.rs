@@ -132,12 +132,16 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
     };
     let mut framed = FramedPhase::new(poller);
     worker.run_phase(&mut framed)?;
-    let round_trip = framed.into_round_trip();
-    if !plan.workload.no_baseline && !plan.stop.is_set() {
-        worker.phase_start = get_phase_length(&plan.workload) + MARGIN_NS;
-        worker.run_phase(&mut BaselinePhase::open(plan, endpoint, round_trip)?)?;
+    if plan.workload.no_baseline || plan.stop.is_set() {
+        return Ok(());
     }
-    Ok(())
+    worker.phase_start = get_phase_length(&plan.workload) + MARGIN_NS;
+    let mut baseline = BaselinePhase::open(plan, endpoint, framed.get_round_trip())?;
+    std::thread::scope(|scope| {
+        // The kernel closes packet devices one at a time, which must not delay the baseline.
+        scope.spawn(move || drop(framed));
+        worker.run_phase(&mut baseline)
+    })
 }
 
 fn format_name(endpoint: u32) -> String {
