@@ -40,7 +40,7 @@ any switch drops or overtakes it. `faults.loss` and `faults.reordering` act befo
 
 `cargo run --release -p tframe-fabric --example throughput -- HOSTS KIND LAYOUT`, on one thread of
 an AMD EPYC virtual machine that was otherwise busy. Nanoseconds per packet, range of three runs,
-including the traffic generator (about a fifth at 800 hosts). The host's speed drifted by up to 60%
+including the traffic generator (about a fifth at 800 hosts). The host's speed drifted by up to 70%
 between measurements, so compare only within a table.
 
 ### Events stored inline, one move per hop
