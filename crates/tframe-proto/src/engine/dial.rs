@@ -195,7 +195,8 @@ impl Engine {
         };
         let messages = peer.take_redirectable(address, context);
 
-        let is_forced_tcp = peer.dialer.is_forced_tcp;
+        // The setting follows the address only if the operator could not have meant this peer.
+        let is_forced_tcp = peer.dialer.is_forced_tcp && peer.identity.is_none();
         let mut directory = context.group.lock_directory();
         if directory.get_entry(answering).is_some() {
             directory.set_address(answering, address);

@@ -261,6 +261,7 @@ impl Sender {
             );
         }
         let mut sample = None;
+        let mut has_repair = false;
         while self
             .spans
             .get(index)
@@ -302,6 +303,7 @@ impl Sender {
             if is_latest_copy {
                 state.delivered = state.delivered.max(span.get_order());
             }
+            has_repair |= span.state != State::Sent;
             if span.state == State::Sent {
                 self.rtt.minimum = self.rtt.minimum.min(elapsed);
                 sample = (span.ack_policy <= AckPolicy::Prompt)
@@ -313,7 +315,8 @@ impl Sender {
                 records.release(id);
             }
         }
-        sample
+        // Without SACK, the spans behind a hole have waited for its repair.
+        sample.filter(|_| !has_repair)
     }
 
     #[inline]

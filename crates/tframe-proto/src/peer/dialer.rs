@@ -315,6 +315,9 @@ impl Dialer {
             }
             (DialStep::Tcp, _) => {}
         }
+        self.round_count += 1;
+        // A middlebox or the peer's kernel may hold state for the 4-tuple that a SYN does not replace.
+        self.port_index += 2 * usize::from(self.round_count % 4 == 1);
         if has_path {
             self.probe_interval_ns = self
                 .probe_interval_ns
@@ -322,9 +325,6 @@ impl Dialer {
             self.schedule_probe(now, context);
             return None;
         }
-        self.round_count += 1;
-        // A middlebox may hold state for the 4-tuple that a SYN does not replace.
-        self.port_index += 2 * usize::from(self.round_count % 4 == 1);
         // A known peer may be restarting, and its messages must then fail within a second.
         let is_quick =
             self.last_rtt_ns.is_some() || fatal_reason == Some(FailureReason::Unreachable);
