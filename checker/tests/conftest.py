@@ -14,6 +14,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full", action="store_true", help="run every test at its full size")
     parser.addoption("--soak-minutes", type=float, default=0, help="run the soak test alone for this long")
     parser.addoption("--capture-router", action="store_true", help="write router.pcapng for each test")
+    parser.addoption(
+        "--device", choices=["auto", "packet", "xdp"], default="auto", help="the endpoints' device"
+    )
     parser.addoption("--seed", type=int, default=1, help="seed of loads, faults and impairments")
 
 
@@ -39,7 +42,12 @@ def binary() -> Path:
 def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterator[Lab]:
     options = request.config.option
     with ExitStack() as resources:
-        lab = Lab(Cluster(binary, tmp_path, options.seed), resources, options.full, options.capture_router)
+        lab = Lab(
+            Cluster(binary, tmp_path, options.seed, options.device),
+            resources,
+            options.full,
+            options.capture_router,
+        )
         yield lab
         lab.cluster.close()
     if lab.figures:
@@ -60,7 +68,7 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
         for name, value in getattr(report, "user_properties", []):
             if name == "figures":
                 terminalreporter.line(f"{report.nodeid.removeprefix('tests/')} {value}")
-    seed = terminalreporter.config.option.seed
+    seed, device = terminalreporter.config.option.seed, terminalreporter.config.option.device
     mode = "full" if terminalreporter.config.option.full else "quick"
     for report in terminalreporter.stats.get("failed", []):
-        terminalreporter.line(f"replay: checker/run {mode} --seed {seed} '{report.nodeid}'")
+        terminalreporter.line(f"replay: checker/run {mode} --seed {seed} --device {device} '{report.nodeid}'")

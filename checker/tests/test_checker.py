@@ -69,6 +69,15 @@ def test_late_delivery_is_excused_only_by_a_pause_after_the_send(
     assert history.list_broken_promises() == expected
 
 
+@pytest.mark.parametrize(("delay_end", "expected"), [(0.9, ["outcome by timeout"]), (2.5, [])])
+def test_late_outcome_is_excused_only_by_a_delay_after_the_send(
+    delay_end: float, expected: list[str]
+) -> None:
+    history = History().deliver().resolve(now=2.7)
+    history.sender.scheduling_delays.add_delay(delay_end - 0.5, delay_end, 0.5)
+    assert history.list_broken_promises() == expected
+
+
 def write_fleet_file(directory: Path, endpoint: int, epoch: int, records: list[int]) -> Path:
     header = {"format": fleet.FORMAT, "endpoint": endpoint, "epoch": epoch, "ready_ms": 5 * epoch}
     path = directory / f"e{endpoint}-{epoch}.tfr"

@@ -8,7 +8,7 @@ from tframe_checker.faults import BLOCK_FRAMING, PARTITIONS, PROCESS_FAULTS, Fau
 from tframe_checker.filters import Impair
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
-from tframe_checker.measurements import ResourceMonitor
+from tframe_checker.measurements import ResourceMonitor, get_worst_overdue
 from tframe_checker.record import CONFIRMED_TCP
 
 FAULTS = PROCESS_FAULTS + PARTITIONS
@@ -52,6 +52,7 @@ def test_promises_hold_under_faults(lab: Lab, path: str, engine_count: int) -> N
     lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
     schedule.check_liveness()
     cluster.check_promises(allow_failures=True)
+    lab.figures["overdue_total_and_running_s"] = get_worst_overdue(cluster.record)
     assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
 
 

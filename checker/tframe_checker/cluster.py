@@ -15,20 +15,24 @@ from .load import Destination, Load
 from .network import PORT, Host
 from .payload import encode_payload
 from .process import PipeProcess
-from .promises import OUTCOME_ALLOWANCE_S, find_violations, format_violations
+from .promises import find_violations, format_violations
 from .record import PENDING, Outcome, Record, Violation
 
 TICK_S = 0.002
+SAMPLE_INTERVAL_S = 0.1
+# How much longer than a send's timeout the checker waits before it stops the run.
+OUTCOME_WAIT_S = 5.0
 # A load sends nothing while this much input waits for the process, and then does not catch up.
 MAX_UNWRITTEN_BYTES = 1 << 20
 MAX_CATCH_UP_S = 0.1
 
 
 class Cluster:
-    def __init__(self, binary: Path, output_directory: Path, seed: int) -> None:
+    def __init__(self, binary: Path, output_directory: Path, seed: int, device: str) -> None:
         self.binary = binary
         self.output_directory = output_directory
         self.seed = seed
+        self.device = device
         self.record = Record()
         self.default_wrapper: Sequence[str] = ()
         self.processes: list[PipeProcess] = []
@@ -48,6 +52,8 @@ class Cluster:
         stem = self.output_directory / f"{len(self.processes)}-{name}"
         wrapper = wrapper or self.default_wrapper
         command = [*wrapper, str(self.binary), "pipe", "--bind", f"{host.address}:{port}", "--name", name]
+        if self.device != "auto" and "tcp_only" not in config:
+            config = f'device = "{self.device}"\n{config}'
         if config:
             stem.with_suffix(".toml").write_text(config)
             command += ["--config", str(stem.with_suffix(".toml"))]
@@ -94,7 +100,7 @@ class Cluster:
         return self.wait_for_outcome(self.send(sender, destination, length, timeout_ms))
 
     def wait_for_outcome(self, index: int) -> Outcome:
-        timeout_s = self.record.timeouts_ms[index] / 1000 + OUTCOME_ALLOWANCE_S
+        timeout_s = self.record.timeouts_ms[index] / 1000 + OUTCOME_WAIT_S
         self.wait_until(lambda: self.record.outcomes[index] is not PENDING, timeout_s, f"outcome of {index}")
         return self.record.outcomes[index]
 
@@ -153,7 +159,7 @@ class Cluster:
         """Waits for the outstanding outcomes, kills every process and returns all violations."""
         self.stop_loads()
         alive = [process for process in self.processes if not process.is_killed]
-        deadline = time.monotonic() + max(self.record.timeouts_ms, default=0) / 1000 + OUTCOME_ALLOWANCE_S
+        deadline = time.monotonic() + max(self.record.timeouts_ms, default=0) / 1000 + OUTCOME_WAIT_S
         while any(process.outstanding_count for process in alive) and time.monotonic() < deadline:
             time.sleep(0.01)
         # A message that failed with delivery `no` must not arrive afterwards either.
@@ -188,12 +194,18 @@ class Cluster:
 
     def _run_loop(self) -> None:
         try:
-            last_tick = time.monotonic()
+            last_tick = last_sample = time.monotonic()
             while self._is_running:
                 with self._lock:
                     now = time.monotonic()
                     self._generate_load(now - last_tick)
+                    if now - last_tick > 10 * TICK_S:
+                        self.record.checker_delays.add_delay(last_tick, now, now - last_tick)
                     last_tick = now
+                    if now - last_sample > SAMPLE_INTERVAL_S:
+                        for process in self._open_processes:
+                            process.sample_scheduling_delay(last_sample, now)
+                        last_sample = now
                     for process in self._open_processes:
                         process.write_input()
                     self._read_outputs(self._open_processes)

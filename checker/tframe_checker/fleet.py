@@ -10,9 +10,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .promises import OUTCOME_ALLOWANCE_S, format_violations
+from .promises import format_violations
 from .record import Violation
 
+# An endpoint records only those pauses that exceed 250 ms.
+OUTCOME_ALLOWANCE_MS = 1000
 FORMAT = "tframe-fleet-1"
 SENT_SHORT, SENT_LONG, RECEIVED, REPLIED, FAILED, CORRUPT, SESSIONS, ALIVE, RESUMED, BASELINE = range(1, 11)
 # Field counts, including delta_ms. A BASELINE record continues with two fields per bucket.
@@ -69,7 +71,7 @@ class EndpointRun:
 
     def is_overdue(self, sequence: int, now_ms: int) -> bool:
         start_ms = self.send_times_ms[sequence]
-        overdue_ms = now_ms - start_ms - self.timeout_ms - 1000 * OUTCOME_ALLOWANCE_S
+        overdue_ms = now_ms - start_ms - self.timeout_ms - OUTCOME_ALLOWANCE_MS
         return overdue_ms > 0 and overdue_ms > sum(
             max(0, min(end, now_ms) - max(start, start_ms)) for start, end in self.pauses_ms
         )

@@ -39,6 +39,17 @@ def get_first_outcome_time(record: Record, indices: Sequence[int], outcome: Outc
     return min((record.outcome_times[i] for i in later if record.outcomes[i] == outcome), default=math.inf)
 
 
+def get_worst_overdue(record: Record) -> tuple[float, float]:
+    """Returns the most by which an outcome missed its timeout: in total, and while everything could run."""
+    worst_total_s = worst_running_s = 0.0
+    for index, end in enumerate(record.outcome_times):
+        overdue_s = end - record.submit_times[index] - record.timeouts_ms[index] / 1000
+        if worst_running_s < overdue_s < math.inf:
+            worst_total_s = max(worst_total_s, overdue_s)
+            worst_running_s = max(worst_running_s, overdue_s - record.get_unscheduled_seconds(index, end))
+    return worst_total_s, worst_running_s
+
+
 def get_link_bytes(length: int) -> int:
     """Counts a message as load is counted: its payload plus 78 bytes per 1,460-byte segment."""
     return length + 78 * math.ceil(length / 1460)

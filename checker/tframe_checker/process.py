@@ -36,6 +36,7 @@ class PipeProcess:
         self.has_output = True
         self._fragments: list[bytes] = []
         self._fragment_time = 0.0
+        self._waits_ns: dict[str, int] = {}
         with host.namespace.enter(), log_path.open("wb") as log:
             self.child = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=0
@@ -129,6 +130,19 @@ class PipeProcess:
         self.child.kill()
         self.child.wait()
         self.is_closing = self.is_reading = True
+
+    def sample_scheduling_delay(self, start: float, end: float) -> None:
+        """Logs the run-queue wait of the process's threads since the previous sample, taken at start."""
+        try:
+            paths = Path(f"/proc/{self.child.pid}/task").glob("*/schedstat")
+            waits_ns = {path.parent.name: int(path.read_text().split()[1]) for path in paths}
+        except (FileNotFoundError, ProcessLookupError):
+            return
+        delay_s = sum(wait - self._waits_ns.get(thread, 0) for thread, wait in waits_ns.items()) / 1e9
+        self._waits_ns = waits_ns
+        # The kernel accounts for a wait when it ends, so it may have begun before start.
+        if delay_s > 0.005:
+            self.incarnation.scheduling_delays.add_delay(min(start, end - delay_s), end, delay_s)
 
     def get_resident_bytes(self) -> int:
         page_count = int(Path(f"/proc/{self.child.pid}/statm").read_text().split()[1])

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from .record import PENDING, Incarnation, Record, Violation
 
-# Allowance for the time that a line spends in pipes and for scheduling delay on a busy machine.
-OUTCOME_ALLOWANCE_S = 1.0
+# Allowance for the time that a line spends in pipes. Time without a core is measured and added.
+OUTCOME_ALLOWANCE_S = 0.25
 
 
 def find_violations(record: Record, end_time: float) -> list[Violation]:
@@ -37,7 +37,7 @@ def _check_message(record: Record, index: int, end_time: float) -> Iterator[str]
 
     waited_until = min(sender.kill_time, end_time) if outcome is PENDING else record.outcome_times[index]
     overdue = waited_until - submit_time - record.timeouts_ms[index] / 1000 - OUTCOME_ALLOWANCE_S
-    if overdue > 0 and overdue > sender.get_paused_seconds(submit_time, waited_until):
+    if overdue > 0 and overdue > record.get_unscheduled_seconds(index, waited_until):
         yield "outcome by timeout"
     elif outcome is PENDING and sender.kill_time > end_time:
         yield "one outcome"

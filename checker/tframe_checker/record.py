@@ -2,6 +2,7 @@
 
 import math
 from array import array
+from bisect import bisect
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -29,6 +30,22 @@ class Pause:
     end: float = math.inf
 
 
+class DelayLog:
+    """Time for which something was ready to run and did not, summed over sampling intervals."""
+
+    def __init__(self) -> None:
+        self._starts, self._ends, self._totals = array("d"), array("d"), array("d", [0.0])
+
+    def add_delay(self, start: float, end: float, delay_s: float) -> None:
+        self._starts.append(max(start, self._starts[-1]) if self._starts else start)
+        self._ends.append(end)
+        self._totals.append(self._totals[-1] + min(delay_s, end - start))
+
+    def get_delay_seconds(self, start: float, end: float) -> float:
+        """Returns the delay in the sampling intervals that overlap start..end."""
+        return self._totals[bisect(self._starts, end)] - self._totals[bisect(self._ends, start)]
+
+
 @dataclass(eq=False)
 class Incarnation:
     """One run of `tframe pipe`."""
@@ -41,6 +58,8 @@ class Incarnation:
     fence_time: float = math.inf
     # Intervals in which the process was stopped or its output was not read.
     pauses: list[Pause] = field(default_factory=list)
+    # The kernel's account of the time that the process waited for a core.
+    scheduling_delays: DelayLog = field(default_factory=DelayLog)
     # The incarnation that receivers report for this process.
     identifier: str | None = None
 
@@ -68,7 +87,8 @@ class Record:
         self.delivery_times = array("d")
         self.outcome_counts: Counter[Outcome] = Counter()
         self.delivered_count = 0
-        self.delivered_bytes = 0
+        # Long iterations of the checker's own loop, in which it neither wrote nor read.
+        self.checker_delays = DelayLog()
         # Violations that one line proves, which the columns cannot represent.
         self.line_violations: list[Violation] = []
         self._interned: dict[Outcome, Outcome] = {}
@@ -117,12 +137,17 @@ class Record:
         self.receivers[index] = receiver
         self.delivery_times[index] = now
         self.delivered_count += 1
-        self.delivered_bytes += self.lengths[index]
         sender = self.senders[index]
         if sender.identifier is None and self._owners.setdefault(identifier, sender) is sender:
             sender.identifier = identifier
         if name != sender.name or identifier != sender.identifier:
             self.add_violation("identity", f"from {name!r} {identifier}: {self.describe_message(index)}")
+
+    def get_unscheduled_seconds(self, index: int, end: float) -> float:
+        """Returns for how long, from the send until end, the sender or the checker was kept from running."""
+        sender, start = self.senders[index], self.submit_times[index]
+        logs = (sender.scheduling_delays, self.checker_delays)
+        return sender.get_paused_seconds(start, end) + sum(log.get_delay_seconds(start, end) for log in logs)
 
     def add_violation(self, promise: str, description: str) -> None:
         self.line_violations.append(Violation(promise, description))
