@@ -7,10 +7,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from test_conntrack import start_capture
 
 from tframe_checker.lab import Lab
-from tframe_checker.network import TAGGED
+from tframe_checker.network import HOST_INTERFACE, TAGGED
 from tframe_checker.payload import MAX_BYTES, encode_payload
 
 DISSECTOR = Path(__file__).parents[2] / "contrib/wireshark/tframe.lua"
@@ -45,8 +44,9 @@ def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> No
     network = lab.create_network()
     # Retransmitted segments must be decoded too. On kernel TCP, that is Wireshark's own task.
     network.set_rules("loss", f"{TAGGED} numgen inc mod 200 == 100 drop")
-    path = lab.output_directory / "capture.pcapng"
-    capture = start_capture(lab, network.hosts[0], path)
+    capture, path = lab.start_capture(
+        network.hosts[0].namespace, "capture", "-i", HOST_INTERFACE, "-f", "tcp"
+    )
     pair = lab.start_pair(network, config)
     messages = []
     for length in (100, MAX_BYTES):

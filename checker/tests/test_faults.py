@@ -56,6 +56,25 @@ def test_promises_hold_under_faults(lab: Lab, path: str, engine_count: int) -> N
     assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
 
 
+@pytest.mark.parametrize("engine_count", [1, 2])
+def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
+    lab: Lab, engine_count: int
+) -> None:
+    """Five peers share a budget of four flows, receive queues overflow, and one link damages packets."""
+    cluster, network = lab.cluster, lab.create_network(6)
+    impairment = Impair(cluster.seed, loss=0.01, duplication=0.02, delay=0.02, corruption=0.001)
+    lab.insert_middlebox(network, network.hosts[0], impairment)
+    limits = "flow_budget = 4\nreceive_short_messages = 16\nreceive_long_bytes = 4194304"
+    schedule = FaultSchedule(cluster, network, 3_000, f"engines = {engine_count}\n[limits]\n{limits}")
+    fault_count = 300 if lab.is_full else 15
+    schedule.inject_faults(
+        (*FAULTS, BLOCK_FRAMING), 0.3, lambda: schedule.fault_counts.total() >= fault_count
+    )
+    lab.figures.update(messages=cluster.summarize())
+    schedule.check_liveness()
+    cluster.check_promises(allow_failures=True)
+
+
 @pytest.mark.parametrize("corruption", [0.0, 0.002], ids=["intact", "corrupted"])
 def test_impaired_link_delivers_every_message_once(lab: Lab, corruption: float) -> None:
     network = lab.create_network()

@@ -1,5 +1,6 @@
 """The checker catches a transport that is broken on purpose, in a temporary copy of the source."""
 
+import fcntl
 import re
 import shutil
 import subprocess
@@ -16,6 +17,7 @@ import test_incarnations
 from tframe_checker.lab import Lab
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+TARGET_DIRECTORY = REPOSITORY / "target/mutants"
 
 
 class Mutation(NamedTuple):
@@ -27,7 +29,7 @@ class Mutation(NamedTuple):
 
 MUTATIONS = {
     "deduplication": Mutation(
-        [("tframe-proto/src/peer/inbox.rs", r"if self\.inbox\.accepted\.contains\(number\)", "if false")],
+        [("tframe-proto/src/peer/inbox.rs", r"self\.inbox\.(accepted|confirmed)\.insert\(.*?\);", "")],
         partial(test_fallback.test_block_under_load, kind="drop_from_server", is_behind_nat=False),
         "exactly once",
     ),
@@ -52,13 +54,7 @@ MUTATIONS = {
         "confirmed means received",
     ),
     "lease": Mutation(
-        [
-            (
-                "tframe-proto/src/peer/lease.rs",
-                r"valid_until: self\.valid_until\.max\(valid_until\)",
-                "valid_until: u64::MAX / 2",
-            )
-        ],
+        [("tframe-proto/src/peer/inbox.rs", r"self\.lease\.valid_until", "u64::MAX")],
         partial(test_incarnations.test_receiver_paused_across_sender_restart, path="framed"),
         "no previous incarnation",
     ),
@@ -66,26 +62,36 @@ MUTATIONS = {
 
 
 def build_mutant(mutation: Mutation, directory: Path) -> Path:
-    shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns("target", ".*", "checker"))
+    # Plain copies have new modification times, so cargo rebuilds them in the shared target directory.
+    ignored = shutil.ignore_patterns("target", ".*", "checker")
+    shutil.copytree(REPOSITORY, directory, ignore=ignored, copy_function=shutil.copy)
     for name, pattern, replacement in mutation.patches:
         path = directory / "crates" / name
         text, count = re.subn(pattern, replacement, path.read_text())
         assert count > 0, f"{pattern!r} no longer occurs in {name}; update the mutation"
         path.write_text(text)
-    target = directory / "target"
-    command = ["cargo", "build", "--offline", "--package", "tframe-cli", "--target-dir", str(target)]
+    command = [
+        "cargo",
+        "build",
+        "--offline",
+        "--package",
+        "tframe-cli",
+        "--target-dir",
+        str(TARGET_DIRECTORY),
+    ]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stderr
-    binary = (target / "debug/tframe").rename(directory / "tframe")
-    shutil.rmtree(target)
-    return binary
+    return Path(shutil.move(TARGET_DIRECTORY / "debug/tframe", directory))
 
 
 @pytest.mark.full
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_checker_catches_the_mutation(lab: Lab, name: str) -> None:
     mutation = MUTATIONS[name]
-    lab.cluster.binary = build_mutant(mutation, lab.output_directory / "mutant")
+    TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (TARGET_DIRECTORY / "mutation.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        lab.cluster.binary = build_mutant(mutation, lab.output_directory / "mutant")
     with pytest.raises(AssertionError, match=f"broken promise {mutation.broken_promise!r}") as failure:
         mutation.run_scenario(lab)
     lab.figures = {"report": re.findall("broken promise .*", str(failure.value))}
