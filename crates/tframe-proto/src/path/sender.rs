@@ -15,6 +15,8 @@ use crate::{MILLISECOND, Nanos};
 const STALL_NS: Nanos = 200 * MILLISECOND;
 /// Timeouts back off to this value, so that a stall has seen several retransmissions.
 const MAX_BACKOFF_NS: Nanos = 32 * MILLISECOND;
+/// Bounds a retained timeout, so that a stall is still detected in time.
+const MAX_RETAINED_TIMEOUT_NS: Nanos = 64 * MILLISECOND;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 
 /// A switch priority class. Short packets may overtake long ones, but not the reverse.
@@ -109,6 +111,10 @@ pub struct Sender {
     loss_check_at: Nanos,
     /// Fixed per flow, so that the timers of flows that lost packets together fire apart.
     min_timeout_ns: Nanos,
+    /// An acknowledgment after a timeout gives no round-trip sample, so the timeout stays backed
+    /// off until one that does (Karn's algorithm). Otherwise a queue that delays packets by more
+    /// than the timeout would cause a retransmission of every one of them.
+    retained_timeout_ns: Nanos,
     progress_at: Nanos,
     /// Timeouts since the cumulative position last advanced.
     pub timeout_count: u32,
@@ -132,6 +138,7 @@ impl Sender {
             timeout_at: Nanos::MAX,
             loss_check_at: Nanos::MAX,
             min_timeout_ns: base_timeout + context.random.u64(..base_timeout * 3 / 4),
+            retained_timeout_ns: 0,
             progress_at: 0,
             timeout_count: 0,
             attempt_count: 0,
@@ -179,7 +186,10 @@ impl Sender {
     }
 
     fn get_timeout(&self, ack_policy: AckPolicy) -> Nanos {
-        let timeout = self.min_timeout_ns.max(self.rtt.get_upper_bound());
+        let timeout = self
+            .min_timeout_ns
+            .max(self.rtt.get_upper_bound())
+            .max(self.retained_timeout_ns);
         (timeout << self.timeout_count.min(8)).min(MAX_BACKOFF_NS.max(2 * timeout))
             + ack_policy.get_fixed_delay() * 3 / 2
     }
@@ -240,7 +250,7 @@ impl Sender {
         }
     }
 
-    /// Removes the spans inside `range`, and returns the round trip of the last one if it is exact.
+    /// Removes the spans inside `range`, and returns the last round-trip sample among them.
     #[inline]
     fn acknowledge_range(
         &mut self,
@@ -306,9 +316,12 @@ impl Sender {
             has_repair |= span.state != State::Sent;
             if span.state == State::Sent {
                 self.rtt.minimum = self.rtt.minimum.min(elapsed);
-                sample = (span.ack_policy <= AckPolicy::Prompt)
-                    .then_some(elapsed)
-                    .or(sample);
+                self.retained_timeout_ns = 0;
+                // A delayed acknowledgment gives only a lower bound on the round trip.
+                let round_trip = elapsed.saturating_sub(span.ack_policy.get_fixed_delay());
+                if span.ack_policy <= AckPolicy::Prompt || round_trip > self.rtt.smoothed {
+                    sample = Some(round_trip);
+                }
             }
             if let Content::Record(id) = span.content {
                 records[id].acknowledged_at = Some(now);
@@ -331,6 +344,10 @@ impl Sender {
         let mut sample = None;
         let has_advanced = position > self.acknowledged_position;
         if has_advanced {
+            if self.timeout_count > 0 {
+                self.retained_timeout_ns =
+                    (2 * now.saturating_sub(self.progress_at)).min(MAX_RETAINED_TIMEOUT_NS);
+            }
             self.acknowledged_position = position;
             self.progress_at = now;
             self.timeout_count = 0;
