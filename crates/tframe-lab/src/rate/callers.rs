@@ -12,8 +12,8 @@ use tframe::{Call, Endpoint, Nanos, SendError, read_clock};
 use super::call_loop::{CallLoop, Request};
 use crate::transport::{Event, MessageKind, Transport};
 
-/// Calls started between two polls.
-const CALL_BATCH: usize = 256;
+/// Calls started between two polls, beyond those that replace completed ones.
+const CALL_BATCH: usize = 32;
 /// A poll without events that is shorter than this did no work.
 const IDLE_POLL_NS: Nanos = 1500;
 
@@ -71,6 +71,7 @@ impl<T: Transport + ?Sized> Caller for PollCaller<T> {
                 }
             }
             previous_time = now;
+            let call_limit = events.len() + CALL_BATCH;
             for event in events.drain(..) {
                 match event {
                     Event::Message {
@@ -84,7 +85,7 @@ impl<T: Transport + ?Sized> Caller for PollCaller<T> {
                     _ => bail!("the host received an event other than the outcome of a call"),
                 }
             }
-            for _ in 0..CALL_BATCH {
+            for _ in 0..call_limit {
                 let Some(request) = calls.start_call(now) else {
                     break;
                 };

@@ -15,6 +15,9 @@ use super::trial::{CALL_TIMEOUT, Trial};
 
 /// How often the deadlines of all engines are checked. An engine with a nearer one stays active.
 const TIMER_SCAN_NS: Nanos = 200_000;
+/// While batches are this large, timers wait, so that retransmissions do not displace the input.
+const BACKLOG_PACKETS: usize = 32;
+const BACKLOG_DELAY_NS: Nanos = 20_000_000;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
 
@@ -70,7 +73,8 @@ impl EnginePeers {
         }
     }
 
-    fn receive_packets(&mut self, now: Nanos) {
+    /// Returns the number of packets.
+    fn receive_packets(&mut self, now: Nanos) -> usize {
         self.output.0.receive(|packet, is_verified| {
             // The peer index is the low half of the IPv4 destination address.
             let Some(&[high, low]) = packet.get(18..20) else {
@@ -89,7 +93,7 @@ impl EnginePeers {
             if !std::mem::replace(&mut peer.is_active, true) {
                 self.active.push(index);
             }
-        });
+        })
     }
 
     fn activate_due_engines(&mut self, now: Nanos) {
@@ -129,8 +133,8 @@ fn create_peer(index: usize, address: SocketAddr, now: Nanos) -> Peer {
 impl PeerGroup for EnginePeers {
     fn serve_requests(&mut self) -> Result<u64> {
         let now = get_time();
-        self.receive_packets(now);
-        if now >= self.next_scan_time {
+        let is_backlogged = self.receive_packets(now) >= BACKLOG_PACKETS;
+        if now >= self.next_scan_time + if is_backlogged { BACKLOG_DELAY_NS } else { 0 } {
             self.activate_due_engines(now);
         }
         let options = SendOptions {

@@ -43,12 +43,8 @@ struct Peers {
 impl Peers {
     fn start(trial: &Trial) -> Result<Self> {
         let namespace = Namespace::create()?;
-        lab::create_veth(
-            HOST_INTERFACE,
-            PEER_INTERFACE,
-            &namespace,
-            trial.options.cores,
-        )?;
+        let queue_count = trial.options.cores.max(trial.peer_cpus.len() as u32);
+        lab::create_veth(HOST_INTERFACE, PEER_INTERFACE, &namespace, queue_count)?;
         lab::set_link_up(HOST_INTERFACE, 1500)?;
         lab::add_address(HOST_INTERFACE, HOST_ADDRESS.ip(), 24)?;
         let mut child = namespace.run(|| -> Result<Child> {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, bail};
 use tframe::IpNet;
 use tframe_io::ring::{RingQueue, Side};
-use tframe_io::{Device, lab};
+use tframe_io::{Device, DeviceChoice, lab};
 
 use super::engine_peers::EnginePeers;
 use super::raw;
@@ -55,8 +55,12 @@ fn open_groups(trial: &Trial) -> Result<Vec<Box<dyn PeerGroup>>> {
                 .collect(),
             None => {
                 let subnet = IpNet::new(PEER_SUBNET.into(), PEER_PREFIX_LENGTH)?;
-                lab::open_subnet_devices(GATEWAY, subnet, &trial.get_kernel_device(), thread_count)?
-                    .0
+                // AF_XDP would deliver all of a host core's packets to one peer thread.
+                let choice = match trial.get_kernel_device() {
+                    DeviceChoice::Xdp => DeviceChoice::Auto,
+                    choice => choice,
+                };
+                lab::open_subnet_devices(GATEWAY, subnet, &choice, thread_count)?.0
             }
         })
     };
