@@ -28,6 +28,10 @@ use crate::{Action, Config, Counters, LEASE_NS, Nanos, PathKind, PeerStatus, Sta
 /// The starting endpoint's wait exceeds the lease by 2%, which covers differences in clock rate.
 const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / 50;
 
+/// Well below a driver's receive batch. Otherwise an engine with a backlog of acknowledgments would
+/// spend its time retransmitting what they acknowledge.
+const MAX_PEER_TIMERS_PER_CALL: usize = 32;
+
 /// Who on this engine handles a path's input.
 #[derive(Clone, Copy)]
 enum Route {
@@ -113,11 +117,14 @@ impl Engine {
         self.context.group.set_waker(waker);
     }
 
-    /// Runs expired timers and the work that other engines have forwarded.
+    /// Runs a bounded batch of expired timers, and the work that other engines have forwarded.
     pub fn handle_timers(&mut self, now: Nanos) {
         self.polled_at = now;
         self.handle_mail(now);
-        while let Some(index) = self.peer_timers.pop_expired(now) {
+        for _ in 0..MAX_PEER_TIMERS_PER_CALL {
+            let Some(index) = self.peer_timers.pop_expired(now) else {
+                break;
+            };
             self.handle_peer_timers(now, index);
         }
         while let Some(index) = self.handshakes.timers.pop_expired(now) {
