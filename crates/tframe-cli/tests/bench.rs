@@ -6,14 +6,23 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::Value;
 
 /// A rate and a duration that two busy cores sustain.
 const SMALL_RUN: &str = "--link-gbps 0.1 --duration-ms 400";
 
-/// Each run takes all cores that it finds, so runs take turns.
+/// Runs take turns, on two cores, where hosts and emulator sleep. With more cores they would
+/// poll, and on a busy machine each hop would then wait for a time slice.
 fn lock_cores() -> MutexGuard<'static, ()> {
     static CORES: Mutex<()> = Mutex::new(());
+    let mut cpus = CpuSet::new();
+    let allowed_cpus = tframe_io::list_allowed_cpus().unwrap();
+    allowed_cpus
+        .into_iter()
+        .take(2)
+        .for_each(|cpu| cpus.set(cpu));
+    sched_setaffinity(None, &cpus).unwrap();
     CORES.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

@@ -79,6 +79,8 @@ impl LoadLoop {
         config.round_trip = (config.round_trip)
             .max(2 * Duration::from_nanos(network.get_idle_time_ns(0, last_host, 1000)));
         config.timeout = traffic.timeout;
+        // A loop that sleeps shares its core, which spinning would take from other hosts.
+        config.framed.spin_us = 0;
         let workload = traffic.create_workload()?;
         let peers: Vec<_> = (0..traffic.host_count)
             .filter(|&peer| workload.has_pair(host, peer))

@@ -24,6 +24,7 @@ use crate::transport::TransportKind;
 use control::{Command, HostConfig, HostProcesses, Progress};
 pub use demo::{DemoOptions, run_demo};
 pub use host::run_host;
+use plan::{CpuSets, run_on_cpus};
 pub use report::{BenchReport, BulkSummary, EmulatorSummary, Quantiles};
 use traffic::Traffic;
 
@@ -34,7 +35,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The noise floor is measured for a tenth of the run's duration, within these limits.
 const NOISE_DURATIONS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-const DRAIN_INTERVAL: Duration = Duration::from_millis(50);
+/// Time between two queries of the drain, for each host: a query wakes all of them.
+const DRAIN_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
+const MIN_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Options of `tframe bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -145,17 +148,20 @@ impl Bench {
 
         bar.set_message("measuring the noise floor");
         let noise_duration = (duration / 10).clamp(NOISE_DURATIONS.0, NOISE_DURATIONS.1);
-        let noise = noise::measure_noise_floor(&self.layout, main.busy_poll, noise_duration)?;
+        let cpus = CpuSets::new(&self.layout, main.busy_poll)?;
+        let noise =
+            noise::measure_noise_floor(&self.layout, &cpus, main.busy_poll, noise_duration)?;
 
         bar.set_message("starting the hosts");
-        let emulator = Emulator::start(EmulatorConfig {
+        let config = EmulatorConfig {
             network: self.network.clone(),
             seed: self.options.run.seed,
             layout: self.layout.clone(),
             capture: (self.options.pcap.clone())
                 .map(|path| (path, self.options.pcap_host as usize)),
-        })?;
-        let mut hosts = self.start_hosts(&emulator)?;
+        };
+        let emulator = run_on_cpus(&cpus.emulator, || Emulator::start(config))?;
+        let mut hosts = run_on_cpus(&cpus.hosts, || self.start_hosts(&emulator))?;
         if !self.options.run.cold {
             bar.set_message("opening flows");
             open_flows(&mut hosts)?;
@@ -177,7 +183,7 @@ impl Bench {
 
         bar.set_position(duration.as_millis() as u64);
         bar.set_message("draining");
-        drain_traffic(&mut hosts, &emulator, main.timeout)?;
+        drain_traffic(&mut hosts, &emulator, main)?;
         let results = hosts.stop()?;
         let interface = emulator.get_interface_kind();
         report::create_report(self, results, &emulator.stop()?, interface, &noise)
@@ -219,12 +225,13 @@ fn open_flows(hosts: &mut HostProcesses) -> Result<()> {
     Ok(())
 }
 
-/// Waits until every message has an outcome, or for `timeout`.
-fn drain_traffic(hosts: &mut HostProcesses, emulator: &Emulator, timeout: Duration) -> Result<()> {
-    let deadline = Instant::now() + timeout + PROGRESS_INTERVAL;
+/// Waits until every message has an outcome, or for the timeout of `traffic`.
+fn drain_traffic(hosts: &mut HostProcesses, emulator: &Emulator, traffic: &Traffic) -> Result<()> {
+    let deadline = Instant::now() + traffic.timeout;
+    let interval = MIN_DRAIN_INTERVAL.max(traffic.host_count * DRAIN_INTERVAL_PER_HOST);
     let mut previous: Option<Progress> = None;
     while Instant::now() < deadline && !emulator.has_failed() {
-        thread::sleep(DRAIN_INTERVAL);
+        thread::sleep(interval);
         let progress = hosts.execute(Command::GetProgress)?;
         // The hosts answer at different times, so only two equal sums are a consistent snapshot.
         if previous.replace(progress) == Some(progress)

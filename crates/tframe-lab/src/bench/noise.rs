@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tframe_io::get_time;
 
+use super::plan::{CpuSets, run_on_cpus};
 use crate::emulator::ThreadLayout;
 use crate::report::Distribution;
 
@@ -41,6 +42,7 @@ struct Chain<'a> {
 /// Returns the one-way latencies of timestamps scheduled during `duration`.
 pub(super) fn measure_noise_floor(
     layout: &ThreadLayout,
+    cpus: &CpuSets,
     hosts_poll: bool,
     duration: Duration,
 ) -> Result<Distribution> {
@@ -59,7 +61,13 @@ pub(super) fn measure_noise_floor(
     thread::scope(|scope| {
         let threads: Vec<_> = (receivers.into_iter().enumerate())
             .map(|(index, inbox)| {
-                thread::Builder::new().spawn_scoped(scope, move || chain.run_thread(index, &inbox))
+                let cpus = if index < layout.thread_count {
+                    &cpus.emulator
+                } else {
+                    &cpus.hosts
+                };
+                let run = move || run_on_cpus(cpus, || chain.run_thread(index, &inbox));
+                thread::Builder::new().spawn_scoped(scope, run)
             })
             .collect::<Result<_, _>>()?;
         let mut latencies = Distribution::default();

@@ -1,6 +1,7 @@
 //! The division of the machine's cores among hosts and emulator.
 
 use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tframe_fabric::Network;
 
 use super::BenchOptions;
@@ -79,4 +80,40 @@ pub(super) fn plan_threads(
         },
         busy_poll: threads <= spare_cores,
     })
+}
+
+/// The CPUs of the emulator and of the hosts.
+///
+/// Where hosts sleep and the emulator polls, the scheduler would wake hosts on the emulator's CPUs,
+/// so the two get separate sets. Otherwise both have all CPUs, and the scheduler finds idle ones.
+pub(super) struct CpuSets {
+    pub emulator: CpuSet,
+    pub hosts: CpuSet,
+}
+
+impl CpuSets {
+    pub fn new(layout: &ThreadLayout, hosts_poll: bool) -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let (mut emulator, mut hosts) = (allowed, allowed);
+        if layout.busy_poll && !hosts_poll && layout.thread_count < allowed.count() as usize {
+            let cpus = (0..CpuSet::MAX_CPU)
+                .rev()
+                .filter(|&cpu| allowed.is_set(cpu));
+            emulator.clear();
+            for cpu in cpus.take(layout.thread_count) {
+                emulator.set(cpu);
+                hosts.unset(cpu);
+            }
+        }
+        Ok(Self { emulator, hosts })
+    }
+}
+
+/// Calls `function` on `cpus`. The threads and processes that it starts stay there.
+pub(super) fn run_on_cpus<T>(cpus: &CpuSet, function: impl FnOnce() -> Result<T>) -> Result<T> {
+    let previous = sched_getaffinity(None)?;
+    sched_setaffinity(None, cpus)?;
+    let result = function();
+    sched_setaffinity(None, &previous)?;
+    result
 }
