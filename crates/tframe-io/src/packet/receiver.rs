@@ -123,6 +123,22 @@ impl Receiver {
         self.is_filled((self.next_frame + FRAME_COUNT / 2) % FRAME_COUNT)
     }
 
+    /// Starts loading the packet of the next frame, if it has one, and the header of the frame after.
+    #[inline]
+    fn prefetch_next_frame(&self) {
+        if !self.has_packets() {
+            return;
+        }
+        let frame = self.get_frame(self.next_frame);
+        // SAFETY: The filled frame belongs to this process and starts with an aligned `tpacket2_hdr`.
+        let header = unsafe { frame.cast::<tpacket2_hdr>().read() };
+        let end = usize::from(header.tp_mac) + header.tp_snaplen as usize;
+        for offset in (CACHE_LINE_BYTES..end).step_by(CACHE_LINE_BYTES) {
+            sys::prefetch_line(frame.wrapping_add(offset));
+        }
+        sys::prefetch_line(self.get_frame((self.next_frame + 1) % FRAME_COUNT));
+    }
+
     #[inline]
     pub(super) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
         let (mut packet_count, mut byte_count) = (0, 0);
@@ -148,11 +164,11 @@ impl Receiver {
                     .and_then(|(_, length)| self.burst_buffer.get(start..length))
             } else {
                 let end = link_offset + header.tp_len as usize;
-                sys::prefetch(frame.get(CACHE_LINE_BYTES..end).unwrap_or_default());
+
                 // A truncated packet for which the socket's queue had no room ends outside the frame.
                 frame.get(ip_offset..end)
             };
-            sys::prefetch_line(self.get_frame(self.next_frame));
+            self.prefetch_next_frame();
             match packet {
                 Some(packet) => {
                     // A checksum that is not ready is that of a local or coalesced packet.
