@@ -11,6 +11,9 @@ use crate::error::{Context, Error};
 use crate::{filter, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
+/// A killed process holds its port until the kernel has closed its packet sockets, which takes
+/// about 0.1 s per engine.
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_BACKLOG: i32 = 4096;
 /// Unsent bytes in a stream's socket, behind which a later short message waits.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -35,6 +38,8 @@ pub struct Ports {
 impl Ports {
     /// Binds `address`, where port 0 selects a free port, and `dial_port_count` ephemeral ports.
     /// A TCP-only endpoint needs no dial ports. This needs no privileges.
+    ///
+    /// A port that is in use is retried for one second, in case its process is exiting.
     pub fn reserve(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
         if address.ip().is_unspecified() || address.ip().is_multicast() {
             return Err(Error::AddressNotUnicast(address.ip()));
@@ -207,7 +212,9 @@ fn bind_socket(address: SocketAddr) -> Result<(u16, Socket), Error> {
         // Connections of a previous process must not delay a restart. A listener still conflicts.
         // An ephemeral port must not be one that such connections use.
         socket.set_reuse_address(address.port() != 0)?;
-        socket.bind(&address.into())?;
+        sys::retry_on_error(ErrorKind::AddrInUse, BIND_TIMEOUT, || {
+            socket.bind(&address.into())
+        })?;
         socket.set_reuse_address(true)?;
         let bound = socket
             .local_addr()?

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr::{self, NonNull};
+use std::time::{Duration, Instant};
 
 use libc::c_int;
 use rustix::mm::{MapFlags, ProtFlags};
@@ -18,6 +19,23 @@ pub(crate) fn check_status(status: c_int) -> io::Result<c_int> {
         Err(io::Error::last_os_error())
     } else {
         Ok(status)
+    }
+}
+
+/// Repeats `operation` for up to `timeout` while it fails with `kind`.
+pub(crate) fn retry_on_error<T>(
+    kind: io::ErrorKind,
+    timeout: Duration,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match operation() {
+            Err(error) if error.kind() == kind && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(5))
+            }
+            result => return result,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ mod socket;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tframe_proto::{Packet, PacketPayload};
 
@@ -15,10 +15,11 @@ use crate::filter::Selector;
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::interface::Interface;
 use crate::route::NextHop;
+use crate::sys;
 
 const BATCH_PACKETS: u32 = 32;
 /// The kernel frees a queue shortly after the exit of the process that was bound to it.
-const BIND_TIMEOUT: Duration = Duration::from_millis(200);
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One engine's sockets. It transmits on the first one. The default has none and carries nothing.
 #[derive(Default)]
@@ -52,24 +53,14 @@ impl XdpPath {
         } else {
             engine_count
         });
-        let deadline = Instant::now()
-            + if is_receiver {
-                BIND_TIMEOUT
-            } else {
-                Duration::ZERO
-            };
+        let timeout = if is_receiver {
+            BIND_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
         for queue in 0..queue_count {
-            let socket = loop {
-                match XdpSocket::open(interface.index, queue as u32, is_receiver) {
-                    Err(error)
-                        if error.kind() == io::ErrorKind::ResourceBusy
-                            && Instant::now() < deadline =>
-                    {
-                        std::thread::sleep(BIND_TIMEOUT / 20);
-                    }
-                    result => break result?,
-                }
-            };
+            let open = || XdpSocket::open(interface.index, queue as u32, is_receiver);
+            let socket = sys::retry_on_error(io::ErrorKind::ResourceBusy, timeout, open)?;
             paths[queue % engine_count].sockets.push(socket);
         }
         Ok(paths)

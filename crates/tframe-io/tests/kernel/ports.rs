@@ -157,6 +157,20 @@ fn health_checks_succeed_and_restart_is_immediate() {
 }
 
 #[test]
+fn waits_for_an_exiting_holder_of_the_port() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let address = "127.0.0.1:7000".parse().unwrap();
+    let previous = Ports::reserve(address, 1).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        drop(previous);
+    });
+    assert_eq!(Ports::reserve(address, 1).unwrap().get_address(), address);
+}
+
+#[test]
 fn errors_name_the_cause() {
     if !lab::isolate_test() {
         return;
