@@ -1,65 +1,46 @@
 //! The hand-off between application threads and one engine thread: commands go in, outcomes come
 //! out. The engine thread takes the lock once per batch.
+//!
+//! Of a large batch of outcomes, the engine thread stores only the first few in their slots. The
+//! next application thread to take the lock distributes the rest, so that slots and tasks stay in
+//! its cache and its executor's wake-ups are local. See `journal/library-hand-off.md`.
 
+use std::collections::VecDeque;
 use std::mem;
-use std::net::SocketAddr;
-use std::ops::Range;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
+use smallvec::SmallVec;
 use tframe_proto::{
-    Delivery, FailureReason, Limits, Message, MessageId, Nanos, PathKind, Payload,
-    SHORT_MESSAGE_BYTES, SendError, SendOptions,
+    Delivery, FailureReason, Limits, Message, Nanos, PathKind, Payload, SHORT_MESSAGE_BYTES,
+    SendError, SendOptions,
 };
 
+use super::batch::{Batch, Body, Command, Operation};
 use super::budget::{Budget, Target};
 use super::outcome::Failure;
 use crate::read_clock;
 
-#[derive(Clone, Copy)]
-pub(super) enum Operation {
-    Send,
-    Call,
-    Reply(MessageId),
-}
-
-pub(super) enum Body {
-    /// A range of [`Batch::bytes`].
-    Inline(Range<usize>),
-    Shared(Bytes),
-}
-
-pub(super) enum Command {
-    Submit {
-        operation: Operation,
-        target: Target,
-        body: Body,
-        options: SendOptions,
-    },
-    Confirm(MessageId),
-    Requeue(Message),
-    Cancel(Target, u64),
-    Connect(SocketAddr),
-    SetForcedTcp(Option<Target>, bool),
-    ShutDown {
-        deadline: Nanos,
-    },
-}
-
-#[derive(Default)]
-pub(super) struct Batch {
-    pub(super) commands: Vec<Command>,
-    /// The payloads of short messages.
-    pub(super) bytes: Vec<u8>,
-}
+/// How many outcomes of a batch the engine thread distributes at once.
+const PROMPT_OUTCOME_COUNT: usize = 4;
+/// The engine thread distributes the outcomes that no application thread has after this time.
+const DISTRIBUTION_TIMEOUT_NS: Nanos = 50_000;
+/// How many outcomes are distributed per acquisition of the lock.
+const DISTRIBUTION_BATCH_LENGTH: usize = 64;
 
 pub(super) enum Outcome {
     Confirmed(PathKind),
     /// A reply whose receipt has not been sent.
     Replied(Message),
     Failed(Failure),
+}
+
+/// What the application gets of a successful [`Outcome`].
+pub(super) enum Success {
+    Confirmed(PathKind),
+    Replied(Bytes),
 }
 
 enum Progress {
@@ -93,7 +74,14 @@ enum Phase {
 
 struct State {
     batch: Batch,
+    /// Outcomes, by tag, that are not in their slots yet.
+    undistributed: VecDeque<(u64, Outcome)>,
+    distribution_deadline: Nanos,
+    /// The slot whose future was the last to return `Pending`.
+    last_waiter: usize,
     slots: Slab<Slot>,
+    /// Slots that hold an outcome.
+    complete_count: usize,
     serial_number: u32,
     budget: Budget,
     phase: Phase,
@@ -113,7 +101,11 @@ impl Channel {
         Self {
             state: Mutex::new(State {
                 batch: Batch::default(),
+                undistributed: VecDeque::new(),
+                distribution_deadline: 0,
+                last_waiter: 0,
                 slots: Slab::new(),
+                complete_count: 0,
                 serial_number: 0,
                 budget: Budget::new(limits),
                 phase: Phase::Open,
@@ -127,6 +119,41 @@ impl Channel {
         self.engine_waker.wake_by_ref();
     }
 
+    /// Takes the lock once every outcome is in its slot.
+    #[inline]
+    fn lock_distributed(&self) -> MutexGuard<'_, State> {
+        loop {
+            let state = self.state.lock();
+            if state.undistributed.is_empty() {
+                return state;
+            }
+            self.distribute_and_unlock(state, DISTRIBUTION_BATCH_LENGTH);
+        }
+    }
+
+    /// Stores up to `limit` outcomes in their slots and wakes their futures.
+    fn distribute_and_unlock(&self, mut state: MutexGuard<'_, State>, limit: usize) {
+        let had_commands = !state.batch.commands.is_empty();
+        let mut wakers = SmallVec::<[Waker; DISTRIBUTION_BATCH_LENGTH]>::new();
+        for _ in 0..limit {
+            let Some((tag, outcome)) = state.undistributed.pop_front() else {
+                break;
+            };
+            wakers.extend(state.complete(get_slot_index(tag), outcome));
+        }
+        if wakers.is_empty() && limit == PROMPT_OUTCOME_COUNT && !state.undistributed.is_empty() {
+            // Any future that is polled distributes the rest.
+            wakers.extend(state.take_last_waker());
+        }
+        let has_first_command = !had_commands && !state.batch.commands.is_empty();
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+        self.capacity.notify(usize::MAX);
+        if has_first_command {
+            self.wake_engine();
+        }
+    }
+
     pub(super) fn push(&self, command: Command) {
         self.push_and_unlock(self.state.lock(), command);
     }
@@ -135,7 +162,7 @@ impl Channel {
         if state.phase == Phase::Closed {
             return;
         }
-        state.batch.commands.push(command);
+        state.batch.push_command(command);
         let is_first = state.batch.commands.len() == 1;
         drop(state);
         if is_first {
@@ -150,7 +177,7 @@ impl Channel {
         target: &Target,
         length: usize,
     ) -> Result<(), SendError> {
-        self.state.lock().check(operation, target, length)
+        self.lock_distributed().check(operation, target, length)
     }
 
     /// Accepts a message and returns its slot index.
@@ -168,7 +195,7 @@ impl Channel {
             self.check(operation, &target, length)?;
             long_bytes = Some(payload.to_bytes());
         }
-        let mut state = self.state.lock();
+        let mut state = self.lock_distributed();
         state.check(operation, &target, length)?;
         state.budget.charge(target.clone(), length);
         state.serial_number = state.serial_number.wrapping_add(1);
@@ -179,11 +206,9 @@ impl Channel {
             charged_length: Some(length),
             progress: Progress::Pending(None),
         });
-        let body = long_bytes.map(Body::Shared).unwrap_or_else(|| {
-            let start = state.batch.bytes.len();
-            state.batch.bytes.extend_from_slice(payload.as_slice());
-            Body::Inline(start..start + length)
-        });
+        let body = long_bytes
+            .map(Body::Shared)
+            .unwrap_or_else(|| Body::Inline(state.batch.push_bytes(payload.as_slice())));
         let options = SendOptions { tag, timeout_ns };
         self.push_and_unlock(
             state,
@@ -199,8 +224,12 @@ impl Channel {
 
     /// Takes the outcome in slot `index`, which frees the slot. This is the dequeue of a reply:
     /// it checks the lease and sends the receipt.
-    pub(super) fn poll_outcome(&self, index: usize, context: &Context<'_>) -> Poll<Outcome> {
-        let mut state = self.state.lock();
+    pub(super) fn poll_outcome(
+        &self,
+        index: usize,
+        context: &Context<'_>,
+    ) -> Poll<Result<Success, Failure>> {
+        let mut state = self.lock_distributed();
         let progress = &mut state.slots[index].progress;
         let is_stale = match progress {
             Progress::Pending(Some(waker)) if waker.will_wake(context.waker()) => {
@@ -211,6 +240,7 @@ impl Channel {
             Progress::Pending(_) | Progress::Abandoned => {
                 let waker = Some(context.waker().clone());
                 let _previous = mem::replace(progress, Progress::Pending(waker));
+                state.last_waiter = index;
                 drop(state);
                 return Poll::Pending;
             }
@@ -220,13 +250,14 @@ impl Channel {
             if let Progress::Complete(Outcome::Replied(reply)) =
                 mem::replace(&mut state.slots[index].progress, pending)
             {
+                state.complete_count -= 1;
                 self.push_and_unlock(state, Command::Requeue(reply));
             }
             return Poll::Pending;
         }
         let outcome = self.remove_complete(state, index);
         Poll::Ready(if is_stale {
-            Outcome::Failed(Failure {
+            Err(Failure {
                 reason: FailureReason::Closed,
                 delivery: Delivery::Yes,
             })
@@ -235,14 +266,24 @@ impl Channel {
         })
     }
 
-    fn remove_complete(&self, mut state: MutexGuard<'_, State>, index: usize) -> Outcome {
+    fn remove_complete(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        index: usize,
+    ) -> Result<Success, Failure> {
         let Progress::Complete(outcome) = state.slots.remove(index).progress else {
             unreachable!("slot {index} has no outcome");
         };
-        if let Outcome::Replied(reply) = &outcome {
-            self.push_and_unlock(state, Command::Confirm(reply.id));
+        state.complete_count -= 1;
+        match outcome {
+            Outcome::Confirmed(path) => Ok(Success::Confirmed(path)),
+            Outcome::Replied(mut reply) => {
+                let data = mem::take(&mut reply.data);
+                self.push_and_unlock(state, Command::ConfirmReply(reply));
+                Ok(Success::Replied(data))
+            }
+            Outcome::Failed(failure) => Err(failure),
         }
-        outcome
     }
 
     /// Asks the engine to fail the send in slot `index`.
@@ -260,7 +301,7 @@ impl Channel {
         let mut state = self.state.lock();
         let progress = &mut state.slots[index].progress;
         if matches!(progress, Progress::Complete(_)) {
-            self.remove_complete(state, index);
+            _ = self.remove_complete(state, index);
         } else {
             let _previous = mem::replace(progress, Progress::Abandoned);
             drop(state);
@@ -277,29 +318,46 @@ impl Channel {
         }
     }
 
-    /// Stores `outcomes`, collects the wakers of their futures, and swaps the queued commands
-    /// into the empty `batch`.
+    /// Hands over `outcomes` and swaps the queued commands into the empty `batch`. Returns when the
+    /// engine thread must call it again at the latest. An application that `is_saturated` is about
+    /// to take the lock, and distributes all outcomes itself.
     pub(super) fn exchange(
         &self,
+        now: Nanos,
+        is_saturated: bool,
         outcomes: &mut Vec<(u64, Outcome)>,
-        wakers: &mut Vec<Waker>,
         batch: &mut Batch,
-    ) {
-        let has_outcomes = !outcomes.is_empty();
+    ) -> Nanos {
         let mut state = self.state.lock();
-        for (tag, outcome) in outcomes.drain(..) {
-            wakers.extend(state.complete(get_slot_index(tag), outcome));
-        }
         mem::swap(&mut state.batch, batch);
-        drop(state);
-        if has_outcomes {
-            self.capacity.notify(usize::MAX);
+        batch.backlog = state.complete_count + state.undistributed.len();
+        let was_empty = state.undistributed.is_empty();
+        if was_empty {
+            if outcomes.is_empty() {
+                return Nanos::MAX;
+            }
+            state.distribution_deadline = now + DISTRIBUTION_TIMEOUT_NS;
         }
+        state.undistributed.extend(outcomes.drain(..));
+        let deadline = state.distribution_deadline;
+        if now >= deadline {
+            drop(state);
+            drop(self.lock_distributed());
+            return Nanos::MAX;
+        }
+        if is_saturated {
+            return deadline;
+        }
+        let is_small = was_empty && state.undistributed.len() <= PROMPT_OUTCOME_COUNT;
+        if was_empty {
+            self.distribute_and_unlock(state, PROMPT_OUTCOME_COUNT);
+        }
+        if is_small { Nanos::MAX } else { deadline }
     }
 
     /// Fails every send that has no outcome, once the engine has stopped.
     pub(super) fn close(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_distributed();
         state.phase = Phase::Closed;
         let fail = |delivery| {
             Outcome::Failed(Failure {
@@ -342,6 +400,13 @@ impl State {
         }
     }
 
+    fn take_last_waker(&mut self) -> Option<Waker> {
+        match &mut self.slots.get_mut(self.last_waiter)?.progress {
+            Progress::Pending(waker) => waker.take(),
+            _ => None,
+        }
+    }
+
     fn complete(&mut self, index: usize, outcome: Outcome) -> Option<Waker> {
         let slot = &mut self.slots[index];
         if let Some(length) = slot.charged_length.take() {
@@ -351,6 +416,7 @@ impl State {
             Progress::Pending(waker) => {
                 let waker = waker.take();
                 slot.progress = Progress::Complete(outcome);
+                self.complete_count += 1;
                 waker
             }
             Progress::Abandoned => {

@@ -12,7 +12,8 @@ use event_listener::IntoNotification;
 use parking_lot::Mutex;
 use tframe_proto::{Message, MessageId, MessageKind, Nanos, PeerId, PeerIdentity};
 
-use super::channel::{Channel, Command};
+use super::batch::Command;
+use super::channel::Channel;
 use crate::poller::RENEWAL_TIMEOUT_NS;
 use crate::read_clock;
 
@@ -114,22 +115,22 @@ impl Inbox {
         self.state.lock().is_full
     }
 
-    /// Appends `messages` and returns whether the queue is full. The engines are woken when it no
-    /// longer is.
-    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) -> bool {
+    /// Appends `messages` and returns the queue's previous length, and whether it is full. The
+    /// engines are woken when it no longer is.
+    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) -> (usize, bool) {
         let count = messages.len();
         let weight: usize = messages.iter().map(get_weight).sum();
         let mut state = self.state.lock();
         state.weight += weight;
         state.is_full |= state.weight >= CAPACITY;
-        let is_full = state.is_full;
+        let result = (state.messages.len(), state.is_full);
         state
             .messages
             .extend(messages.drain(..).map(|message| (engine_index, message)));
         state.renewal_count = state.renewal_count.saturating_sub(count);
         drop(state);
         self.arrival.notify(count.additional());
-        is_full
+        result
     }
 
     /// Returns the first message whose lease is valid, and gives those before it back to their

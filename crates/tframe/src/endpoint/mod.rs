@@ -1,10 +1,12 @@
 //! The cloneable handle, for blocking and asynchronous code, over background engine threads.
 
+mod batch;
 mod budget;
 mod cancellation;
 mod channel;
 mod inbox;
 mod outcome;
+mod pacer;
 mod service;
 mod worker;
 
@@ -21,9 +23,10 @@ use tframe_proto::{
     Destination, Nanos, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
 
+use self::batch::{Command, Operation};
 use self::budget::Target;
 use self::cancellation::Cancellations;
-use self::channel::{Channel, Command, Operation};
+use self::channel::Channel;
 pub use self::inbox::Received;
 use self::inbox::{Dequeued, Inbox};
 use self::outcome::Ticket;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tframe_proto::{Delivery, FailureReason, PathKind, SendError};
 
-use super::channel::{Channel, Outcome};
+use super::channel::{Channel, Success};
 use crate::block_on;
 
 /// The outcome of a message that was not confirmed, or of a call that got no reply.
@@ -44,7 +44,7 @@ impl Ticket {
         }
     }
 
-    fn poll(&mut self, context: &Context<'_>) -> Poll<Outcome> {
+    fn poll(&mut self, context: &Context<'_>) -> Poll<Result<Success, Failure>> {
         let index = self.index.expect("future polled after completion");
         let outcome = ready!(self.channel.poll_outcome(index, context));
         self.index = None;
@@ -94,10 +94,9 @@ impl Future for Receipt {
     type Output = Result<PathKind, Failure>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Poll::Ready(match ready!(self.0.poll(context)) {
-            Outcome::Confirmed(path) => Ok(path),
-            Outcome::Failed(failure) => Err(failure),
-            Outcome::Replied(_) => unreachable!("a one-way message got a reply"),
+        self.0.poll(context).map_ok(|success| match success {
+            Success::Confirmed(path) => path,
+            Success::Replied(_) => unreachable!("a one-way message got a reply"),
         })
     }
 }
@@ -125,10 +124,9 @@ impl Future for Call {
     type Output = Result<Bytes, Failure>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Poll::Ready(match ready!(self.0.poll(context)) {
-            Outcome::Replied(reply) => Ok(reply.data),
-            Outcome::Failed(failure) => Err(failure),
-            Outcome::Confirmed(_) => unreachable!("a call ended without a reply or a failure"),
+        self.0.poll(context).map_ok(|success| match success {
+            Success::Replied(data) => data,
+            Success::Confirmed(_) => unreachable!("a call ended without a reply or a failure"),
         })
     }
 }

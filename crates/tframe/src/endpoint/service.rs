@@ -11,8 +11,8 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tframe_proto::{Destination, Payload, SendError};
 use tower_service::Service;
 
+use super::batch::Operation;
 use super::budget::Target;
-use super::channel::Operation;
 use super::{Call, Endpoint, Failure, Received};
 
 /// A [`Service`] that calls one destination.

@@ -1,28 +1,35 @@
 //! The thread that runs one engine for an [`Endpoint`](crate::Endpoint).
 
 use std::sync::Arc;
-use std::task::Waker;
 
 use tframe_proto::{Event, Message, MessageId, MessageKind, Nanos, Payload};
 
-use super::channel::{Batch, Body, Command, Operation, Outcome};
+use super::batch::{Batch, Body, Command, Operation};
+use super::channel::Outcome;
 use super::inbox;
 use super::outcome::Failure;
+use super::pacer::Pacer;
 use super::{PeerChange, Shared};
 use crate::{Poller, read_clock};
 
 /// Every this many sends, the worker looks up which engine owns the destination.
 const OWNER_SAMPLE_INTERVAL: u32 = 13;
 
+/// A longer interval between exchanges means that the application is saturated.
+const SATURATED_INTERVAL_NS: Nanos = 4_000;
+
 pub(super) struct Worker {
     poller: Poller,
     shared: Arc<Shared>,
     index: usize,
     batch: Batch,
+    pacer: Pacer,
+    /// The length of the inbox before the last push.
+    inbox_backlog: usize,
     outcomes: Vec<(u64, Outcome)>,
     messages: Vec<Message>,
     cancelled: Vec<MessageId>,
-    wakers: Vec<Waker>,
+
     submit_count: u32,
     /// Whether the engine keeps its messages because the inbox is full.
     is_paused: bool,
@@ -41,20 +48,32 @@ impl Worker {
             shared,
             index,
             batch: Batch::default(),
+            pacer: Pacer::default(),
+            inbox_backlog: 0,
             outcomes: Vec::new(),
             messages: Vec::new(),
             cancelled: Vec::new(),
-            wakers: Vec::new(),
+
             submit_count: 0,
             is_paused: false,
         }
     }
 
     pub(super) fn run(mut self) {
+        let mut interval_ns = 0;
         loop {
             let channel = &self.shared.channels[self.index];
-            channel.exchange(&mut self.outcomes, &mut self.wakers, &mut self.batch);
-            self.wakers.drain(..).for_each(Waker::wake);
+            let now = read_clock();
+            let exchange_deadline = channel.exchange(
+                now,
+                interval_ns > SATURATED_INTERVAL_NS,
+                &mut self.outcomes,
+                &mut self.batch,
+            );
+            let backlog = self.batch.backlog + std::mem::take(&mut self.inbox_backlog);
+            interval_ns = self
+                .pacer
+                .compute_interval(now, self.batch.commands.len(), backlog);
             if !self.batch.commands.is_empty() {
                 self.apply_commands();
                 self.collect_events();
@@ -64,7 +83,11 @@ impl Worker {
             } else if self.poller.is_closed() {
                 return;
             } else {
-                self.poller.wait_until(self.get_watcher_deadline());
+                self.poller
+                    .wait_until(exchange_deadline.min(self.get_watcher_deadline()));
+            }
+            while self.poller.get_last_poll_time() < now + interval_ns {
+                self.poller.poll();
             }
             self.collect_events();
         }
@@ -113,6 +136,7 @@ impl Worker {
                     }
                 }
                 Command::Confirm(message) => engine.confirm(now, message),
+                Command::ConfirmReply(reply) => engine.confirm(now, reply.id),
                 Command::Requeue(message) => engine.requeue(now, message),
                 Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
                 // `connect` is a hint: the first send reports an unusable address.
@@ -179,8 +203,12 @@ impl Worker {
         if !self.cancelled.is_empty() || now >= self.get_watcher_deadline() {
             self.shared.cancellations.update(&mut self.cancelled);
         }
-        if !self.messages.is_empty() && self.shared.inbox.push(self.index, &mut self.messages) {
-            self.set_paused(true);
+        if !self.messages.is_empty() {
+            let is_full;
+            (self.inbox_backlog, is_full) = self.shared.inbox.push(self.index, &mut self.messages);
+            if is_full {
+                self.set_paused(true);
+            }
         }
     }
 

@@ -210,6 +210,10 @@ impl Poller {
         self.signal.clone().into()
     }
 
+    pub(crate) fn get_last_poll_time(&self) -> Nanos {
+        self.last_poll_time
+    }
+
     #[inline]
     pub(crate) fn record_activity(&mut self, now: Nanos) {
         self.spin_deadline = now + self.spin_ns;

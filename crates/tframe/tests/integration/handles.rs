@@ -321,3 +321,24 @@ fn dead_peers_leave_capacity_for_a_live_one() {
     assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "live");
     receipt.wait().unwrap();
 }
+
+#[test]
+fn outcomes_reach_a_waiter_while_other_futures_are_never_polled() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    for _ in 0..20 {
+        let mut receipts: Vec<_> = (0..200)
+            .map(|_| client.send(address, b"").unwrap())
+            .collect();
+        let awaited = receipts.remove(150);
+        let waiter = thread::spawn(move || awaited.wait());
+        thread::sleep(Duration::from_millis(5));
+        // The last future to return `Pending` has a waker that does nothing.
+        assert_eq!(receipts.last_mut().unwrap().now_or_never(), None);
+        assert!((0..200).all(|_| server.recv_timeout(TIMEOUT).is_some()));
+        waiter.join().unwrap().unwrap();
+    }
+}
