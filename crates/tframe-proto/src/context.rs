@@ -112,7 +112,7 @@ impl Context {
     }
 
     /// Reports an outcome on the engine that accepted the send.
-    #[inline]
+    #[inline(always)]
     pub fn report_outcome(&mut self, ticket: Ticket, event: Event) {
         if ticket.engine as usize == self.index {
             self.queues.push_outcome(event, ticket.charge);

@@ -88,7 +88,7 @@ fn get_event_length(event: &Event) -> usize {
 }
 
 impl Queues {
-    #[inline]
+    #[inline(always)]
     pub fn reserve_send(
         &mut self,
         peer_index: u32,
@@ -127,7 +127,7 @@ impl Queues {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn release_send(&mut self, charge: Charge) {
         self.sent_by_peer[charge.peer_index as usize].remove_message(charge.get_length());
         self.sent.remove_message(charge.get_length());
@@ -150,12 +150,12 @@ impl Queues {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push_outcome(&mut self, event: Event, charge: Option<Charge>) {
         self.outcomes.push_back((event, charge));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push_inbound(&mut self, event: Event) {
         self.received.add_message(get_event_length(&event));
         self.inbound.push_back(event);
@@ -165,7 +165,7 @@ impl Queues {
         !self.outcomes.is_empty() || (!self.is_delivery_paused && !self.inbound.is_empty())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn pop_event(&mut self) -> Option<(Event, Option<Charge>)> {
         if !self.outcomes.is_empty() || self.is_delivery_paused {
             return self.outcomes.pop_front();

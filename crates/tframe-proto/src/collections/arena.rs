@@ -15,7 +15,7 @@ pub struct Arena {
 }
 
 impl Arena {
-    #[inline]
+    #[inline(always)]
     pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
         if bytes.len() > self.current.capacity() {
             if bytes.len() > BUFFER_BYTES {

@@ -29,14 +29,14 @@ impl<T> NumberTable<T> {
     }
 
     /// Adds a value whose number exceeds all present ones.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, number: u64, value: T) {
         self.entries.push_back((number, Some(value)));
         self.live_count += 1;
     }
 
     /// Returns the index of the first entry at or above `number`.
-    #[inline]
+    #[inline(always)]
     fn find_index(&self, number: u64) -> usize {
         let Some(&(last, _)) = self.entries.back() else {
             return 0;
@@ -62,7 +62,7 @@ impl<T> NumberTable<T> {
         entries.find(|entry| entry.1.is_some()).map(|entry| entry.0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_entry(&mut self, number: u64) -> Option<&mut Option<T>> {
         let index = self.find_index(number);
         self.entries
@@ -71,12 +71,12 @@ impl<T> NumberTable<T> {
             .map(|entry| &mut entry.1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut T> {
         self.get_entry(number)?.as_mut()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, number: u64) -> Option<T> {
         let value = self.get_entry(number)?.take()?;
         self.live_count -= 1;

@@ -20,9 +20,9 @@ impl RangeSet {
         &self.ranges
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn contains(&self, value: u64) -> bool {
-        value < self.floor || self.find_range(value).is_some()
+        value < self.floor || (!self.ranges.is_empty() && self.find_range(value).is_some())
     }
 
     /// Returns the range above the floor that contains `value`.
@@ -48,7 +48,7 @@ impl RangeSet {
         (start < end).then_some(start..end)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, range: Range<u64>) {
         match self.ranges.last_mut() {
             None if range.start <= self.floor => self.floor = self.floor.max(range.end),

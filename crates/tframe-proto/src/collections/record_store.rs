@@ -65,7 +65,7 @@ pub struct ExportedRecords {
 
 impl RecordStore {
     /// Begins a record with one reference.
-    #[inline]
+    #[inline(always)]
     pub fn allocate(&mut self, ack_policy: AckPolicy) -> RecordId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.records.push(StoredRecord::new(Vec::new(), ack_policy));
@@ -79,7 +79,7 @@ impl RecordStore {
         id
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn release(&mut self, id: RecordId) {
         self[id].reference_count -= 1;
         if self[id].reference_count == 0 {

@@ -52,7 +52,7 @@ impl Engine {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn dispatch_segment(
         &mut self,
         now: Nanos,
@@ -80,7 +80,7 @@ impl Engine {
     }
 
     /// Returns whether the segment is a SYN that has ended the flow on its 4-tuple.
-    #[inline]
+    #[inline(always)]
     fn handle_peer_segment(
         &mut self,
         now: Nanos,

@@ -20,7 +20,7 @@ impl Engine {
     }
 
     /// Queues a one-way message.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         now: Nanos,
@@ -32,7 +32,7 @@ impl Engine {
     }
 
     /// Queues a request.
-    #[inline]
+    #[inline(always)]
     pub fn call(
         &mut self,
         now: Nanos,
@@ -51,7 +51,7 @@ impl Engine {
     }
 
     /// Queues the reply to `request`, which also confirms the request.
-    #[inline]
+    #[inline(always)]
     pub fn reply(
         &mut self,
         now: Nanos,
@@ -83,6 +83,7 @@ impl Engine {
         self.submit(now, destination, Role::Probe, 0, payload, options)
     }
 
+    #[inline(always)]
     fn submit(
         &mut self,
         now: Nanos,
@@ -171,7 +172,7 @@ impl Engine {
 
     /// Returns the next event. Returning a message confirms it. `now` must be current, because it
     /// is compared with the sender's lease.
-    #[inline]
+    #[inline(always)]
     pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
         let event = self.poll_event_deferred(now);
         if let Some(Event::Message(message)) = &event {
@@ -181,7 +182,7 @@ impl Engine {
     }
 
     /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).
-    #[inline]
+    #[inline(always)]
     pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
         loop {
             match self.context.queues.pop_event()? {
@@ -201,7 +202,7 @@ impl Engine {
     }
 
     /// Sends the receipt of a message from `poll_event_deferred`.
-    #[inline]
+    #[inline(always)]
     pub fn confirm(&mut self, now: Nanos, message: MessageId) {
         match self.peers.find(message.peer) {
             Some(peer) => peer.confirm_message(now, message, &mut self.context),

@@ -12,12 +12,12 @@ use crate::{Destination, FailureReason, Nanos, PeerId, SendError};
 pub(super) struct PeerTable(Vec<Option<Box<Peer>>>);
 
 impl PeerTable {
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, index: u32) -> Option<&mut Peer> {
         self.0.get_mut(index as usize)?.as_deref_mut()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&mut self, id: PeerId) -> Option<&mut Peer> {
         self.get_mut(id.index).filter(|peer| peer.id == id)
     }
@@ -86,7 +86,7 @@ impl Engine {
     }
 
     /// Returns the peer that a target refers to. An address gets one if it has none.
-    #[inline]
+    #[inline(always)]
     pub(super) fn resolve_target(
         &mut self,
         now: Nanos,
@@ -123,7 +123,7 @@ impl Engine {
         Ok(id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn convert_destination(
         &self,
         destination: Destination<'_>,

@@ -130,7 +130,7 @@ impl Group {
         self.shared.version.fetch_add(1, Release);
     }
 
-    #[inline]
+    #[inline(always)]
     fn refresh_caches(&mut self) {
         let version = self.shared.version.load(Acquire);
         if version != self.cache_version {
@@ -141,7 +141,7 @@ impl Group {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_address(&mut self, address: SocketAddr) -> Option<PeerId> {
         self.refresh_caches();
         find_cached(&mut self.address_cache, address, || {
@@ -254,14 +254,15 @@ impl Mailbox {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn find_cached<K: std::hash::Hash + Eq, V: Copy>(
     cache: &mut FxHashMap<K, V>,
     key: K,
     find: impl FnOnce() -> Option<V>,
 ) -> Option<V> {
-    cache
-        .get(&key)
-        .copied()
-        .or_else(|| find().inspect(|&value| _ = cache.insert(key, value)))
+    if let Some(&value) = cache.get(&key) {
+        return Some(value);
+    }
+    std::hint::cold_path();
+    find().inspect(|&value| _ = cache.insert(key, value))
 }

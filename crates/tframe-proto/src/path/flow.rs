@@ -77,7 +77,7 @@ impl Envelope {
     }
 
     /// Sends one packet and returns its number of segments.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &self,
         options: &[u8],
@@ -265,7 +265,7 @@ impl Flow {
         envelope
     }
 
-    #[inline]
+    #[inline(always)]
     fn build_envelope(&mut self, position: u64, class: Class, window: u16) -> Envelope {
         Envelope {
             key: self.key,
@@ -280,7 +280,7 @@ impl Flow {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn send_payload(
         &mut self,
         position: u64,
@@ -439,7 +439,7 @@ impl Flow {
 
     /// Processes the header of a segment without SYN. Returns the position of its payload, or
     /// `None` if the segment is to be dropped.
-    #[inline]
+    #[inline(always)]
     pub fn handle_header(
         &mut self,
         now: Nanos,

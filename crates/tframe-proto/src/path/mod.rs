@@ -297,7 +297,7 @@ impl Path {
     }
 
     /// Sends the acknowledgments that no other packet carried, or writes the stream.
-    #[inline]
+    #[inline(always)]
     pub fn flush(&mut self, now: Nanos, context: &mut Context, output: &mut impl Output) {
         match &mut self.carrier {
             Carrier::Flow(flow) => flow.send_due_acks(now, context, output),
@@ -307,7 +307,7 @@ impl Path {
 
     /// Returns the frames of the next new record that passes its checksum. On a flow a bad record
     /// drops the rest of its packet, which stays unacknowledged.
-    #[inline]
+    #[inline(always)]
     pub fn read_record<'a>(
         &mut self,
         now: Nanos,

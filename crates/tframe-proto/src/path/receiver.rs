@@ -39,7 +39,7 @@ impl Receiver {
     }
 
     /// Records an arrival. Above a hole it is reported by `sack_deadline` at the latest.
-    #[inline]
+    #[inline(always)]
     pub fn add_arrival(&mut self, range: Range<u64>, ack_deadline: Nanos, sack_deadline: Nanos) {
         self.received.insert(range.clone());
         self.request_ack(ack_deadline);
@@ -75,7 +75,7 @@ impl Receiver {
 
     /// Returns the cumulative position for an outgoing packet. Unreported SACK blocks keep the
     /// deadline armed, because they travel only on pure ACKs.
-    #[inline]
+    #[inline(always)]
     pub fn take_ack_position(&mut self) -> u64 {
         self.reported_position = self.received.get_floor();
         self.unreported_blocks

@@ -195,7 +195,7 @@ impl Sender {
     }
 
     /// Assigns the next positions to `content`.
-    #[inline]
+    #[inline(always)]
     pub fn push_span(
         &mut self,
         now: Nanos,

@@ -93,7 +93,7 @@ impl Inbox {
             || number <= self.accepted.get_floor()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add_receipt(&mut self, numbers: Range<u64>, policy: AckPolicy, deadline: Nanos) {
         let range_count = self.receipts.len();
         match self.receipts.last_mut() {
@@ -108,7 +108,7 @@ impl Inbox {
     }
 
     /// A reply stands for its request's receipt.
-    #[inline]
+    #[inline(always)]
     pub fn confirm_by_reply(&mut self, request: u64) {
         self.confirmed.insert(request..request + 1);
         if let Some(last) = self.receipts.last_mut() {
@@ -123,7 +123,7 @@ impl Inbox {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn pop_receipt(&mut self) -> Option<Range<u64>> {
         if self.receipts.len() <= 1 {
             self.receipt_deadline = Nanos::MAX;
@@ -132,7 +132,7 @@ impl Inbox {
         self.receipts.pop()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn append_receipts(&mut self, record: &mut StoredRecord, capacity: usize) {
         while !self.receipts.is_empty()
             && record.has_room(MAX_CONTROL_BYTES, capacity)
@@ -143,7 +143,7 @@ impl Inbox {
     }
 
     /// Moves receipts that can wait no longer into control records, and returns whether it did.
-    #[inline]
+    #[inline(always)]
     pub fn queue_due_receipts(
         &mut self,
         now: Nanos,
@@ -165,7 +165,7 @@ impl Inbox {
 }
 
 impl Peer {
-    #[inline]
+    #[inline(always)]
     pub(super) fn handle_message(
         &mut self,
         now: Nanos,
@@ -192,7 +192,7 @@ impl Peer {
     }
 
     /// Returns whether a message is new and within the limits.
-    #[inline]
+    #[inline(always)]
     pub(super) fn is_acceptable(
         &mut self,
         number: u64,
@@ -217,7 +217,7 @@ impl Peer {
     }
 
     /// Accepts a complete, checked message whose first frame arrived at `announced_at`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn accept_message(
         &mut self,
         now: Nanos,
@@ -277,7 +277,7 @@ impl Peer {
     }
 
     /// Queues a message for the application if the sender's lease is valid, and holds it otherwise.
-    #[inline]
+    #[inline(always)]
     pub fn offer_message(&mut self, now: Nanos, mut held: HeldMessage, context: &mut Context) {
         if held.message.id.session != self.session.serial {
             held.discard(FailureReason::PeerRestarted, context);
@@ -343,7 +343,7 @@ impl Peer {
     }
 
     /// Records that the application has a message, and schedules its receipt.
-    #[inline]
+    #[inline(always)]
     pub fn confirm_message(&mut self, now: Nanos, id: MessageId, context: &mut Context) {
         if id.session != self.session.serial {
             return;

@@ -45,7 +45,7 @@ impl Lease {
     }
 
     /// Adds a token and an echo to a record that is being sent anyway.
-    #[inline]
+    #[inline(always)]
     pub fn append_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
         if (now >= self.next_token_at || self.pending_echo.is_some())
             && record.has_room(MAX_CONTROL_BYTES, capacity)

@@ -59,7 +59,7 @@ impl Peer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn mark_ready(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_ready, true) {
             context.ready_peers.push_back(self.id.index);
@@ -89,7 +89,7 @@ impl Peer {
     }
 
     /// Processes a segment of the peer's flow.
-    #[inline]
+    #[inline(always)]
     pub fn handle_segment(
         &mut self,
         now: Nanos,
@@ -133,7 +133,7 @@ impl Peer {
     }
 
     /// Processes the frames of the record that ends at `position`.
-    #[inline]
+    #[inline(always)]
     fn handle_frames(
         &mut self,
         now: Nanos,
@@ -222,7 +222,7 @@ impl Peer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_deadline(&self) -> Nanos {
         let common = self
             .outbox

@@ -49,7 +49,7 @@ pub fn hash_address(address: SocketAddr) -> u32 {
 }
 
 impl Submission {
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_wire_role(&self, now: Nanos) -> Role {
         match self.role {
             Role::Request { .. } => Role::Request {
@@ -128,7 +128,7 @@ impl Outgoing {
 }
 
 /// Releases a body. A frame that has not been sent becomes padding, so it never will be.
-#[inline]
+#[inline(always)]
 fn release_body(body: Body, records: &mut RecordStore) {
     if let Body::Inline { record, frame, .. } = body {
         if records[record].first_sent_at.is_none() {
@@ -172,7 +172,7 @@ impl Outbox {
     }
 
     /// Writes a message that fits a record into the last unsent one. Others become long messages.
-    #[inline]
+    #[inline(always)]
     fn build_body(
         &mut self,
         now: Nanos,
@@ -314,7 +314,7 @@ impl Outbox {
 
 impl Peer {
     /// Returns why the peer cannot take a submission, if it cannot.
-    #[inline]
+    #[inline(always)]
     pub fn check_submission(&self, role: Role, session: u32) -> Result<(), SendError> {
         match role {
             Role::Reply { .. } if session != self.session.serial => Err(SendError::PeerRestarted),
@@ -324,7 +324,7 @@ impl Peer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn submit(
         &mut self,
         now: Nanos,
@@ -465,7 +465,7 @@ impl Peer {
     }
 
     /// Ends the call that a reply answers, and returns it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn take_call(
         &mut self,
         now: Nanos,
@@ -481,7 +481,7 @@ impl Peer {
         Some(call.submission)
     }
 
-    #[inline]
+    #[inline(always)]
     fn record_confirmation(
         &self,
         now: Nanos,

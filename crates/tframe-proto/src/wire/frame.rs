@@ -151,7 +151,7 @@ pub enum Frame<'a> {
 /// The largest variable-length integer.
 pub const MAX_INTEGER: u64 = (1 << 62) - 1;
 
-#[inline]
+#[inline(always)]
 fn write_integer(buffer: &mut Vec<u8>, value: u64) {
     match value {
         0..0x40 => buffer.push(value as u8),
@@ -163,7 +163,7 @@ fn write_integer(buffer: &mut Vec<u8>, value: u64) {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u64; N]) {
     buffer.push(frame_type);
     for field in fields {
@@ -171,13 +171,13 @@ fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u
     }
 }
 
-#[inline]
+#[inline(always)]
 fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
     write_integer(buffer, bytes.len() as u64);
     buffer.extend_from_slice(bytes);
 }
 
-#[inline]
+#[inline(always)]
 fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role) {
     match role {
         Role::OneWay => write_fields(buffer, base_type, [number]),
@@ -246,7 +246,7 @@ impl Hello {
 
 impl Frame<'_> {
     /// Appends the frame to `buffer`.
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         match *self {
             Self::Padding => buffer.push(PADDING),
@@ -312,14 +312,14 @@ impl<'a> Reader<'a> {
         self.0.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (array, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
         Some(*array)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_integer(&mut self) -> Option<u64> {
         Some(match self.0.first()? >> 6 {
             0 => u8::from_be_bytes(self.read_array()?).into(),
@@ -329,13 +329,13 @@ impl<'a> Reader<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_bytes(&mut self) -> Option<&'a [u8]> {
         let length = usize::try_from(self.read_integer()?).ok()?;
         self.0.split_off(..length)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_range(&mut self) -> Option<Range<u64>> {
         let start = self.read_integer()?;
         Some(start..start + self.read_integer()?).filter(|range| range.end <= MAX_INTEGER)
@@ -345,7 +345,7 @@ impl<'a> Reader<'a> {
         Some(Ipv6Addr::from(self.read_array::<16>()?).to_canonical())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_role(&mut self, index: u8) -> Option<Role> {
         Some(match index {
             0 => Role::OneWay,
@@ -360,7 +360,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns the next frame, or `None` if it is invalid.
-    #[inline]
+    #[inline(always)]
     pub fn read_frame(&mut self) -> Option<Frame<'a>> {
         let [frame_type] = self.read_array()?;
         Some(match frame_type {

@@ -107,7 +107,7 @@ fn sum_pseudo_header(source: IpAddr, destination: IpAddr, tcp_length: usize) -> 
 
 /// Returns the addresses, the part of the IP header that has a checksum, and the TCP bytes.
 /// Fragments and IPv6 extension headers are not accepted.
-#[inline]
+#[inline(always)]
 fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
     let header: &[u8; 40] = packet.first_chunk()?;
     match header[0] >> 4 {
@@ -139,7 +139,7 @@ fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
 }
 
 impl<'a> Segment<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(packet: &'a [u8], checksum_verified: bool) -> Result<Self, ParseError> {
         let (source, destination, ip_header, tcp) =
             split_ip_packet(packet).ok_or(ParseError::Malformed)?;
@@ -258,7 +258,7 @@ pub fn encode_sack_option(blocks: impl ExactSizeIterator<Item = (u32, u32)>) -> 
 }
 
 /// Writes both headers and returns them. The TCP checksum field gets the pseudo-header sum.
-#[inline]
+#[inline(always)]
 pub fn write_headers<'a>(
     buffer: &'a mut HeaderBuffer,
     ip: &IpHeader,
