@@ -208,6 +208,15 @@ pub(crate) struct LatencyRecorder {
 }
 
 impl LatencyRecorder {
+    /// Once the list is full, a batch adds one message. That bounds the cost under overload, when
+    /// every message is slow.
+    #[inline]
+    pub fn accepts_slow_message(&self, now: Nanos) -> bool {
+        self.slow_messages
+            .get(MAX_SLOW_MESSAGES - 1)
+            .is_none_or(|last| last.confirmed_at != now)
+    }
+
     pub fn add_slow_message(&mut self, message: SlowMessage) {
         if self.slow_messages.len() == MAX_SLOW_MESSAGES {
             self.slow_messages.pop_front();

@@ -80,6 +80,11 @@ impl<T> NumberTable<T> {
     pub fn remove(&mut self, number: u64) -> Option<T> {
         let value = self.get_entry(number)?.take()?;
         self.live_count -= 1;
+        if self.live_count == 0 {
+            // This also rewinds the ring buffer, so that a peer with one message reuses one cache line.
+            self.entries.clear();
+            return Some(value);
+        }
         while self.entries.front().is_some_and(|entry| entry.1.is_none()) {
             self.entries.pop_front();
         }

@@ -251,7 +251,7 @@ impl Sender {
     }
 
     /// Removes the spans inside `range`, and returns the last round-trip sample among them.
-    #[inline]
+    #[inline(always)]
     fn acknowledge_range(
         &mut self,
         now: Nanos,
@@ -277,13 +277,18 @@ impl Sender {
             .get(index)
             .is_some_and(|span| span.position < range.end)
         {
-            self.split_span(index, range.end);
             if self.spans[index].get_end() > range.end {
-                break;
+                self.split_span(index, range.end);
+                if self.spans[index].get_end() > range.end {
+                    break;
+                }
             }
-            let Some(span) = self.spans.remove(index) else {
-                break;
+            let span = if index == 0 {
+                self.spans.pop_front()
+            } else {
+                self.spans.remove(index)
             };
+            let Some(span) = span else { break };
             let state = &mut self.classes[span.class as usize];
             if span.is_waiting() {
                 state.waiting_spans -= 1;
@@ -327,6 +332,10 @@ impl Sender {
                 records[id].acknowledged_at = Some(now);
                 records.release(id);
             }
+        }
+        if self.spans.is_empty() {
+            // Rewinds the ring buffer, so that the next span reuses this one's cache line.
+            self.spans.clear();
         }
         // Without SACK, the spans behind a hole have waited for its repair.
         sample.filter(|_| !has_repair)

@@ -501,6 +501,7 @@ impl Peer {
             Body::Inline { record, length, .. } => {
                 context.latencies.short.add_sample(latency);
                 if latency > SLOW_MESSAGE_NS
+                    && context.latencies.accepts_slow_message(now)
                     && let Some(peer) = self.identity.clone()
                 {
                     let record = &context.records[*record];
