@@ -2,12 +2,14 @@
 
 mod arena;
 mod number_table;
+mod prefetch;
 mod range_set;
 mod record_store;
 mod timer_heap;
 
 pub use arena::Arena;
 pub use number_table::NumberTable;
+pub use prefetch::{prefetch_bytes, prefetch_value};
 pub use range_set::RangeSet;
 pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};
 pub use timer_heap::TimerHeap;

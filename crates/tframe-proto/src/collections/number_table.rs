@@ -28,6 +28,13 @@ impl<T> NumberTable<T> {
         self.live_count == 0
     }
 
+    #[inline(always)]
+    pub fn prefetch_first(&self) {
+        self.entries
+            .front()
+            .inspect(|entry| super::prefetch_value(*entry));
+    }
+
     /// Adds a value whose number exceeds all present ones.
     #[inline(always)]
     pub fn push(&mut self, number: u64, value: T) {

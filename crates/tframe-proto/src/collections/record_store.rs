@@ -11,6 +11,8 @@ use crate::Nanos;
 use crate::wire::record::{self, AckPolicy};
 
 const BUFFER_BYTES: usize = 1460;
+/// How much of the next free buffer is prefetched: enough for most short messages.
+const PREFETCH_BYTES: usize = 896;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecordId(u32);
@@ -71,6 +73,9 @@ impl RecordStore {
             self.records.push(StoredRecord::new(Vec::new(), ack_policy));
             RecordId(self.records.len() as u32 - 1)
         });
+        if let Some(&next) = self.free.last() {
+            super::prefetch_bytes(self[next].bytes.as_ptr(), PREFETCH_BYTES);
+        }
         let mut bytes = std::mem::take(&mut self[id].bytes);
         bytes.clear();
         bytes.reserve(BUFFER_BYTES);

@@ -91,6 +91,7 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(index) else {
             return false;
         };
+        peer.prefetch_state();
         let Some(flow) = peer.path.as_mut().and_then(|path| path.get_flow_mut()) else {
             return false;
         };

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::rtt::RttEstimator;
-use crate::collections::{RecordId, RecordStore};
+use crate::collections::{RecordId, RecordStore, prefetch_value};
 use crate::context::Context;
 use crate::wire::record::AckPolicy;
 use crate::{MILLISECOND, Nanos};
@@ -148,6 +148,11 @@ impl Sender {
 
     pub fn is_idle(&self) -> bool {
         self.acknowledged_position == self.next_position
+    }
+
+    #[inline(always)]
+    pub fn prefetch_first_span(&self) {
+        self.spans.front().inspect(|span| prefetch_value(*span));
     }
 
     /// Returns whether everything first sent up to `time` is acknowledged.

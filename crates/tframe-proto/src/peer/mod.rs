@@ -18,7 +18,7 @@ pub use outbox::{Submission, hash_address};
 pub use session::{Binding, Verdict};
 pub use window::DecayingSum;
 
-use crate::collections::RecordId;
+use crate::collections::{RecordId, prefetch_bytes, prefetch_value};
 use crate::context::Context;
 use crate::path::{Class, Cursor, Path, PathLoss};
 use crate::wire::frame::{Frame, Reader};
@@ -63,6 +63,20 @@ impl Peer {
     pub fn mark_ready(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_ready, true) {
             context.ready_peers.push_back(self.id.index);
+        }
+    }
+
+    /// Starts to load what a received packet is likely to touch.
+    #[inline(always)]
+    pub fn prefetch_state(&self) {
+        prefetch_value(self);
+        self.outbox.messages.prefetch_first();
+        if let Some(flow) = self.path.as_ref().and_then(Path::get_flow) {
+            flow.sender.prefetch_first_span();
+        }
+        if let Some(identity) = &self.identity {
+            // The reference counts precede the value.
+            prefetch_bytes(Arc::as_ptr(identity).cast::<u8>().wrapping_sub(16), 1);
         }
     }
 

@@ -1,0 +1,18 @@
+//! Cache hints. With hundreds of busy peers their state does not stay in a core's cache, and
+//! without hints each cache miss waits for the previous one.
+
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Starts to load the `length` bytes at `start`, which need not be initialized.
+#[inline(always)]
+pub fn prefetch_bytes(start: *const u8, length: usize) {
+    for offset in (0..length).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    }
+}
+
+/// Starts to load `value`.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
