@@ -166,7 +166,8 @@ impl<'a> Host<'a> {
         let callers = if trial.options.interface == Interface::Poll {
             // The concrete type lets the compiler inline the poll API, as it would in an application.
             let wrap = |poller| {
-                let transport = Box::new(FramedTransport::new(poller, config.timeout));
+                let mut transport = Box::new(FramedTransport::new(poller, config.timeout));
+                transport.reports_source = false;
                 Box::new(PollCaller {
                     transport,
                     shares_cpus,

@@ -20,6 +20,8 @@ pub(crate) struct FramedTransport {
     events: Vec<tframe::Event>,
     /// The last poll left events in the engine.
     has_backlog: bool,
+    /// Whether messages get their `source`, which costs a cache miss for the sender's name.
+    pub reports_source: bool,
 }
 
 /// Binds the endpoint, named by its host index, and waits for the end of its start-up silence.
@@ -57,6 +59,7 @@ impl FramedTransport {
             timeout_ns: timeout.as_nanos().try_into().unwrap_or(u64::MAX),
             events: Vec::new(),
             has_backlog: false,
+            reports_source: true,
         }
     }
 
@@ -68,11 +71,14 @@ impl FramedTransport {
     }
 }
 
-#[inline]
-fn convert_event(event: tframe::Event) -> Option<Event> {
+#[inline(always)]
+fn convert_event(event: tframe::Event, reports_source: bool) -> Option<Event> {
     match event {
         tframe::Event::Message(message) => Some(Event::Message {
-            source: message.from.name.parse().unwrap_or(u32::MAX),
+            source: reports_source
+                .then(|| message.from.name.parse().ok())
+                .flatten()
+                .unwrap_or(u32::MAX),
             kind: match message.kind {
                 tframe::MessageKind::OneWay => MessageKind::OneWay,
                 tframe::MessageKind::Request { .. } => {
@@ -133,7 +139,11 @@ impl Transport for FramedTransport {
     fn poll(&mut self, events: &mut Vec<Event>) -> anyhow::Result<()> {
         self.poller.poll();
         self.has_backlog = self.poller.poll_events(&mut self.events, EVENT_BATCH) == EVENT_BATCH;
-        events.extend(self.events.drain(..).filter_map(convert_event));
+        events.extend(
+            self.events
+                .drain(..)
+                .filter_map(|event| convert_event(event, self.reports_source)),
+        );
         Ok(())
     }
 

@@ -86,6 +86,8 @@ pub struct Group {
     index: usize,
     cache_version: u64,
     address_cache: FxHashMap<SocketAddr, PeerId>,
+    /// IPv4 addresses packed with their ports, in entries of 16 bytes instead of 40.
+    ipv4_cache: FxHashMap<u64, PeerId>,
     owner_cache: FxHashMap<PeerId, usize>,
     flow_cache: FxHashMap<FlowKey, usize>,
     unsent: Vec<Vec<Mail>>,
@@ -110,6 +112,7 @@ impl Group {
             index,
             cache_version: 0,
             address_cache: FxHashMap::default(),
+            ipv4_cache: FxHashMap::default(),
             owner_cache: FxHashMap::default(),
             flow_cache: FxHashMap::default(),
             unsent: (0..engine_count).map(|_| Vec::new()).collect(),
@@ -136,6 +139,7 @@ impl Group {
         if version != self.cache_version {
             self.cache_version = version;
             self.address_cache.clear();
+            self.ipv4_cache.clear();
             self.owner_cache.clear();
             self.flow_cache.clear();
         }
@@ -144,9 +148,14 @@ impl Group {
     #[inline(always)]
     pub fn find_address(&mut self, address: SocketAddr) -> Option<PeerId> {
         self.refresh_caches();
-        find_cached(&mut self.address_cache, address, || {
-            lock(&self.shared.directory).find_address(address)
-        })
+        let find = || lock(&self.shared.directory).find_address(address);
+        match address {
+            SocketAddr::V4(address) => {
+                let key = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
+                find_cached(&mut self.ipv4_cache, key, find)
+            }
+            SocketAddr::V6(_) => find_cached(&mut self.address_cache, address, find),
+        }
     }
 
     pub fn find_peer_owner(&mut self, peer: PeerId) -> Option<usize> {
