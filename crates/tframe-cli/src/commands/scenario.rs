@@ -26,6 +26,7 @@ pub struct Args {
 
 /// Runs the cases, and fails if a target is missed.
 pub fn run(args: Args) -> Result<()> {
+    super::sim::enable_huge_pages()?;
     let mut cases = args.scenario.create_cases(&args.options)?;
     if let Some(text) = &args.case {
         let names: Vec<_> = cases.iter().map(|case| case.name.clone()).collect();
