@@ -16,6 +16,10 @@ use crate::{Config, Counters, Delivery, Event, FailureReason, Nanos};
 /// Short traffic counts as competing for this many burst times after the last short message.
 const COMPETITION_BURSTS: u64 = 5000;
 
+/// This many new peers that do not answer within `FULL_TABLE_NS` suggest a full firewall table.
+const FULL_TABLE_PEER_COUNT: usize = 3;
+const FULL_TABLE_NS: Nanos = 60 * crate::SECOND;
+
 pub struct Context {
     /// This engine's index in its group.
     pub index: usize,
@@ -37,6 +41,8 @@ pub struct Context {
     pub held_count: usize,
     /// When a short message was last sent or received.
     pub short_message_at: Option<Nanos>,
+    /// When the first dial of each of the last few new peers got no answer, oldest first.
+    unanswered_at: [Option<Nanos>; FULL_TABLE_PEER_COUNT],
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
     burst_buffer: Vec<u8>,
@@ -59,6 +65,7 @@ impl Context {
             grant_updates: Vec::new(),
             held_count: 0,
             short_message_at: None,
+            unanswered_at: Default::default(),
             is_forced_tcp: false,
             shutdown_deadline: None,
             burst_buffer: Vec::new(),
@@ -137,6 +144,16 @@ impl Context {
                 delivery,
             },
         );
+    }
+
+    pub fn record_unanswered_peer(&mut self, now: Nanos) {
+        self.unanswered_at[0] = Some(now);
+        self.unanswered_at.rotate_left(1);
+    }
+
+    /// Returns whether a firewall's table may be full, so that idle paths should give up their entries.
+    pub fn suspects_full_table(&self, now: Nanos) -> bool {
+        self.unanswered_at[0].is_some_and(|time| now < time + FULL_TABLE_NS)
     }
 
     /// Returns a time between half of `delay` and all of it.

@@ -72,7 +72,7 @@ define_counters! {
     paths_opened,
     /// Flows reset for lack of progress.
     flows_stalled,
-    /// Idle paths closed to stay within the flow budget.
+    /// Idle paths closed for the flow budget, or because a firewall's table seems full.
     paths_evicted,
     /// Dials that got no answer at all, as when a firewall's table is full or the peer is down.
     dials_unanswered,

@@ -66,6 +66,7 @@ pub(super) struct Handshake {
     /// The flags besides SYN of the SYN or SYN-ACK.
     syn_flags: u8,
     is_syn_due: bool,
+    repeats_syn: bool,
     verifies_size: bool,
     /// When this side's hello was queued.
     hello_sent_at: Nanos,
@@ -82,6 +83,7 @@ impl Handshake {
             deadline: now + step_timeout_ns,
             syn_flags: 0,
             is_syn_due: false,
+            repeats_syn: true,
             verifies_size: false,
             hello_sent_at: now,
             is_ready: false,
@@ -170,6 +172,7 @@ impl Engine {
             Carrier::Flow(_) => Handshake {
                 syn_flags: if dialer.uses_push_mark { PSH } else { 0 },
                 verifies_size: dialer.verifies_size,
+                repeats_syn: !dialer.is_unresponsive(),
                 ..Handshake::new(
                     now,
                     path,
@@ -338,6 +341,9 @@ impl Engine {
                         (4 * context.parameters.min_retransmission_ns)
                             .max(4 * (now - path.opened_at)),
                     );
+                if !handshake.repeats_syn {
+                    *retry_at = Nanos::MAX;
+                }
                 context.counters.syns_sent += 1;
                 handshake.is_syn_due = true;
             }

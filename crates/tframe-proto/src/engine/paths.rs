@@ -114,6 +114,9 @@ impl Engine {
     }
 
     pub(super) fn handle_path_loss(&mut self, now: Nanos, index: u32, loss: PathLoss) {
+        if loss == PathLoss::Unused {
+            return self.close_idle_path(now, index);
+        }
         let Some(mut path) = self.detach_path(now, index, loss) else {
             return;
         };
@@ -130,14 +133,16 @@ impl Engine {
         let oldest = idle_peers
             .filter_map(|peer| Some((peer.path.as_ref()?.received_at, peer.id.index)))
             .min();
-        let Some(path) =
-            oldest.and_then(|(_, index)| self.detach_path(now, index, PathLoss::Goodbye))
-        else {
-            return false;
-        };
-        self.context.counters.paths_evicted += 1;
-        self.begin_closing(now, path, Some(Frame::Goodbye));
-        true
+        oldest
+            .inspect(|&(_, index)| self.close_idle_path(now, index))
+            .is_some()
+    }
+
+    fn close_idle_path(&mut self, now: Nanos, index: u32) {
+        if let Some(path) = self.detach_path(now, index, PathLoss::Goodbye) {
+            self.context.counters.paths_evicted += 1;
+            self.begin_closing(now, path, Some(Frame::Goodbye));
+        }
     }
 
     /// Replaces a peer's framed flow if the operator has forced kernel TCP.

@@ -42,6 +42,8 @@ pub enum PathLoss {
     Forgotten,
     /// The peer sent FIN.
     Finished,
+    /// It has carried no message for a while, and a firewall may need its entry.
+    Unused,
     /// The peer said goodbye.
     Goodbye,
     /// The peer sent an invalid frame, or a stream was corrupted.

@@ -127,6 +127,12 @@ impl Dialer {
         now >= self.tags_blocked_until
     }
 
+    /// Returns whether the peer was never reached and a whole round has failed. Further rounds send
+    /// one SYN each.
+    pub fn is_unresponsive(&self) -> bool {
+        self.last_rtt_ns.is_none() && self.round_count > 0
+    }
+
     pub fn is_required(&self, now: Nanos) -> bool {
         now < self.required_until
     }
@@ -314,6 +320,10 @@ impl Dialer {
                 fatal_reason = Some(FailureReason::Unreachable)
             }
             (DialStep::Tcp, _) => {}
+        }
+        if failure == DialFailure::Unanswered && self.last_rtt_ns.is_none() && self.round_count == 0
+        {
+            context.record_unanswered_peer(now);
         }
         self.round_count += 1;
         // A middlebox or the peer's kernel may hold state for the 4-tuple that a SYN does not replace.

@@ -27,6 +27,8 @@ pub struct Lease {
     /// When the unanswered urgent token was queued.
     requested_at: Option<Nanos>,
     keepalive_ns: Nanos,
+    /// Messages sent and received before the last keepalive.
+    message_count: u64,
 }
 
 impl Lease {
@@ -156,7 +158,16 @@ impl Peer {
         {
             return Err(PathLoss::Stalled);
         }
+        let message_count = self.outbox.next_number + self.inbox.message_count;
+        let previous_count = std::mem::replace(&mut self.lease.message_count, message_count);
         if self.is_idle() {
+            // Only an initiator that the peer can dial has this keepalive interval.
+            if message_count == previous_count
+                && self.lease.keepalive_ns == KEEPALIVE_NS
+                && context.suspects_full_table(now)
+            {
+                return Err(PathLoss::Unused);
+            }
             self.release_idle_memory();
         }
         self.request_echo(now, context);
