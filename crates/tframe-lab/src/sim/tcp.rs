@@ -1,8 +1,8 @@
 //! A small model of a kernel TCP connection, whose packets cross the simulated network.
 //!
-//! It has the handshake, the close, flow control, NewReno, a loss probe and Linux's timeouts. It
-//! has no SACK, delayed acknowledgments or TIME-WAIT. It carries fallback sessions, and is not a
-//! baseline for kernel TCP's speed.
+//! It has the handshake, the close, flow control, delayed acknowledgments, a loss probe, Linux's
+//! timeouts, and NewReno whose window stops growing when the delay does. It has no SACK or
+//! TIME-WAIT. It carries fallback sessions, and is not a baseline for kernel TCP's speed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddrV4;
@@ -28,6 +28,11 @@ const MAX_UNSENT_BYTES: u64 = 128 << 10;
 const TIMESTAMP_OPTION: [u8; 12] = [NOP, NOP, TIMESTAMP, 10, 0, 0, 0, 1, 0, 0, 0, 1];
 const SYN_TIMEOUT_NS: Nanos = SECOND;
 const PROBE_TIMEOUT_NS: Nanos = 4 * MILLISECOND;
+const ACK_DELAY_NS: Nanos = MILLISECOND / 2;
+/// Unacknowledged bytes that are acknowledged at once, as one coalesced packet would be.
+const ACK_BYTES: u64 = 8 << 10;
+/// The congestion window does not grow above this much queueing delay.
+const MAX_QUEUEING_NS: Nanos = MILLISECOND;
 const MIN_TIMEOUT_NS: Nanos = 200 * MILLISECOND;
 const MAX_TIMEOUT_COUNT: u32 = 9;
 
@@ -66,11 +71,18 @@ pub(super) struct Connection {
     duplicate_ack_count: u32,
     /// Loss recovery lasts until this position is acknowledged.
     recovery_end: u64,
+    /// The position whose round trip is being timed, and when it was sent.
+    timed: Option<(u64, Nanos)>,
+    rtt_ns: Nanos,
+    min_rtt_ns: Nanos,
     /// Position of our FIN.
     fin: Option<u64>,
 
     peer_initial_sequence: u32,
     received: u64,
+    /// The last acknowledgment sent.
+    reported: u64,
+    ack_timer: Nanos,
     unread: Vec<u8>,
     out_of_order: BTreeMap<u64, Bytes>,
     has_peer_closed: bool,
@@ -102,9 +114,14 @@ impl Connection {
             slow_start_threshold: u64::MAX,
             duplicate_ack_count: 0,
             recovery_end: 0,
+            timed: None,
+            rtt_ns: 0,
+            min_rtt_ns: Nanos::MAX,
             fin: None,
             peer_initial_sequence: 0,
             received: 1,
+            reported: 1,
+            ack_timer: Nanos::MAX,
             unread: Vec::new(),
             out_of_order: BTreeMap::new(),
             has_peer_closed: false,
@@ -115,7 +132,7 @@ impl Connection {
         if self.is_closed() {
             Nanos::MAX
         } else {
-            self.timer
+            self.timer.min(self.ack_timer)
         }
     }
 
@@ -148,7 +165,14 @@ impl Connection {
         MAX_WINDOW_FIELD.saturating_sub(self.unread.len() >> scale) as u16
     }
 
-    fn send_segment(&self, now: Nanos, flags: u16, position: u64, payload: Bytes, nic: &mut Nic) {
+    fn send_segment(
+        &mut self,
+        now: Nanos,
+        flags: u16,
+        position: u64,
+        payload: Bytes,
+        nic: &mut Nic,
+    ) {
         let mut header = Header::new_tcp(self.local, self.remote, flags);
         header.seq = self.initial_sequence.wrapping_add(position as u32);
         if flags & ACK != 0 {
@@ -156,6 +180,7 @@ impl Connection {
                 .peer_initial_sequence
                 .wrapping_add(self.received as u32);
         }
+        (self.reported, self.ack_timer) = (self.received, Nanos::MAX);
         header.window = self.get_window_field();
         let [high, low] = (self.segment_size as u16).to_be_bytes();
         let is_syn = flags & SYN != 0;
@@ -172,7 +197,7 @@ impl Connection {
         nic.send_packet(now.max(self.written_at), header, payload, None);
     }
 
-    fn send_ack(&self, now: Nanos, nic: &mut Nic) {
+    fn send_ack(&mut self, now: Nanos, nic: &mut Nic) {
         self.send_segment(now, ACK, self.sent, Bytes::new(), nic);
     }
 
@@ -187,7 +212,7 @@ impl Connection {
     }
 
     /// Sends one segment from `position`, up to `limit`, and returns the position after it.
-    fn send_data(&self, now: Nanos, position: u64, limit: u64, nic: &mut Nic) -> u64 {
+    fn send_data(&mut self, now: Nanos, position: u64, limit: u64, nic: &mut Nic) -> u64 {
         if self.fin == Some(position) {
             self.send_segment(now, FIN | ACK, position, Bytes::new(), nic);
             return position + 1;
@@ -212,9 +237,10 @@ impl Connection {
         let limit = end.min(self.window_end);
         while self.sent < limit && self.sent < self.acknowledged + self.congestion_window {
             self.sent = self.send_data(now, self.sent, limit, nic);
+            self.timed.get_or_insert((self.sent, now));
         }
         if self.timer == Nanos::MAX && self.acknowledged < end {
-            self.timer = now + PROBE_TIMEOUT_NS;
+            self.timer = now + PROBE_TIMEOUT_NS + 2 * self.rtt_ns;
         } else if self.timer == Nanos::MAX && self.fin.is_some() {
             self.timer = now + 60 * SECOND;
         }
@@ -225,6 +251,7 @@ impl Connection {
         self.slow_start_threshold = (self.congestion_window / 2).max(floor);
         self.congestion_window = self.slow_start_threshold;
         self.recovery_end = self.sent;
+        self.timed = None;
         self.send_data(now, self.acknowledged, self.sent, nic);
     }
 
@@ -284,6 +311,9 @@ impl Connection {
     }
 
     pub fn handle_timer(&mut self, now: Nanos, nic: &mut Nic) {
+        if now >= self.ack_timer {
+            return self.send_ack(now, nic);
+        }
         self.timeout_count += 1;
         let is_fin_acknowledged = self.fin.is_some_and(|fin| self.acknowledged > fin);
         if self.timeout_count > MAX_TIMEOUT_COUNT || is_fin_acknowledged {
@@ -352,8 +382,13 @@ impl Connection {
                 self.handle_ack(now, ack as u64, segment.window, payload.is_empty(), nic);
             }
             if !payload.is_empty() || has_flag(FIN) {
+                let is_in_order = position == received && self.out_of_order.is_empty();
                 self.handle_data(position.max(0) as u64, payload, has_flag(FIN));
-                self.send_ack(now, nic);
+                if is_in_order && !has_flag(FIN) && self.received < self.reported + ACK_BYTES {
+                    self.ack_timer = self.ack_timer.min(now + ACK_DELAY_NS);
+                } else {
+                    self.send_ack(now, nic);
+                }
             }
             self.send_new_data(now, nic);
             if self.fin.is_some() && self.has_data() {
@@ -388,9 +423,15 @@ impl Connection {
         self.duplicate_ack_count = 0;
         self.timeout_count = 0;
         self.timer = Nanos::MAX;
+        if let Some((_, sent_at)) = self.timed.take_if(|timed| timed.0 <= ack) {
+            self.rtt_ns = now.saturating_sub(sent_at);
+            self.min_rtt_ns = self.min_rtt_ns.min(self.rtt_ns);
+        }
         if ack < self.recovery_end {
             self.send_data(now, ack, self.sent, nic);
-        } else if self.sent - ack + advance >= self.congestion_window / 2 {
+        } else if self.sent - ack + advance >= self.congestion_window / 2
+            && self.rtt_ns.saturating_sub(self.min_rtt_ns) < MAX_QUEUEING_NS
+        {
             self.congestion_window += if self.congestion_window < self.slow_start_threshold {
                 advance
             } else {

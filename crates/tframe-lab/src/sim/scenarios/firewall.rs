@@ -19,19 +19,16 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
 }
 
 fn list_table_figures(report: &SimReport, max_entries: usize) -> Vec<Figure> {
-    let count_drops = |reason| report.network.get_drops(reason).packets;
     vec![
         Figure::require_all_delivered(report),
         Figure::from_count("peak entries", report.common.firewall.peak_entries)
             .require_max(max_entries as f64 - 1.0),
         Figure::from_count(
             "drops at a full table",
-            count_drops(DropReason::FirewallTableFull),
-        )
-        .require_max(0.0),
-        Figure::from_count(
-            "drops outside the window",
-            count_drops(DropReason::FirewallOutOfWindow),
+            report
+                .network
+                .get_drops(DropReason::FirewallTableFull)
+                .packets,
         )
         .require_max(0.0),
     ]
@@ -70,7 +67,11 @@ fn create_idle_case(options: &ScenarioOptions) -> Result<Case> {
     Ok(Case::new("idle-35-s", simulation, move |report| {
         let mut figures = list_table_figures(report, max_entries);
         figures.extend([
-            Figure::from_count("firewall drops", report.common.firewall.dropped_packets),
+            Figure::from_count(
+                "firewall drops of any kind",
+                report.common.firewall.dropped_packets,
+            )
+            .require_max(0.0),
             Figure::from_short_p99(report),
         ]);
         figures

@@ -5,14 +5,23 @@ use itertools::iproduct;
 use tframe_fabric::{BlockRule, Change, Match, NetworkConfig, SwitchKind};
 
 use super::{Case, Figure, ScenarioOptions, create_row};
-use crate::sim::{MILLISECOND, SimReport};
+use crate::sim::{MILLISECOND, SimReport, Simulation};
 use crate::workload::MAX_MESSAGE_BYTES;
 
 /// The long message's segments are dropped for this long, which is too short for a fallback.
 const STALL_NS: u64 = 50 * MILLISECOND;
 
 pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
-    let stalls = ["stalled", "timed-out", "cancelled"].map(|fate| create_stall_case(options, fate));
+    let stalls = [
+        ("stalled", 0, 1),
+        ("timed-out", 0, 1),
+        ("cancelled", 0, 1),
+        ("stalled", 64, 1),
+        ("stalled", 64, 2),
+    ]
+    .map(|(fate, queue_length, flow_count)| {
+        create_stall_case(options, fate, queue_length, flow_count)
+    });
     let queues = iproduct!([0, 3, 64], ["loss", "priority"], [1, 2])
         .filter(|&(queue_length, _, flow_count)| queue_length > 0 || flow_count == 1)
         .map(|(queue_length, cause, flow_count)| {
@@ -30,19 +39,45 @@ fn list_latency_figures(report: &SimReport) -> Vec<Figure> {
     ]
 }
 
-fn create_stall_case(options: &ScenarioOptions, fate: &'static str) -> Result<Case> {
-    let network = NetworkConfig::default();
+/// With a `flow_count` of 2, a second endpoint on each host carries the long messages. It stands
+/// for a second flow.
+fn create_simulation(
+    options: &ScenarioOptions,
+    network: NetworkConfig,
+    flow_count: u32,
+    short_times: impl Iterator<Item = u64>,
+    long_times: impl Iterator<Item = u64>,
+) -> Result<Simulation> {
+    let short_rows = short_times.map(|time_ns| create_row(time_ns, 0, flow_count, 600));
+    let long_rows = long_times.map(|time_ns| {
+        create_row(
+            time_ns,
+            flow_count - 1,
+            2 * flow_count - 1,
+            MAX_MESSAGE_BYTES,
+        )
+    });
+    let mut options = options.clone();
+    options.sim.endpoints_per_host = flow_count;
+    options.create_replay(network, 2, short_rows.chain(long_rows).collect())
+}
+
+fn create_stall_case(
+    options: &ScenarioOptions,
+    fate: &'static str,
+    queue_length: usize,
+    flow_count: u32,
+) -> Result<Case> {
+    let mut network = NetworkConfig::default();
+    network.firewall.in_order_queue_segments = queue_length;
     let mut blocking = network.firewall.clone();
     blocking.rules.push(BlockRule {
         matches: Match::Tagged,
         ..BlockRule::default()
     });
     let changes = [(300_000, blocking), (STALL_NS, network.firewall.clone())];
-    let rows = (0..2 * STALL_NS)
-        .step_by(20_000)
-        .map(|time_ns| create_row(time_ns, 0, 1, 600));
-    let rows = rows.chain([create_row(0, 0, 1, MAX_MESSAGE_BYTES)]);
-    let mut simulation = options.create_replay(network, 2, rows.collect())?;
+    let short_times = (0..2 * STALL_NS).step_by(20_000);
+    let mut simulation = create_simulation(options, network, flow_count, short_times, 0..1)?;
     simulation
         .changes
         .extend(changes.map(|(time, firewall)| (time, Change::Firewall(firewall))));
@@ -51,24 +86,28 @@ fn create_stall_case(options: &ScenarioOptions, fate: &'static str) -> Result<Ca
         "cancelled" => simulation.cancellation = Some((10 * MILLISECOND, 0, 1)),
         _ => {}
     }
-    Ok(Case::new(fate, simulation, move |report| {
-        let failed_count = f64::from(fate != "stalled");
-        let mut figures = list_latency_figures(report);
-        figures[2].max = Some(50.0);
-        figures.extend([
-            Figure::from_count("failed", report.common.measurements.messages.failed)
-                .require_min(failed_count)
-                .require_max(failed_count),
-            Figure::from_count("firewall drops", report.common.firewall.dropped_packets)
-                .require_min(1.0),
-        ]);
-        figures
-    }))
+    Ok(Case::new(
+        format!("queue-{queue_length}-{fate}-{flow_count}-flow"),
+        simulation,
+        move |report| {
+            let failed_count = f64::from(fate != "stalled");
+            let mut figures = list_latency_figures(report);
+            // No protocol can pass a hole in a firewall that delivers one flow in order.
+            figures[2].max = (queue_length == 0 || flow_count == 2).then_some(50.0);
+            figures.extend([
+                Figure::from_count("failed", report.common.measurements.messages.failed)
+                    .require_min(failed_count)
+                    .require_max(failed_count),
+                Figure::from_count("firewall drops", report.common.firewall.dropped_packets)
+                    .require_min(1.0),
+            ]);
+            figures
+        },
+    ))
 }
 
 /// A firewall that holds `queue_length` segments after a hole. The holes come from 0.1% loss, or
-/// from short packets that overtake long ones. A second endpoint on each host stands for a second
-/// flow that carries the long messages.
+/// from short packets that overtake long ones.
 fn create_in_order_case(
     options: &ScenarioOptions,
     queue_length: usize,
@@ -82,20 +121,9 @@ fn create_in_order_case(
         _ => network.switch.kind = SwitchKind::Priority,
     }
     let duration_ns = options.choose_scale(10, 200) * MILLISECOND;
-    let short_rows = (0..duration_ns)
-        .step_by(2000)
-        .map(|time_ns| create_row(time_ns, 0, flow_count, 600));
-    let long_rows = (0..duration_ns).step_by(2_500_000).map(|time_ns| {
-        create_row(
-            time_ns,
-            flow_count - 1,
-            2 * flow_count - 1,
-            MAX_MESSAGE_BYTES,
-        )
-    });
-    let mut options = options.clone();
-    options.sim.endpoints_per_host = flow_count;
-    let simulation = options.create_replay(network, 2, short_rows.chain(long_rows).collect())?;
+    let [short_times, long_times] =
+        [2000, 2_500_000].map(|gap_ns| (0..duration_ns).step_by(gap_ns));
+    let simulation = create_simulation(options, network, flow_count, short_times, long_times)?;
     Ok(Case::new(
         format!("queue-{queue_length}-{cause}-{flow_count}-flow"),
         simulation,
