@@ -1,6 +1,7 @@
 //! `tframe pipe`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -21,7 +22,8 @@ fn get_failure(event: &Value) -> (&str, &str) {
 /// Returns once `receiver` has dequeued a message whose line it cannot finish.
 fn block_output(sender: &mut Pipe, receiver: &mut Pipe) {
     sender.send_message(0, &receiver.address, BLOCKING_MESSAGE);
-    receiver.wait_for_partial_message();
+    // No peer event is this long.
+    receiver.wait_for_output(1024);
 }
 
 #[test]
@@ -171,17 +173,31 @@ fn message_behind_blocked_output_is_not_delivered_after_its_sender_restarts() {
     block_output(&mut blocker, &mut receiver);
     let start_sender = || Pipe::spawn(create_command("pipe --bind 127.0.0.1:7000"));
     let mut sender = start_sender();
-    sender.send_message(1, &receiver.address, b"old");
-    assert_eq!(sender.read_line().unwrap()["change"], "connected");
-    std::thread::sleep(std::time::Duration::from_millis(100));
+    let old_data = encode_data(&[1; 1000]);
+    let line = json!({"id": 1, "to": receiver.address, "data": old_data}).to_string();
+    sender.write_line(vec![line; 500].join("\n"));
+    // The messages collect in the engine, so that output next blocks in the middle of a batch.
+    std::thread::sleep(Duration::from_millis(200));
+    for _ in 0..10 {
+        receiver.expect_event("received");
+    }
+    receiver.wait_for_output(32 << 10);
     drop(sender);
     let mut sender = start_sender();
+    let written_bytes = receiver.wait_for_output(0);
     sender.send_message(1, &receiver.address, b"new");
-    receiver.expect_event("received");
-    assert_eq!(
-        receiver.expect_event("received")["data"],
-        encode_data(b"new")
-    );
+    let mut line_start = 0;
+    loop {
+        let event = receiver.expect_event("received");
+        if event["data"] != old_data {
+            break;
+        }
+        assert!(
+            line_start < written_bytes,
+            "a line began after the successor was ready"
+        );
+        line_start += event.to_string().len() + 1;
+    }
     assert_eq!(receiver.finish().0, [Value::Null; 0]);
 }
 

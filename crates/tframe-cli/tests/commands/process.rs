@@ -117,11 +117,19 @@ impl Pipe {
             .then(|| serde_json::from_str(&line).unwrap())
     }
 
-    /// Waits until more output is pending than any peer event takes, without reading it.
-    pub fn wait_for_partial_message(&self) {
+    /// Waits until `min_bytes` of output are unread, and returns how many are.
+    pub fn wait_for_output(&self, min_bytes: usize) -> usize {
         let deadline = Instant::now() + Duration::from_secs(EVENT_TIMEOUT.tv_sec as u64);
-        while rustix::io::ioctl_fionread(self.output.get_ref()).unwrap() < 1024 {
-            assert!(Instant::now() < deadline, "no message arrived");
+        loop {
+            let unread_bytes = self.output.buffer().len()
+                + rustix::io::ioctl_fionread(self.output.get_ref()).unwrap() as usize;
+            if unread_bytes >= min_bytes {
+                return unread_bytes;
+            }
+            assert!(
+                Instant::now() < deadline,
+                "only {unread_bytes} bytes of output"
+            );
             std::thread::sleep(Duration::from_millis(5));
         }
     }
