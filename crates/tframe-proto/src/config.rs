@@ -114,9 +114,11 @@ pub enum CongestionControl {
     /// A link budget, and per-message windows that shrink when granted bytes arrive late.
     #[default]
     DelayWindow,
-    /// The link budget alone.
+    /// The link budget alone. It improves the median slowdown of long messages by about 6%, and is
+    /// off because short p99 rises by 60%. For comparisons only (`journal/congestion-control.md`).
     GrantsOnly,
-    /// Homa's default parameters: 400 KB of grants, 40 KB unscheduled, 64 KB bursts.
+    /// Homa's default parameters: 400 KB of grants, 40 KB unscheduled, 64 KB bursts. It saves a few
+    /// packets, and is off because it needs switch priorities. For comparisons only (same entry).
     Homa,
 }
 

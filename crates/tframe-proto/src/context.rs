@@ -8,6 +8,7 @@ use crate::group::{Group, Mail};
 use crate::link::LinkMember;
 use crate::parameters::Parameters;
 use crate::path::Wire;
+use crate::peer::AmbientDelay;
 use crate::queues::{Queues, Ticket};
 use crate::stats::LatencyRecorder;
 use crate::wire::record::AckPolicy;
@@ -43,6 +44,12 @@ pub struct Context {
     pub short_message_at: Option<Nanos>,
     /// When the first dial of each of the last few new peers got no answer, oldest first.
     unanswered_at: [Option<Nanos>; FULL_TABLE_PEER_COUNT],
+    /// How late the driver runs the engine after a deadline, on average.
+    pub lateness_ns: Nanos,
+    /// Delay that affects most peers.
+    pub ambient_delay: AmbientDelay<16>,
+    /// Whether this transport's traffic fills the incoming link.
+    pub is_link_saturated: bool,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
     burst_buffer: Vec<u8>,
@@ -66,6 +73,9 @@ impl Context {
             held_count: 0,
             short_message_at: None,
             unanswered_at: Default::default(),
+            lateness_ns: 0,
+            ambient_delay: AmbientDelay::default(),
+            is_link_saturated: false,
             is_forced_tcp: false,
             shutdown_deadline: None,
             burst_buffer: Vec::new(),

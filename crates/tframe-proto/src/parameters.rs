@@ -11,7 +11,7 @@ pub struct Parameters {
     pub bytes_per_ns: f64,
     /// Wire time of one burst; the unit of the other times.
     pub burst_ns: Nanos,
-    /// Long bytes per packet while short messages compete, and the smallest grant.
+    /// Long bytes per packet while short messages compete.
     pub burst_bytes: usize,
     /// Long bytes per packet while no short message competes.
     pub bulk_burst_bytes: usize,
@@ -19,40 +19,34 @@ pub struct Parameters {
     pub long_backlog_ns: Nanos,
     /// NIC backlog above which short messages wait, and so share segments.
     pub short_backlog_ns: Nanos,
-    /// Granted data that has waited this long gets one burst, whatever its priority.
+    /// A peer that has had no long data for this long gets one burst, whatever its priority.
     pub fair_share_ns: Nanos,
     /// Long messages up to this length are sent without a grant.
     pub unscheduled_bytes: usize,
-    /// What a peer may have outstanding beyond its arrival rate times its target round trip.
+    /// What a peer may have outstanding beyond its delivery rate times its target round trip.
     pub window_slack_bytes: usize,
     /// The same for the whole link.
     pub budget_slack_bytes: usize,
     /// Queueing delay that the target round trip allows.
     pub target_delay_ns: Nanos,
-    /// Share of the link rate that a peer's window starts from.
-    pub initial_share: f64,
-    /// Share of the link's unused rate that is added to the budget.
-    pub spare_share: f64,
+    /// Delay that grants themselves cause on a busy network.
+    pub ambient_threshold_ns: Nanos,
     /// Priority that a waiting long message gains, in bytes per microsecond.
     pub aging_bytes_per_us: u64,
     /// How long an acknowledgment or receipt waits for a prompt reply.
     pub prompt_delay_ns: Nanos,
-    /// Long enough for a 200-to-1 incast of full segments to drain without retransmission.
+    /// Long enough for a 1,000-to-1 incast of full segments to drain without retransmission.
     pub min_retransmission_ns: Nanos,
-}
-
-fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
 impl Parameters {
     pub fn new(config: &Config) -> Self {
-        let mut parameters = match config.link.get_rate() {
-            Some(bits_per_second) => {
+        let mut parameters = config
+            .link
+            .get_rate()
+            .map_or(Self::UNPACED, |bits_per_second| {
                 Self::derive_from_rate(bits_per_second as f64 / 8e9, config.tuning.burst_ns)
-            }
-            None => Self::UNPACED,
-        };
+            });
         if config.tuning.congestion_control == CongestionControl::Homa {
             parameters.burst_bytes = 64_000;
             parameters.bulk_burst_bytes = 64_000;
@@ -74,36 +68,33 @@ impl Parameters {
         window_slack_bytes: 128 << 10,
         budget_slack_bytes: 256 << 10,
         target_delay_ns: 200 * MICROSECOND,
-        initial_share: 0.0,
-        spare_share: 0.0,
+        ambient_threshold_ns: 200 * MICROSECOND,
         aging_bytes_per_us: 10,
         prompt_delay_ns: 100 * MICROSECOND,
         min_retransmission_ns: 4 * MILLISECOND,
     };
 
     fn derive_from_rate(bytes_per_ns: f64, burst_ns: Nanos) -> Self {
-        let burst_bytes = ((bytes_per_ns * burst_ns as f64 * tune("BURST", 1.0)) as usize)
-            .clamp(tune("MINBURST", MIN_BURST_BYTES as f64) as usize, 65_535);
+        let burst_bytes =
+            ((bytes_per_ns * burst_ns as f64) as usize).clamp(MIN_BURST_BYTES, 65_535);
         let burst_ns = (burst_bytes as f64 / bytes_per_ns) as Nanos;
-        let scale_time = |factor: f64| (burst_ns as f64 * factor) as Nanos;
-        let scale_bytes = |factor: f64| (burst_bytes as f64 * factor) as usize;
         Self {
             bytes_per_ns,
             burst_ns,
             burst_bytes,
             bulk_burst_bytes: 4 * burst_bytes,
-            long_backlog_ns: scale_time(tune("BACKLOG", 0.5)),
-            short_backlog_ns: scale_time(16.0),
-            fair_share_ns: scale_time(tune("FAIR", 10.0)),
-            unscheduled_bytes: tune("UNSCHED", 4096.0) as usize,
-            window_slack_bytes: scale_bytes(tune("ALPHA", 1.5)),
-            budget_slack_bytes: scale_bytes(tune("BETA", 2.5)),
-            target_delay_ns: scale_time(tune("DELAY", 1.0)),
-            initial_share: tune("INITIAL", 0.25),
-            spare_share: tune("SPARE", 0.5),
-            aging_bytes_per_us: (bytes_per_ns * tune("AGING", 10.0)).ceil() as u64,
-            prompt_delay_ns: scale_time(12.0).min(200 * MICROSECOND),
-            min_retransmission_ns: scale_time(400.0).clamp(800 * MICROSECOND, 10 * MILLISECOND),
+            long_backlog_ns: burst_ns / 2,
+            short_backlog_ns: 16 * burst_ns,
+            fair_share_ns: 40 * burst_ns,
+            unscheduled_bytes: 4096,
+            window_slack_bytes: burst_bytes * 3 / 2,
+            budget_slack_bytes: burst_bytes * 5 / 2,
+            target_delay_ns: burst_ns,
+            ambient_threshold_ns: 4 * burst_ns,
+            // 1% of the link rate.
+            aging_bytes_per_us: (bytes_per_ns * 10.0).ceil() as u64,
+            prompt_delay_ns: (12 * burst_ns).min(200 * MICROSECOND),
+            min_retransmission_ns: (400 * burst_ns).clamp(800 * MICROSECOND, 10 * MILLISECOND),
         }
     }
 

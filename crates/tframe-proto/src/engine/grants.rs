@@ -1,14 +1,31 @@
 //! Sharing the link's grant budget among peers, shortest message first.
 //!
-//! The budget is what arrived during the last round trip, plus a constant slack, plus part of what
+//! The budget is what arrived during the last round trip, plus a constant slack, plus half of what
 //! the link could have carried and did not. A saturated link then queues about the slack.
 
 use super::Engine;
-use crate::peer::DecayingSum;
+
 use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// How often peers that wait for reassembly memory are tried again.
 const MEMORY_RETRY_NS: Nanos = MILLISECOND;
+
+/// A sum whose terms decay, so that it settles at the input rate times the time constant.
+#[derive(Default)]
+struct DecayingSum {
+    value: f64,
+    updated_at: Nanos,
+}
+
+impl DecayingSum {
+    /// Adds what arrived since the last update, and returns the sum.
+    fn add_amount(&mut self, now: Nanos, amount: f64, time_constant: Nanos) -> f64 {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        self.value =
+            (self.value + amount) * time_constant as f64 / (time_constant + elapsed) as f64;
+        self.value
+    }
+}
 
 pub(super) struct GrantScheduler {
     /// Peers with bytes to grant, sorted by priority.
@@ -20,6 +37,7 @@ pub(super) struct GrantScheduler {
     byte_delay: DecayingSum,
     /// The target round trip of the peer that was granted last.
     time_constant_ns: Nanos,
+
     pub deadline: Nanos,
 }
 
@@ -32,6 +50,7 @@ impl Default for GrantScheduler {
             wire_bytes: DecayingSum::default(),
             byte_delay: DecayingSum::default(),
             time_constant_ns: 1,
+
             deadline: Nanos::MAX,
         }
     }
@@ -104,10 +123,17 @@ impl Engine {
             else {
                 return false;
             };
-            let is_counted = window.outstanding_bytes > 0 && now < window.get_stale_time();
+            // On a saturated link, late bytes may be in its queue.
+            let is_late = now >= window.get_stale_time();
+            let is_counted =
+                window.outstanding_bytes > 0 && (!is_late || self.context.is_link_saturated);
             if is_counted {
                 total += window.outstanding_bytes;
-                self.grants.deadline = self.grants.deadline.min(window.get_stale_time());
+                self.grants.deadline = self.grants.deadline.min(if is_late {
+                    now + window.get_target_rtt()
+                } else {
+                    window.get_stale_time()
+                });
             }
             is_counted
         });
@@ -129,12 +155,13 @@ impl Engine {
         let link_bytes = parameters.bytes_per_ns * time_constant as f64;
         let unused_bytes =
             (link_bytes - grants.wire_bytes.add_amount(now, wire_bytes, time_constant)).max(0.0);
+        context.is_link_saturated = unused_bytes < link_bytes / 8.0;
         let slack =
             parameters.budget_slack_bytes * context.get_burst_bytes(now) / parameters.burst_bytes;
         match context.config.tuning.congestion_control {
             CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
             CongestionControl::Homa => 400_000,
-            _ => (in_transit + parameters.spare_share * unused_bytes) as usize + slack,
+            _ => (in_transit + unused_bytes / 2.0) as usize + slack,
         }
     }
 
@@ -143,11 +170,12 @@ impl Engine {
             self.update_grant_lists(index);
         }
         self.grants.deadline = Nanos::MAX;
-        let mut outstanding_bytes = self.sum_outstanding_bytes(now);
+
         let others = self.context.link.read_other_grants(now);
         let budget = self
             .compute_budget(now)
             .saturating_sub(others.outstanding_bytes as usize);
+        let mut outstanding_bytes = self.sum_outstanding_bytes(now);
         let mut blocked_priority = u64::MAX;
         let mut position = 0;
         while let Some(&(priority, index)) = self.grants.waiting.get(position) {
@@ -161,7 +189,19 @@ impl Engine {
                 .get_mut(index)
                 .and_then(|peer| peer.issue_grant(now, room, &mut self.context))
             {
-                None => position += 1,
+                None => {
+                    let reassembly = self
+                        .peers
+                        .get_mut(index)
+                        .and_then(|peer| peer.reassembly.as_ref());
+                    if let Some(resume_at) = reassembly
+                        .map(|reassembly| reassembly.window.resume_at)
+                        .filter(|&time| time > now)
+                    {
+                        self.grants.deadline = self.grants.deadline.min(resume_at);
+                    }
+                    position += 1;
+                }
                 Some(0) => {
                     blocked_priority = priority;
                     break;

@@ -4,32 +4,34 @@
 use super::Engine;
 use crate::{Nanos, Output};
 
-/// Long bursts per `transmit` call on an unpaced link, so that input is not kept waiting.
-const MAX_BURSTS_PER_CALL: usize = 4;
-
-struct Sender {
-    index: u32,
-    /// When the peer last sent long data, or began to wait.
-    served_at: Nanos,
-}
+/// Long bytes per `transmit` call, so that input is not kept waiting.
+const MAX_LONG_BYTES_PER_CALL: usize = 192 << 10;
+/// A longer delay is a pause of the process, which says nothing about the next one.
+const MAX_LATENESS_NS: Nanos = 100 * crate::MICROSECOND;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     /// Peers that may have long data to send.
-    senders: Vec<Sender>,
+    senders: Vec<u32>,
     short_resume_at: Nanos,
     long_resume_at: Nanos,
+    /// The deadline after the last `transmit`, if it was in the future.
+    due_at: Option<Nanos>,
 }
 
 impl Scheduler {
     pub fn remove_sender(&mut self, index: u32) {
-        self.senders.retain(|sender| sender.index != index);
+        self.senders.retain(|&sender| sender != index);
     }
 }
 
 impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
+        if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
+            let context = &mut self.context;
+            context.lateness_ns = (15 * context.lateness_ns + lateness.min(MAX_LATENESS_NS)) / 16;
+        }
         self.context.link.begin_transmit(now);
         self.scheduler.short_resume_at = 0;
         while output.has_capacity()
@@ -49,6 +51,12 @@ impl Engine {
         }
         self.context.link.end_transmit(now);
         self.context.group.flush_mail();
+        self.scheduler.due_at = Some(
+            self.peer_timers
+                .get_next_deadline()
+                .min(self.get_transmit_deadline()),
+        )
+        .filter(|&time| time > now);
     }
 
     #[inline]
@@ -56,7 +64,7 @@ impl Engine {
         let context = &mut self.context;
         while let Some(&index) = context.ready_peers.front() {
             // Waiting for a quarter of the backlog to drain lets the next call send a batch.
-            let backlog_ns = context.parameters.short_backlog_ns;
+            let backlog_ns = context.parameters.short_backlog_ns + 4 * context.lateness_ns;
             if context.link.get_idle_time() > now + backlog_ns {
                 self.scheduler.short_resume_at = context.link.get_idle_time() - backlog_ns * 3 / 4;
                 return;
@@ -78,10 +86,7 @@ impl Engine {
             self.peer_timers.arm(index, peer.get_deadline());
             if !peer.is_sending && peer.find_long_data().is_some() {
                 peer.is_sending = true;
-                self.scheduler.senders.push(Sender {
-                    index,
-                    served_at: now,
-                });
+                self.scheduler.senders.push(index);
             }
         }
     }
@@ -89,20 +94,20 @@ impl Engine {
     fn transmit_long(&mut self, now: Nanos, output: &mut impl Output) {
         let (context, senders) = (&mut self.context, &mut self.scheduler.senders);
         self.scheduler.long_resume_at = 0;
-        for _ in 0..MAX_BURSTS_PER_CALL {
+        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(context.get_burst_bytes(now)) {
             let mut best = None;
             let mut position = 0;
-            senders.retain(|sender| {
-                let Some(peer) = self.peers.get_mut(sender.index) else {
+            senders.retain(|&index| {
+                let Some(peer) = self.peers.get_mut(index) else {
                     return false;
                 };
                 let long_data = peer.find_long_data();
                 peer.is_sending = long_data.is_some();
                 if let Some((priority, remaining_bytes)) = long_data {
                     // A receiver learns that this sender is busy only from bytes that arrive late.
-                    let is_overdue = now >= sender.served_at + context.parameters.fair_share_ns;
+                    let is_overdue = now >= peer.served_at + context.parameters.fair_share_ns;
                     let candidate = if is_overdue {
-                        (false, sender.served_at, 0, position)
+                        (false, peer.served_at, 0, position)
                     } else {
                         (true, priority, remaining_bytes, position)
                     };
@@ -119,8 +124,9 @@ impl Engine {
             // The engines of a link compete for it. A shorter message tolerates a slightly longer
             // backlog, so its engine sends first.
             let advantage = u64::from(24_u32.saturating_sub((remaining_bytes | 1).ilog2())).min(12);
-            let backlog_ns =
-                context.parameters.long_backlog_ns + context.parameters.burst_ns * advantage / 32;
+            let backlog_ns = context.parameters.long_backlog_ns
+                + 2 * context.lateness_ns
+                + context.parameters.burst_ns * advantage / 32;
             if context.link.get_idle_time() > now + backlog_ns {
                 self.scheduler.long_resume_at = context.link.get_idle_time() - backlog_ns;
                 return;
@@ -129,18 +135,16 @@ impl Engine {
                 self.scheduler.long_resume_at = now + context.parameters.burst_ns;
                 return;
             }
-            let sender = &mut senders[position];
-            sender.served_at = now;
-            let Some(peer) = self.peers.get_mut(sender.index) else {
+            let index = senders[position];
+            let Some(peer) = self.peers.get_mut(index) else {
                 return;
             };
+            peer.served_at = now;
             let sent_bytes = context.counters.bytes_sent;
             peer.transmit_long(now, context, output);
-            self.balancer.add_peer_work(
-                sender.index,
-                (context.counters.bytes_sent - sent_bytes) as usize,
-            );
-            self.peer_timers.arm(sender.index, peer.get_deadline());
+            self.balancer
+                .add_peer_work(index, (context.counters.bytes_sent - sent_bytes) as usize);
+            self.peer_timers.arm(index, peer.get_deadline());
         }
     }
 

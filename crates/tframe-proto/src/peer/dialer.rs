@@ -14,7 +14,7 @@ pub const REDUCED_SEGMENT_SIZES: [usize; 2] = [1200, 536];
 /// initiator can reuse the firewall entry.
 const RESPONDER_DELAY_NS: Nanos = 350 * MILLISECOND;
 /// A flow that ends sooner than this counts against framing.
-const HEALTHY_FLOW_NS: Nanos = 2 * SECOND;
+const HEALTHY_FLOW_NS: Nanos = 700 * MILLISECOND;
 const TAG_PENALTY_NS: Nanos = 60 * SECOND;
 const MIN_PROBE_INTERVAL_NS: Nanos = 100 * MILLISECOND;
 const MAX_PROBE_INTERVAL_NS: Nanos = 2 * SECOND;

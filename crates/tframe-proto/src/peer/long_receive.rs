@@ -209,7 +209,8 @@ impl Reassembly {
         self.reserved_bytes -= message.length;
         context.queues.received.remove_message(message.length);
         if !message.is_unscheduled {
-            self.window.outstanding_bytes -= message.granted_bytes - message.received_bytes;
+            self.window
+                .withdraw_grant(message.granted_bytes - message.received_bytes);
         }
         if message.slot != 0 {
             let is_complete = message.received_bytes == message.length;
@@ -310,8 +311,11 @@ impl Peer {
     ) -> Option<usize> {
         let (path, reassembly) = (self.path.as_mut()?, self.reassembly.as_mut()?);
         let number = reassembly.find_grantable(context)?;
-        let window_room = reassembly.window.update_room(now, path, context);
         let message = reassembly.messages.get_mut(&number)?;
+        let ungranted_bytes = message.length - message.granted_bytes;
+        let allowance = reassembly
+            .window
+            .update_allowance(now, ungranted_bytes, path, context)?;
         let flow = path.get_flow();
         let is_first = message.granted_bytes == 0;
         let is_tagged = if is_first {
@@ -328,9 +332,8 @@ impl Peer {
         } else {
             usize::MAX
         };
-        let ungranted_bytes = message.length - message.granted_bytes;
-        let min_bytes = ((context.get_burst_bytes(now) / unit).max(1) * unit).min(ungranted_bytes);
-        let peer_room = window_room.min(reach - message.granted_bytes);
+        let min_bytes = ((allowance.min_grant_bytes / unit).max(1) * unit).min(ungranted_bytes);
+        let peer_room = allowance.room_bytes.min(reach - message.granted_bytes);
         if peer_room < min_bytes
             && (reassembly.window.outstanding_bytes > 0
                 || reach - message.granted_bytes < min_bytes)

@@ -1,5 +1,6 @@
 //! Everything that an endpoint knows about one peer: its session, its path and its queues.
 
+mod ambient;
 mod dialer;
 mod inbox;
 mod lease;
@@ -12,11 +13,11 @@ mod window;
 
 use std::sync::Arc;
 
+pub use ambient::AmbientDelay;
 pub use dialer::{DialFailure, DialResult, DialState, DialStep, Dialer};
 pub use inbox::HeldMessage;
 pub use outbox::{Submission, hash_address};
 pub use session::{Binding, Verdict};
-pub use window::DecayingSum;
 
 use crate::collections::{RecordId, prefetch_bytes, prefetch_value};
 use crate::context::Context;
@@ -31,6 +32,8 @@ pub struct Peer {
     pub is_ready: bool,
     /// Whether the peer is in the engine's list of senders of long data.
     pub is_sending: bool,
+    /// When long data was last sent to the peer.
+    pub served_at: Nanos,
     pub path: Option<Path>,
     pub identity: Option<Arc<PeerIdentity>>,
     outbox: outbox::Outbox,
@@ -48,6 +51,7 @@ impl Peer {
             id,
             is_ready: false,
             is_sending: false,
+            served_at: 0,
             path: None,
             identity: None,
             outbox: outbox::Outbox::new(),

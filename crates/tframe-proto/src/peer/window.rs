@@ -1,60 +1,135 @@
 //! How many bytes one peer may have granted and not yet delivered.
 //!
-//! The window is what arrived during the last target round trip, plus a constant slack. Whatever
+//! The window is the measured delivery rate times a target round trip, plus a slack. Whatever
 //! limits the peer (its own link, the core or this link) then holds about that slack in a queue.
 
+use std::collections::VecDeque;
+
+use super::AmbientDelay;
 use crate::context::Context;
-use crate::path::{Carrier, Path};
+use crate::path::Path;
 use crate::{CongestionControl, MILLISECOND, Nanos};
 
+/// Weight of a new sample of the delivery rate.
+const SAMPLE_GAIN: f64 = 0.5;
+/// A peer that had nothing to send for this many round trips restarts from this share of the link.
+const IDLE_ROUND_TRIPS: u64 = 64;
+const INITIAL_SHARE: f64 = 0.25;
+/// Below this share of the link, the slack falls with the rate to this power.
+const FULL_SLACK_SHARE: f64 = 0.3;
+const RATE_EXPONENT: f64 = 0.7;
+/// The slack grows with the fourth root of this length over the remaining bytes, up to this factor.
+const REFERENCE_MESSAGE_BYTES: f64 = 1e6;
+const MAX_SIZE_WEIGHT: f64 = 2.0;
 const STREAM_SLACK_BYTES: usize = 1 << 20;
+
+/// One peer's delay counts as ambient only at this multiple of the threshold for all peers.
+const PEER_THRESHOLD_FACTOR: u64 = 8;
+const SAMPLE_INTERVAL_ROUND_TRIPS: u64 = 32;
 
 /// Grants stop counting against the link's budget after this many silent target round trips.
 const STALE_ROUND_TRIPS: u64 = 4;
 
-/// A sum whose terms decay, so that it settles at the input rate times the time constant.
-#[derive(Default)]
-pub struct DecayingSum {
-    value: f64,
-    updated_at: Nanos,
+/// A window below one segment becomes a pause of at most this many round trips between grants.
+const MAX_PAUSE_ROUND_TRIPS: f64 = 16.0;
+
+/// A grant whose last byte has not arrived.
+struct PendingGrant {
+    /// The value of `arrived_bytes` at which it is complete.
+    end: u64,
+    granted_at: Nanos,
+    /// Bytes outstanding just after the grant, all of which arrive before it is complete.
+    outstanding_bytes: usize,
 }
 
-impl DecayingSum {
-    fn get_decay(&self, now: Nanos, time_constant: Nanos) -> f64 {
-        time_constant as f64 / (time_constant + now.saturating_sub(self.updated_at)) as f64
-    }
-
-    /// Adds what arrived since the last update, and returns the sum.
-    pub fn add_amount(&mut self, now: Nanos, amount: f64, time_constant: Nanos) -> f64 {
-        self.value = (self.value + amount) * self.get_decay(now, time_constant);
-        self.updated_at = now;
-        self.value
-    }
+/// What a peer can be granted now.
+pub struct Allowance {
+    pub room_bytes: usize,
+    /// Smaller grants are not worth their packet.
+    pub min_grant_bytes: usize,
 }
 
 #[derive(Default)]
 pub struct GrantWindow {
     pub outstanding_bytes: usize,
-    arrivals: DecayingSum,
+    arrived_bytes: u64,
+    pending: VecDeque<PendingGrant>,
+    /// The delivery rate times the target round trip.
+    transit_bytes: f64,
     /// When bytes last arrived, or were granted with none outstanding.
     active_at: Nanos,
     target_rtt_ns: Nanos,
+    /// From the last complete grant to its last byte.
+    latency_ns: Nanos,
+    base_rtt_ns: Nanos,
+    /// Delay that affects only this peer, and exceeds anything that grants cause.
+    ambient_delay: AmbientDelay<4>,
+    /// Whether the next arrival is the first of a grant with nothing before it.
+    is_sampling: bool,
+    sampled_at: Nanos,
+    /// No grant is issued before this time.
+    pub resume_at: Nanos,
 }
 
 impl GrantWindow {
     pub fn add_arrival(&mut self, now: Nanos, bytes: usize, context: &mut Context) {
         self.outstanding_bytes -= bytes;
-        self.arrivals
-            .add_amount(now, bytes as f64, self.target_rtt_ns);
+        self.arrived_bytes += bytes as u64;
+        if std::mem::take(&mut self.is_sampling) && !context.is_link_saturated {
+            self.sample_ambient_delay(now, context);
+        }
         self.active_at = now;
         context.link.unpublished_byte_delay += bytes as u64 * self.target_rtt_ns / 1024;
+        while let Some(grant) = self
+            .pending
+            .pop_front_if(|grant| grant.end <= self.arrived_bytes)
+        {
+            self.latency_ns = now.saturating_sub(grant.granted_at).max(1);
+            let sample =
+                grant.outstanding_bytes as f64 * self.target_rtt_ns as f64 / self.latency_ns as f64;
+            self.transit_bytes += (sample - self.transit_bytes) * SAMPLE_GAIN;
+            if context.is_link_saturated {
+                self.ambient_delay.decay();
+                context.ambient_delay.decay();
+            }
+        }
+    }
+
+    fn sample_ambient_delay(&mut self, now: Nanos, context: &mut Context) {
+        let latency = now.saturating_sub(self.active_at);
+        let (sample, threshold) = (
+            latency.saturating_sub(self.base_rtt_ns),
+            context.parameters.ambient_threshold_ns,
+        );
+        self.ambient_delay
+            .add_sample(sample, PEER_THRESHOLD_FACTOR * threshold);
+        // A throttled peer yields a sample with every grant, and must not outvote the others.
+        if now >= self.sampled_at + SAMPLE_INTERVAL_ROUND_TRIPS * latency {
+            self.sampled_at = now;
+            context.ambient_delay.add_sample(sample, threshold);
+        }
     }
 
     pub fn add_grant(&mut self, now: Nanos, bytes: usize) {
         if self.outstanding_bytes == 0 {
+            self.is_sampling = true;
             self.active_at = now;
         }
         self.outstanding_bytes += bytes;
+        let outstanding_bytes = self.outstanding_bytes;
+        self.pending.push_back(PendingGrant {
+            end: self.arrived_bytes + outstanding_bytes as u64,
+            granted_at: now,
+            outstanding_bytes,
+        });
+    }
+
+    /// Forgets granted bytes that will not arrive.
+    pub fn withdraw_grant(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.outstanding_bytes -= bytes;
+            self.pending.clear();
+        }
     }
 
     pub fn get_target_rtt(&self) -> Nanos {
@@ -66,42 +141,67 @@ impl GrantWindow {
         self.active_at + STALE_ROUND_TRIPS * self.target_rtt_ns
     }
 
-    /// Returns how many more bytes may be granted.
-    pub fn update_room(&mut self, now: Nanos, path: &Path, context: &Context) -> usize {
+    /// Returns what may be granted to a message with `remaining_bytes`, or `None` during a pause.
+    pub fn update_allowance(
+        &mut self,
+        now: Nanos,
+        remaining_bytes: usize,
+        path: &Path,
+        context: &Context,
+    ) -> Option<Allowance> {
         let parameters = &context.parameters;
+        let burst_bytes = context.get_burst_bytes(now);
         let mut slack =
-            parameters.window_slack_bytes * context.get_burst_bytes(now) / parameters.burst_bytes;
-        self.target_rtt_ns = match &path.carrier {
-            Carrier::Flow(flow) if parameters.is_paced() => {
-                flow.sender.rtt.minimum + parameters.target_delay_ns
+            (parameters.window_slack_bytes * burst_bytes / parameters.burst_bytes) as f64;
+        self.base_rtt_ns = path
+            .get_flow()
+            .map_or(path.get_rtt(), |flow| flow.sender.rtt.minimum);
+        self.target_rtt_ns = match path.get_flow() {
+            Some(_) if parameters.is_paced() => {
+                self.base_rtt_ns
+                    + parameters.target_delay_ns
+                    + self
+                        .ambient_delay
+                        .delay_ns
+                        .max(context.ambient_delay.delay_ns)
             }
-            Carrier::Flow(flow) => 2 * flow.sender.rtt.minimum + parameters.target_delay_ns,
-            Carrier::Stream(stream) => {
-                slack = STREAM_SLACK_BYTES;
-                2 * stream.rtt_ns + MILLISECOND
+            Some(_) => 2 * self.base_rtt_ns + parameters.target_delay_ns,
+            None => {
+                slack = STREAM_SLACK_BYTES as f64;
+                2 * self.base_rtt_ns + MILLISECOND
             }
         };
         let link_bytes = parameters.bytes_per_ns * self.target_rtt_ns as f64;
-        if self.outstanding_bytes == 0 && now > self.active_at + self.target_rtt_ns {
-            // Without a known link rate, the last measured rate is the best estimate.
-            let value = if parameters.is_paced() {
-                parameters.initial_share * link_bytes
-            } else {
-                self.arrivals.value
-            };
-            self.arrivals = DecayingSum {
-                value,
-                updated_at: now,
-            };
+        let paced_flow = path.get_flow().filter(|_| parameters.is_paced());
+        let is_idle = self.outstanding_bytes == 0
+            && now > self.active_at.max(self.resume_at) + IDLE_ROUND_TRIPS * self.target_rtt_ns;
+        if is_idle && paced_flow.is_some() {
+            self.transit_bytes = INITIAL_SHARE * link_bytes;
         }
-        let window = match context.config.tuning.congestion_control {
-            CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
-            CongestionControl::Homa => 200_000,
-            _ => {
-                (self.arrivals.value * self.arrivals.get_decay(now, self.target_rtt_ns)) as usize
-                    + slack
+        let window = match (context.config.tuning.congestion_control, paced_flow) {
+            (CongestionControl::GrantsOnly, Some(_)) => link_bytes + slack,
+            (CongestionControl::Homa, _) => 200_000.0,
+            (_, Some(flow)) => {
+                // A low rate means that many peers share the bottleneck, so each queues less there.
+                // A shorter message queues more, which gives it a larger share.
+                slack *= (self.transit_bytes / (FULL_SLACK_SHARE * link_bytes))
+                    .min(1.0)
+                    .powf(RATE_EXPONENT);
+                slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
+                    .sqrt()
+                    .sqrt()
+                    .min(MAX_SIZE_WEIGHT);
+                let window = self.transit_bytes + slack;
+                let pause = (flow.receive_segment_size as f64 / window - 1.0)
+                    .clamp(0.0, MAX_PAUSE_ROUND_TRIPS);
+                self.resume_at = self.active_at + (pause * self.latency_ns as f64) as Nanos;
+                window
             }
+            (_, None) => self.transit_bytes + slack,
         };
-        window.saturating_sub(self.outstanding_bytes)
+        (now >= self.resume_at).then(|| Allowance {
+            room_bytes: (window as usize).saturating_sub(self.outstanding_bytes),
+            min_grant_bytes: burst_bytes.min((slack * 2.0 / 3.0) as usize),
+        })
     }
 }
