@@ -34,6 +34,7 @@ struct Attachments {
 pub(crate) struct PacketDevice {
     receiver: Receiver,
     backlog: Backlog,
+    sent_packet_count: usize,
     sender: Sender,
     xdp: XdpPath,
     routes: RouteCache,
@@ -78,6 +79,11 @@ impl PacketDevice {
     /// socket has none, and is flushed first.
     #[inline]
     pub(crate) fn send_packet(&mut self, packet: Packet<'_>) {
+        // Replies arrive while the engine is still transmitting to its other peers.
+        self.sent_packet_count += 1;
+        if self.sent_packet_count.is_multiple_of(BATCH_PACKETS) {
+            self.relieve_rings();
+        }
         let Some(next_hop) = self.routes.find_next_hop(&packet) else {
             self.flush();
             self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));

@@ -74,6 +74,7 @@ pub(crate) fn open_group(
             Ok(PacketDevice {
                 receiver,
                 backlog: Backlog::default(),
+                sent_packet_count: 0,
                 sender: Sender::open()?,
                 xdp,
                 routes,

@@ -315,6 +315,21 @@ fn holds_more_than_the_ring_while_the_engine_is_behind() {
 }
 
 #[test]
+fn holds_what_arrives_during_a_long_transmission() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let mut host = Host::open("127.0.0.1");
+    let segment = Segment::new(host.address, host.address, 700);
+    (0..5000).for_each(|_| segment.send(&mut host.device, None));
+    let mut received_count = 0;
+    while received_count < 5000 {
+        received_count += receive_segments(&mut host.device).len();
+    }
+    assert_eq!(host.device.get_counters().receive_drops, 0);
+}
+
+#[test]
 fn reports_no_capacity_while_the_interface_queue_is_full() {
     if !lab::isolate_test() {
         return;
