@@ -80,15 +80,29 @@ impl Core {
         !self.receive_queue.is_empty()
     }
 
-    /// Gives one batch of packets to the engine, and shows each to `observe` first.
-    pub fn receive_packets(&mut self, scratch: &mut Scratch, mut observe: impl FnMut(&Delivery)) {
+    /// Gives one batch of packets to the engine, and shows each to `observe` first. `charge_owner`
+    /// gets the cost to its flow's engine of each packet that is forwarded.
+    pub fn receive_packets(
+        &mut self,
+        scratch: &mut Scratch,
+        mut observe: impl FnMut(&Delivery),
+        mut charge_owner: impl FnMut(&Header, Nanos),
+    ) {
         let batch_size = self.receive_queue.len().min(BATCH_SIZE);
         let buffer = &mut scratch.packet_buffer;
         let mut handle_burst = |burst: &Burst<bytes::Bytes>| {
             buffer.clear();
             burst.append_to(buffer, Checksum::Offloaded);
-            self.now += self.costs.receive_packet_ns + self.costs.get_byte_cost(burst.payload_len);
+            let byte_ns = self.costs.get_byte_cost(burst.payload_len);
+            let forwarded_count = self.engine.get_counters().packets_forwarded;
+            self.now += self.costs.forward_packet_ns + byte_ns / 2;
             self.engine.handle_packet(self.now, buffer, true);
+            if self.engine.get_counters().packets_forwarded == forwarded_count {
+                self.now +=
+                    self.costs.receive_packet_ns - self.costs.forward_packet_ns + byte_ns / 2;
+            } else {
+                charge_owner(&burst.header, self.costs.forwarded_packet_ns + byte_ns);
+            }
         };
         for delivery in self.receive_queue.drain(..batch_size) {
             observe(&delivery);

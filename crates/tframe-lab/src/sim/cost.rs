@@ -28,6 +28,10 @@ pub struct CostTable {
     pub transmit_packet_ns: u64,
     /// Receiving a packet.
     pub receive_packet_ns: u64,
+    /// Receiving a packet and passing it to another engine, which pays `forwarded_packet_ns`.
+    pub forward_packet_ns: u64,
+    /// Processing a packet from another engine.
+    pub forwarded_packet_ns: u64,
     /// Accepting a send or delivering a message.
     pub message_ns: u64,
     /// Sending or receiving 1,000 payload bytes.
@@ -46,6 +50,8 @@ impl CostTable {
             poll_ns: 20,
             transmit_packet_ns: 60,
             receive_packet_ns: 60,
+            forward_packet_ns: 40,
+            forwarded_packet_ns: 40,
             message_ns: 40,
             kilobyte_ns: 50,
             stream_call_ns: 3000,
@@ -56,12 +62,14 @@ impl CostTable {
             Device::Packet => Self {
                 transmit_packet_ns: 3500,
                 receive_packet_ns: 250,
+                forward_packet_ns: 230,
                 kilobyte_ns: 150,
                 ..ring
             },
             Device::Xdp => Self {
                 transmit_packet_ns: 2200,
                 receive_packet_ns: 250,
+                forward_packet_ns: 230,
                 kilobyte_ns: 150,
                 ..ring
             },
@@ -70,6 +78,8 @@ impl CostTable {
                 poll_ns: 0,
                 transmit_packet_ns: 0,
                 receive_packet_ns: 0,
+                forward_packet_ns: 0,
+                forwarded_packet_ns: 0,
                 message_ns: 0,
                 kilobyte_ns: 0,
                 stream_call_ns: 0,

@@ -130,6 +130,8 @@ pub(super) struct Endpoint<P> {
     wake_times: [Nanos; MAX_ENGINES],
     /// The first of the program's, the kernel's and the controls' times.
     timer: Nanos,
+    /// The cost of the packets that wait in each engine's mailbox.
+    forwarded_ns: [Nanos; MAX_ENGINES],
     is_paused: bool,
     /// Empty while the process is down.
     pub cores: Vec<Core>,
@@ -138,7 +140,7 @@ pub(super) struct Endpoint<P> {
     setup: EndpointSetup,
     kernel: Kernel,
     woken: Arc<AtomicU32>,
-    steering: FxHashMap<(SocketAddr, u16), usize>,
+    flow_owners: FxHashMap<(SocketAddr, u16), usize>,
     controls: VecDeque<(Nanos, Control)>,
     ports: PortAllocator,
 }
@@ -157,13 +159,14 @@ impl<P: Program> Endpoint<P> {
         Self {
             wake_times: [Nanos::MAX; MAX_ENGINES],
             timer: 0,
+            forwarded_ns: [0; MAX_ENGINES],
             is_paused: false,
             cores: Vec::new(),
             program,
             totals: EndpointTotals::default(),
             kernel: Kernel::new(get_ipv4(address), setup.config.mtu, rng.u64(..)),
             woken: Arc::default(),
-            steering: FxHashMap::default(),
+            flow_owners: FxHashMap::default(),
             controls: controls.into(),
             ports: PortAllocator {
                 rng,
@@ -222,7 +225,11 @@ impl<P: Program> Endpoint<P> {
         if find_option(header, TIMESTAMP).is_some() || !self.kernel.is_bound(local_port) {
             return;
         }
-        let steered = self.steering.get(&(header.source.into(), local_port));
+        let flow = self
+            .setup
+            .can_steer
+            .then_some((header.source.into(), local_port));
+        let steered = flow.and_then(|flow| self.flow_owners.get(&flow));
         let index = steered
             .copied()
             .unwrap_or(delivery.queue % self.cores.len());
@@ -261,7 +268,7 @@ impl<P: Program> Endpoint<P> {
             Control::Kill | Control::PowerOff => {
                 self.totals.counters = self.get_counters();
                 self.cores.clear();
-                self.steering.clear();
+                self.flow_owners.clear();
                 self.kernel.close_all(now, control == Control::Kill, nic);
             }
             Control::Pause | Control::Resume => {}
@@ -291,15 +298,26 @@ impl<P: Program> Endpoint<P> {
         let is_measured = self.setup.measured.contains(&start);
         let core = &mut self.cores[index];
         core.pass_start = start;
-        core.now = start + core.costs.poll_ns;
+        core.now = start + core.costs.poll_ns + std::mem::take(&mut self.forwarded_ns[index]);
         let mut has_worked = core.has_packets();
         if has_worked {
             let queueing = &mut self.totals.queueing;
-            core.receive_packets(nic.scratch, |delivery| {
-                if is_measured {
-                    queueing.record_arrival(start, delivery);
-                }
-            });
+            core.receive_packets(
+                nic.scratch,
+                |delivery| {
+                    if is_measured {
+                        queueing.record_arrival(start, delivery);
+                    }
+                },
+                |header, cost_ns| {
+                    if let Some(&owner) = self
+                        .flow_owners
+                        .get(&(header.source.into(), header.destination.port()))
+                    {
+                        self.forwarded_ns[owner] += cost_ns;
+                    }
+                },
+            );
         }
         while let Some(event) = self.kernel.poll_event(self.cores[index].now, index, nic) {
             self.handle_stream_event(index, event, nic);
@@ -384,13 +402,12 @@ impl<P: Program> Endpoint<P> {
                     remote,
                     local_port,
                     engine,
-                } if self.setup.can_steer => {
+                } => {
                     match engine {
-                        Some(engine) => self.steering.insert((remote, local_port), engine),
-                        None => self.steering.remove(&(remote, local_port)),
+                        Some(engine) => self.flow_owners.insert((remote, local_port), engine),
+                        None => self.flow_owners.remove(&(remote, local_port)),
                     };
                 }
-                Action::Steer { .. } => {}
             }
         }
     }

@@ -1,7 +1,7 @@
 //! A small model of a kernel TCP connection, whose packets cross the simulated network.
 //!
 //! It has the handshake, the close, flow control, delayed acknowledgments, a loss probe, Linux's
-//! timeouts, and NewReno whose window stops growing when the delay does. It has no SACK or
+//! timeouts, and NewReno with a bounded window. It has no SACK or
 //! TIME-WAIT. It carries fallback sessions, and is not a baseline for kernel TCP's speed.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,8 +31,8 @@ const PROBE_TIMEOUT_NS: Nanos = 4 * MILLISECOND;
 const ACK_DELAY_NS: Nanos = MILLISECOND / 2;
 /// Unacknowledged bytes that are acknowledged at once, as one coalesced packet would be.
 const ACK_BYTES: u64 = 8 << 10;
-/// The congestion window does not grow above this much queueing delay.
-const MAX_QUEUEING_NS: Nanos = MILLISECOND;
+/// Stands in for the limits that keep a connection from filling the NIC's queue.
+const MAX_CONGESTION_WINDOW: u64 = 256 << 10;
 const MIN_TIMEOUT_NS: Nanos = 200 * MILLISECOND;
 const MAX_TIMEOUT_COUNT: u32 = 9;
 
@@ -74,7 +74,6 @@ pub(super) struct Connection {
     /// The position whose round trip is being timed, and when it was sent.
     timed: Option<(u64, Nanos)>,
     rtt_ns: Nanos,
-    min_rtt_ns: Nanos,
     /// Position of our FIN.
     fin: Option<u64>,
 
@@ -116,7 +115,7 @@ impl Connection {
             recovery_end: 0,
             timed: None,
             rtt_ns: 0,
-            min_rtt_ns: Nanos::MAX,
+
             fin: None,
             peer_initial_sequence: 0,
             received: 1,
@@ -425,13 +424,10 @@ impl Connection {
         self.timer = Nanos::MAX;
         if let Some((_, sent_at)) = self.timed.take_if(|timed| timed.0 <= ack) {
             self.rtt_ns = now.saturating_sub(sent_at);
-            self.min_rtt_ns = self.min_rtt_ns.min(self.rtt_ns);
         }
         if ack < self.recovery_end {
             self.send_data(now, ack, self.sent, nic);
-        } else if self.sent - ack + advance >= self.congestion_window / 2
-            && self.rtt_ns.saturating_sub(self.min_rtt_ns) < MAX_QUEUEING_NS
-        {
+        } else if self.congestion_window < MAX_CONGESTION_WINDOW {
             self.congestion_window += if self.congestion_window < self.slow_start_threshold {
                 advance
             } else {

@@ -8,24 +8,18 @@ use super::{Case, Figure, ScenarioOptions, create_row};
 use crate::sim::MILLISECOND;
 use crate::workload::TraceRow;
 
-const DURATION_NS: u64 = 400 * MILLISECOND;
-
 pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
     use RssFields::{Addresses, AddressesAndPorts};
     use RssKey::{Microsoft, Symmetric};
     let peer_count: u32 = options.choose_scale(100, 1000);
+    let duration_ns = options.choose_scale(40, 200) * MILLISECOND;
     let cases = [
         ("microsoft-key", Microsoft, AddressesAndPorts, false, false),
         ("symmetric-key", Symmetric, AddressesAndPorts, false, false),
         ("addresses-only", Microsoft, Addresses, false, false),
         ("one-nat-address", Microsoft, AddressesAndPorts, true, false),
-        (
-            "one-nat-address-addresses-only",
-            Microsoft,
-            Addresses,
-            true,
-            false,
-        ),
+        ("one-queue-forwarded", Microsoft, Addresses, true, false),
+        ("one-queue-steered", Microsoft, Addresses, true, false),
         ("skewed-peers", Microsoft, AddressesAndPorts, false, true),
     ];
     let create_case = |(name, key, fields, is_behind_nat, is_skewed): (&str, _, _, bool, bool)| {
@@ -39,8 +33,8 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
         };
         (network.nic.rss_key, network.nic.rss_fields) = (key, fields);
         let mut rng = Rng::with_seed(options.seed);
-        let gap_ns = options.choose_scale(4000, if is_skewed { 300 } else { 500 });
-        let rows = (0..DURATION_NS).step_by(gap_ns).map(|time_ns| {
+        let gap_ns = options.choose_scale(1000, if is_skewed { 300 } else { 500 });
+        let rows = (0..duration_ns).step_by(gap_ns).map(|time_ns| {
             let peer = match is_skewed {
                 true => f64::from(peer_count + 1).powf(rng.f64()) as u32 - 1,
                 false => rng.u32(..peer_count),
@@ -52,7 +46,10 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
         });
         let mut simulation = options.create_replay(network, peer_count + 1, rows.collect())?;
         simulation.is_cold = true;
-        simulation.window.start_ns = DURATION_NS / 2;
+        simulation.options.steering |= name == "one-queue-steered";
+        // The core that receives every packet cannot come down to the mean without steering.
+        let is_uneven = is_skewed || name == "one-queue-forwarded";
+        simulation.window.start_ns = duration_ns / 2;
         simulation.observed = peer_count..peer_count + 1;
         Ok(Case::new(name, simulation, move |report| {
             let spread = Figure::new(
@@ -61,7 +58,7 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
             );
             vec![
                 Figure::require_all_delivered(report),
-                if is_skewed {
+                if is_uneven {
                     spread
                 } else {
                     spread.require_max(1.2)

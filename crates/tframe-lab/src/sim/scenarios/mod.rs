@@ -46,6 +46,9 @@ pub struct ScenarioOptions {
     /// Seed of all random choices
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub seed: u64,
+    /// Hosts in each of the three racks of the recovery scenario [default: 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=64))]
+    pub rack_size: Option<u8>,
     /// The simulated hosts.
     #[command(flatten)]
     pub sim: SimOptions,

@@ -15,11 +15,12 @@ const OVERLOAD_MS: u64 = 100;
 
 /// Three racks. The small network is 25 times slower, and so is its latency target.
 fn create_racks(options: &ScenarioOptions) -> (NetworkConfig, u32, f64) {
-    let (rack_size, link_gbps) = options.choose_scale((3, 1.0), (32, 25.0));
+    let (default_size, link_gbps) = options.choose_scale((2, 1.0), (8, 25.0));
+    let rack_size = options.rack_size.map_or(default_size, usize::from);
     let network = NetworkConfig {
         rack_size,
         link_gbps,
-        spines: options.choose_scale(1, 8),
+        spines: rack_size.div_ceil(4),
         ..NetworkConfig::default()
     };
     (network, rack_size as u32, 50.0 * 25.0 / link_gbps)
@@ -118,12 +119,19 @@ pub(super) fn create_overload_cases(options: &ScenarioOptions) -> Result<Vec<Cas
         let divisor = (25.0 / network.link_gbps) as usize;
         let is_overloaded = cause == "load-150";
         let load = if is_overloaded { 1.5 } else { 0.8 };
-        let mut simulation = options.create_lanmark(network, hosts, load, (1000, 2000))?;
+        let interval_ms = if divisor == 1 {
+            (500, 800)
+        } else {
+            (1000, 2000)
+        };
+        let mut simulation = options.create_lanmark(network, hosts, load, interval_ms)?;
         simulation.timeout_ns = 5 * SECOND;
         simulation.limits.long_bytes_per_peer /= divisor;
         simulation.limits.long_bytes /= divisor;
         match cause {
-            "stalled-reader" => simulation.stall = Some((hosts - 1, 0..2 * SECOND)),
+            "stalled-reader" => {
+                simulation.stall = Some((hosts - 1, 0..interval_ms.1 * MILLISECOND))
+            }
             "dead-peer" => simulation.controls.push((0, hosts - 1, Control::PowerOff)),
             _ => {}
         }
