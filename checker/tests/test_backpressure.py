@@ -21,7 +21,7 @@ short_messages = 8192
 long_bytes_per_peer = 8388608
 long_bytes = 33554432
 receive_short_messages = 2048
-receive_long_bytes = 16777216
+receive_long_bytes = 8388608
 """
 
 
@@ -58,7 +58,6 @@ def test_overload_is_refused_and_the_link_stays_full(lab: Lab, path: str) -> Non
         network, f"link_gbps = {LINK_MEGABITS / 1000}\n{'' if lab.is_full else SMALL_LIMITS}"
     )
     lab.connect_pair(pair, expected)
-    monitors = {"sender": ResourceMonitor(pair.client), "receiver": ResourceMonitor(pair.server)}
     link_bytes_per_second, timeouts_ms = LINK_MEGABITS * 125_000, (60_000,)
     short_rate = 0.43 * link_bytes_per_second / get_link_bytes(600)
     long_rate = 1.07 * link_bytes_per_second / get_link_bytes(205_000)
@@ -68,7 +67,9 @@ def test_overload_is_refused_and_the_link_stays_full(lab: Lab, path: str) -> Non
             pair.client, [pair.to_server], long_rate, lambda each: each.randint(10_000, 400_000), timeouts_ms
         )
     )
-    cluster.run_for(1)
+    # Memory grows until the queue is full, which takes longer when the checker lacks CPU time.
+    cluster.wait_until(lambda: cluster.record.outcome_counts[REFUSED], 60, "refusal")
+    monitors = {"sender": ResourceMonitor(pair.client), "receiver": ResourceMonitor(pair.server)}
     start = time.monotonic()
     cluster.run_for(50 if lab.is_full else 5)
     end = time.monotonic()

@@ -52,7 +52,7 @@ class Cluster:
         stem = self.output_directory / f"{len(self.processes)}-{name}"
         wrapper = wrapper or self.default_wrapper
         command = [*wrapper, str(self.binary), "pipe", "--bind", f"{host.address}:{port}", "--name", name]
-        if self.device != "auto" and "tcp_only" not in config:
+        if self.device != "auto" and not any(key in config for key in ("tcp_only", "device")):
             config = f'device = "{self.device}"\n{config}'
         if config:
             stem.with_suffix(".toml").write_text(config)

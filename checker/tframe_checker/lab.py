@@ -51,7 +51,7 @@ class Lab:
     def start_capture(
         self, namespace: Namespace, name: str, *options: str
     ) -> tuple[subprocess.Popen[bytes], Path]:
-        """Starts dumpcap, which unlike tcpdump keeps its user and so works in a user namespace."""
+        """Starts dumpcap, and returns it with the path of its file once it captures."""
         path = self.output_directory / f"{name}.pcapng"
         capture = self.start_program(
             namespace, ["dumpcap", "-q", "-B", "64", *options, "-w", str(path)], f"{name}.log"

@@ -1,0 +1,81 @@
+# The outside checker
+
+## Problem
+
+The promises must be checked on real processes by code that shares nothing with the transport, for 10
+million messages and 1,000 faults, and a small part must run in CI on two busy cores.
+
+## Design
+
+**Python, with payloads in base64.** The first worry was that Python would be too slow to verify every
+byte. A payload is therefore generated and compared as base64 text: 12 decimal digits of message index,
+then a slice of a random pool at an offset derived from the index. Nothing is encoded or decoded, and
+verification is one string comparison. One checker process sustains 18,000 messages a second with long
+messages of up to 4 MiB mixed in, so four runs in parallel deliver 11 million messages in 3.5 minutes. A
+Rust checker was not needed.
+
+**Pipes, not files.** Files would make the record durable, but 10 million messages are about 20 GB of
+base64. The record is kept as columns in memory and checked at the end.
+
+**One thread reads all processes.** "Delivered after the successor was ready" compares lines of two
+processes. When a `ready` line arrives, the checker first empties every other pipe and only then takes
+the time, so its own lag cannot cause a false report. A receiver that is stopped between its lease check
+and its write is excused, but only for messages sent before the stop. The directed tests stop the
+receiver first, so they have no excuse.
+
+**A wire namespace.** On a plain veth a TSO burst reaches the router as one packet, and conntrack would
+never see the segments that a NIC emits. Each link therefore crosses a namespace whose interfaces have
+segmentation and checksum offload off. Kernel TCP reaches 1.5 Gb/s through it.
+
+**Packet sockets for the missing middleboxes.** The test kernel has no netem and no IPVS. DNAT with
+`numgen` is the load balancer. Resegmentation, RST injection, sequence randomization, impairments,
+replay and the queueing firewall are filters in one Python process inside a link, which carries about
+200 Mb/s. Unlike TUN it needs no policy routing. LRO is left to the simulator.
+
+## What it found
+
+No run of the unmodified transport showed a duplicate, corrupt, falsely confirmed or stale message. The
+failures were all in time or in path choice:
+
+| Finding | Cause | Before | After |
+|---|---|---|---|
+| HAProxy starts to intercept a busy session | Conntrack closes on RST only if the sequence number equals the peer's highest ack, or the previous packet came from the same side. The entry survived, and redials from the same port kept its old NAT binding. | 1.65 s stall | 0.21 s |
+| Kernel SYN proxy | The proxy's ACK to the server had a doubly adjusted timestamp echo, and the server did not complete on it. The client sent nothing more, because it waited for the greeting. | 4.2 s to the first message | 0.04 s |
+| Long messages reached a restarted receiver | They had only been announced, so they passed to the successor. That is safe, but the promise is that they fail. | confirmed | failed |
+| Blind RST | Any RST within 4 MiB was accepted, which is 1 in 512. | fallback, 2 timeouts | no effect |
+| Peers that announce and never send | They kept their reassembly memory. | a correct peer's long messages timed out | none fails |
+| Five NAT rebindings, 1.5 s apart | Every flow younger than 2 s counted against framing. | 34% of messages on TCP | AFTER_F |
+
+## Where the checker was wrong
+
+- **A fixed second for scheduling delay.** With a load average of 50 to 80 on 20 cores, 413 of 6 million
+  outcomes were read more than a second late, at the same moment in two independent runs. A larger
+  constant would have hidden real lateness. The allowance is now 250 ms plus what is measured: the
+  run-queue wait of the sender's threads (`schedstat`) and the stalls of the checker's loop. In the next
+  run the worst outcome was 3.3 s late in total, and 17 ms late after subtracting those and the pauses.
+- **Refusal delay in milliseconds.** Its median was 1.4 ms on free cores and 66 ms on overloaded ones.
+  The quick run now checks order instead: the refusal precedes the answer to the next input line. The
+  full run checks both.
+- **Memory sampled before the queue was full.** On two busy cores the overload took four seconds to fill
+  the queue, which looked like growth (15 to 23 MiB). Sampling now starts at the first refusal.
+- **Running without root.** In a user namespace the kernel refuses nftables rules that rewrite headers,
+  and 1 MiB pipes past the per-user limit. The checker requires root.
+- **Repeated holes on a busy machine.** A 150 ms hole plus scheduling delay can exceed the 200 ms stall
+  timer, after which no tagged segment is left to drop. The quick run makes one hole.
+- **The first two mutants were not the intended bugs.** Removing the duplicate test alone changes
+  nothing in a fallback, because the sender asks before it resends; the mutant must forget what it
+  accepted. An endless lease makes the receiver refuse the successor, so the mutant must skip only the
+  check at delivery.
+
+## A firewall that queues out-of-order segments
+
+Short messages sent in the first half of a 150 ms hole in a 4 MiB message (wall-clock, ten holes):
+
+| Path | p50 | p99 |
+|---|---|---|
+| One flow, no queueing | 1.0 ms | 5.5 ms |
+| One flow, queueing firewall | 134 ms | 168 ms |
+| Long messages on a second flow, queueing firewall | 1.0 ms | 5.9 ms |
+
+A second flow removes the wait, but doubles the firewall entries, which are the scarcer resource. One
+flow stays the default, and an application behind such a firewall can use a second endpoint.
