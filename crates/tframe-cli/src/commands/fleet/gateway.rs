@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,15 +18,16 @@ use rustix::io::Errno;
 use rustix::net::sockopt;
 use tframe::{Bytes, Nanos, read_clock};
 use tframe_fabric::{
-    Burst, Checksum, Coalescer, Delivery, DropReason, FORWARDED_PORT_COUNT, Layout, NAT_ADDRESS,
-    Network, NetworkConfig, Outbox, Packet, Partition, SERVICE_PORT, Stats,
+    Checksum, Delivery, DropReason, FORWARDED_PORT_COUNT, Layout, NAT_ADDRESS, Network,
+    NetworkConfig, Outbox, Packet, Partition, SERVICE_PORT, Stats,
 };
-use tframe_io::lab::{self, Namespace, TunLayer, TunQueue};
+use tframe_io::Interface;
+use tframe_io::lab::{self, Namespace};
+use tframe_lab::emulator::KernelPort;
 
 use super::phase::Binding;
 use super::recorder::MAX_SLEEP;
 
-const INTERFACE: &str = "fleet0";
 /// An Ethernet MTU less the tunnel's IPv4 and UDP headers.
 const MTU: usize = 1500 - 28;
 const SOCKET_BUFFER_BYTES: usize = 16 << 20;
@@ -41,8 +43,7 @@ pub struct Gateway {
     /// Deliveries whose time has not come, by time and order of arrival.
     waiting: BTreeMap<(Nanos, u64), Delivery>,
     delivery_count: u64,
-    coalescer: Coalescer,
-    interface: TunQueue,
+    interface: KernelPort,
     tunnel: UdpSocket,
     tunnel_addresses: Vec<SocketAddr>,
     allowed_sources: HashSet<SocketAddr>,
@@ -77,15 +78,14 @@ impl Gateway {
             inside_hosts: Some(inside_count),
             ..NetworkConfig::default()
         };
-        let coalescer = Coalescer::new(config.nic.receive_offload);
         let network = Network::new(config, inside_count + machines.len())?;
 
         lab::acquire_privileges()?;
         Namespace::create()?.enter()?;
-        let interface = TunQueue::create_all(INTERFACE, TunLayer::Ip, 1)?.remove(0);
-        lab::set_link_up(INTERFACE, MTU as u32)?;
-        for host in 0..inside_count {
-            lab::add_address(INTERFACE, network.get_host_address(host).into(), 8)?;
+        let interface = KernelPort::create(&network, 0, 1)?;
+        let name = Interface::find_by_address(network.get_host_address(0).into())?.name;
+        for host in 1..inside_count {
+            lab::add_address(&name, network.get_host_address(host).into(), 32)?;
         }
         Ok(Self {
             partition: network
@@ -95,7 +95,6 @@ impl Gateway {
             outbox: Outbox::default(),
             waiting: BTreeMap::new(),
             delivery_count: 0,
-            coalescer,
             interface,
             tunnel,
             allowed_sources: tunnel_addresses.iter().copied().collect(),
@@ -126,33 +125,35 @@ impl Gateway {
 
     /// Forwards packets until `is_done` returns true, and returns the network's counters.
     pub fn forward_until(mut self, is_done: impl Fn() -> bool) -> anyhow::Result<Stats> {
-        let mut buffer = vec![0; 1 << 17];
         while !is_done() {
             let now = read_clock() - self.origin;
-            self.receive_packets(now, &mut buffer)?;
+            self.receive_packets(now)?;
             self.partition.advance(now + RUN_AHEAD_NS, &mut self.outbox);
-            self.deliver_packets(now + RUN_AHEAD_NS);
+            self.deliver_packets(now + RUN_AHEAD_NS)?;
             self.wait_for_input()?;
         }
         Ok(self.partition.get_stats())
     }
 
-    fn receive_packets(&mut self, now: Nanos, buffer: &mut [u8]) -> anyhow::Result<()> {
+    fn receive_packets(&mut self, now: Nanos) -> anyhow::Result<()> {
         for _ in 0..PACKETS_PER_STEP {
-            let Some(read) = self.interface.receive(buffer)? else {
+            let Some(parsed) = self.interface.reader.receive(0)? else {
                 break;
             };
-            let checksum = if read.needs_checksum {
-                Checksum::Offloaded
-            } else {
-                Checksum::Complete
-            };
-            self.inject_packet(now, &buffer[..read.length], checksum, read.segment_size);
+            self.inject_packet(
+                now,
+                parsed.ok().map(|sent| (sent.packet, sent.segment_size)),
+            );
         }
+        let mut buffer = [0; MTU];
         for _ in 0..PACKETS_PER_STEP {
-            match self.tunnel.recv_from(buffer) {
+            match self.tunnel.recv_from(&mut buffer) {
                 Ok((length, source)) if self.allowed_sources.contains(&source) => {
-                    self.inject_packet(now, &buffer[..length], Checksum::Offloaded, None);
+                    let parsed = Packet::parse(
+                        &Bytes::copy_from_slice(&buffer[..length]),
+                        Checksum::Offloaded,
+                    );
+                    self.inject_packet(now, parsed.ok().map(|packet| (packet, None)));
                 }
                 Ok((length, _)) => self.partition.count_drop(DropReason::NoRoute, length),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -162,63 +163,52 @@ impl Gateway {
         Ok(())
     }
 
-    /// Gives a packet to the NIC of the host that has its source address.
-    fn inject_packet(
-        &mut self,
-        now: Nanos,
-        bytes: &[u8],
-        checksum: Checksum,
-        segment_size: Option<u16>,
-    ) {
-        if let Ok(packet) = Packet::parse(&Bytes::copy_from_slice(bytes), checksum)
+    /// Gives a packet and its segment size to the NIC of the host that has its source address.
+    fn inject_packet(&mut self, now: Nanos, parsed: Option<(Packet, Option<u16>)>) {
+        if let Some((packet, segment_size)) = parsed
             && let Some(host) = self.network.find_host(*packet.header.source.ip())
         {
             self.partition
                 .send(now, host, packet, segment_size, &mut self.outbox);
         } else {
-            self.partition
-                .count_drop(DropReason::Malformed, bytes.len());
+            self.partition.count_drop(DropReason::Malformed, 0);
         }
     }
 
-    /// A packet that a full or unreachable interface refuses is lost, as on a wire.
-    fn deliver_packets(&mut self, until: Nanos) {
+    /// A packet that a full interface or an unreachable tunnel refuses is lost, as on a wire.
+    fn deliver_packets(&mut self, until: Nanos) -> std::io::Result<()> {
         for delivery in self.outbox.deliveries.drain(..) {
             self.delivery_count += 1;
             self.waiting
                 .insert((delivery.time_ns, self.delivery_count), delivery);
         }
         let own_address = self.get_machine_address(self.machine_index);
-        let (mut burst_bytes, mut datagram) = (Vec::new(), Vec::new());
-        let mut send_burst = |burst: &Burst| {
-            burst_bytes.clear();
-            burst.append_to(&mut burst_bytes, Checksum::Offloaded);
-            let _ = self
-                .interface
-                .send(&burst_bytes, burst.get_segment_size(), true);
-        };
+        let mut datagram = Vec::new();
         while let Some(entry) = self
             .waiting
             .first_entry()
             .filter(|entry| entry.key().0 <= until)
         {
-            let Delivery {
-                host, mut packet, ..
-            } = entry.remove();
-            match host.checked_sub(self.network.get_inside_host_count()) {
-                None => self.coalescer.push(packet, &mut send_burst),
+            let mut delivery = entry.remove();
+            match delivery
+                .host
+                .checked_sub(self.network.get_inside_host_count())
+            {
+                None => self.interface.writer.deliver(delivery, &mut drop)?,
                 Some(machine) => {
-                    packet.header.source.set_ip(own_address);
-                    packet.header.destination.set_ip(NAT_ADDRESS);
+                    delivery.packet.header.source.set_ip(own_address);
+                    delivery.packet.header.destination.set_ip(NAT_ADDRESS);
                     datagram.clear();
-                    packet.append_to(&mut datagram, Checksum::Offloaded);
+                    delivery
+                        .packet
+                        .append_to(&mut datagram, Checksum::Offloaded);
                     let _ = self
                         .tunnel
                         .send_to(&datagram, self.tunnel_addresses[machine]);
                 }
             }
         }
-        self.coalescer.flush(&mut send_burst);
+        self.interface.writer.flush(&mut drop)
     }
 
     fn wait_for_input(&self) -> anyhow::Result<()> {
@@ -230,10 +220,10 @@ impl Gateway {
         let timeout = next_time.map_or(MAX_SLEEP, |time| {
             Duration::from_nanos(time.saturating_sub(read_clock() - self.origin)).min(MAX_SLEEP)
         });
-        let mut descriptors = [
-            PollFd::new(&self.interface, PollFlags::IN),
-            PollFd::new(&self.tunnel, PollFlags::IN),
-        ];
+        let mut descriptors: Vec<_> = (self.interface.reader.list_descriptors())
+            .chain([self.tunnel.as_fd()])
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
+            .collect();
         match poll(&mut descriptors, Some(&timeout.try_into()?)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => Err(error).context("cannot wait for packets"),
