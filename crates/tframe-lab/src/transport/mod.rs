@@ -87,6 +87,13 @@ impl TransportConfig {
             framed: tframe::Config::default(),
         }
     }
+
+    /// Returns the bytes that the link carries in two round trips, if its rate is known. The tuned
+    /// baselines derive their windows for long messages from it.
+    fn get_window_bytes(&self) -> Option<usize> {
+        let bytes = self.link_bits_per_second? as f64 / 8.0 * 2.0 * self.round_trip.as_secs_f64();
+        Some((bytes as usize).clamp(8 << 10, 4 << 20))
+    }
 }
 
 /// Identifies a received request. It is valid on the [`Transport`] that returned it.

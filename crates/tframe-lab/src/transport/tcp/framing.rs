@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rustix::buffer::spare_capacity;
-use rustix::net::RecvFlags;
+use rustix::net::{RecvFlags, SendFlags};
 use socket2::Socket;
 
 use crate::transport::Payload;
@@ -102,20 +102,30 @@ impl Writer {
         self.queued_bytes += HEADER_BYTES + length;
     }
 
-    /// Writes until the queue is empty, or fails with `WouldBlock`.
-    pub(super) fn write(&mut self, socket: &Socket) -> io::Result<()> {
-        const FLAGS: i32 = rustix::net::SendFlags::NOSIGNAL.bits() as i32;
+    /// Writes until the queue is empty, or fails with `WouldBlock`. With `burst_bytes`, the kernel
+    /// builds no larger packet: each write is at most that long and ends a record.
+    pub(super) fn write(&mut self, socket: &Socket, burst_bytes: Option<usize>) -> io::Result<()> {
+        let mut flags = SendFlags::NOSIGNAL;
+        flags.set(SendFlags::EOR, burst_bytes.is_some());
+        let (flags, limit) = (flags.bits() as i32, burst_bytes.unwrap_or(usize::MAX));
         while self.queued_bytes > 0 {
             let mut written = if self.chunks.is_empty() {
-                socket.send_with_flags(&self.tail, FLAGS)?
+                socket.send_with_flags(&self.tail[..self.tail.len().min(limit)], flags)?
             } else {
                 let parts = self
                     .chunks
                     .iter()
                     .map(|chunk| &chunk[..])
                     .chain([&self.tail[..]]);
-                let slices: Vec<_> = parts.take(64).map(IoSlice::new).collect();
-                socket.send_vectored_with_flags(&slices, FLAGS)?
+                let slices: Vec<_> = parts
+                    .take(64)
+                    .scan(limit, |room, part| {
+                        let length = part.len().min(*room);
+                        (std::mem::replace(room, *room - length) > 0)
+                            .then(|| IoSlice::new(&part[..length]))
+                    })
+                    .collect();
+                socket.send_vectored_with_flags(&slices, flags)?
             };
             self.queued_bytes -= written;
             while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= written) {

@@ -443,7 +443,7 @@ impl Transport for TcpTransport {
                         ..
                     } = &mut pair.channels[index]
                     && *is_writable
-                    && let Err(error) = writer.write(socket)
+                    && let Err(error) = writer.write(socket, self.tuning.get_burst_bytes(index))
                 {
                     *is_writable = false;
                     if error.kind() != io::ErrorKind::WouldBlock {
