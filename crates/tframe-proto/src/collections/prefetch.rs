@@ -14,5 +14,9 @@ pub fn prefetch_bytes(start: *const u8, length: usize) {
 /// Starts to load `value`.
 #[inline(always)]
 pub fn prefetch_value<T>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
+    // The value need not start on a cache line.
+    prefetch_bytes(
+        std::ptr::from_ref(value).cast(),
+        size_of::<T>() + CACHE_LINE_BYTES - 8,
+    );
 }

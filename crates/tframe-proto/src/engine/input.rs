@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::{Engine, Route};
+use crate::collections::prefetch_value;
 use crate::group::Mail;
 use crate::link::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
@@ -60,11 +61,7 @@ impl Engine {
         segment: &Segment<'_>,
         arrival_engine: usize,
     ) {
-        let key = FlowKey {
-            remote_ip: segment.source,
-            remote_port: segment.header.source_port,
-            local_port: segment.header.destination_port,
-        };
+        let key = FlowKey::from_segment(segment);
         let must_dispatch_again = match self.flows.get(&key) {
             Some(&Route::Peer(index)) => {
                 self.handle_peer_segment(now, index, segment, arrival_engine)
@@ -91,7 +88,9 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(index) else {
             return false;
         };
-        peer.prefetch_state();
+
+        prefetch_value(peer);
+        peer.prefetch_queues();
         let Some(flow) = peer.path.as_mut().and_then(|path| path.get_flow_mut()) else {
             return false;
         };

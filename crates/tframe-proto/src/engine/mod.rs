@@ -1,6 +1,7 @@
 //! One core's share of an endpoint.
 
 mod balance;
+mod batch;
 mod binding;
 mod dial;
 mod grants;
@@ -54,6 +55,7 @@ pub struct Engine {
     scheduler: transmit::Scheduler,
     grants: grants::GrantScheduler,
     balancer: balance::Balancer,
+    batch: batch::PacketBatch,
     /// RST and FIN packets of flows that have no state any more.
     final_packets: VecDeque<Envelope>,
     actions: VecDeque<Action>,
@@ -94,6 +96,7 @@ impl Engine {
             scheduler: transmit::Scheduler::default(),
             grants: grants::GrantScheduler::default(),
             balancer: balance::Balancer::default(),
+            batch: batch::PacketBatch::default(),
             final_packets: VecDeque::new(),
             actions: VecDeque::new(),
             mail_buffer: Vec::new(),

@@ -13,6 +13,11 @@ pub(super) struct PeerTable(Vec<Option<Box<Peer>>>);
 
 impl PeerTable {
     #[inline(always)]
+    pub fn get(&self, index: u32) -> Option<&Peer> {
+        self.0.get(index as usize)?.as_deref()
+    }
+
+    #[inline(always)]
     pub fn get_mut(&mut self, index: u32) -> Option<&mut Peer> {
         self.0.get_mut(index as usize)?.as_deref_mut()
     }

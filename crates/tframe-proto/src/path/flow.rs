@@ -41,6 +41,15 @@ impl FlowKey {
         }
     }
 
+    #[inline(always)]
+    pub fn from_segment(segment: &Segment<'_>) -> Self {
+        Self {
+            remote_ip: segment.source,
+            remote_port: segment.header.source_port,
+            local_port: segment.header.destination_port,
+        }
+    }
+
     pub fn get_remote(&self) -> SocketAddr {
         SocketAddr::new(self.remote_ip, self.remote_port)
     }

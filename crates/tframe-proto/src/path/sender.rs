@@ -155,6 +155,17 @@ impl Sender {
         self.spans.front().inspect(|span| prefetch_value(*span));
     }
 
+    #[inline(always)]
+    pub fn prefetch_first_record(&self, records: &RecordStore) {
+        if let Some(Span {
+            content: Content::Record(id),
+            ..
+        }) = self.spans.front()
+        {
+            prefetch_value(&records[*id]);
+        }
+    }
+
     /// Returns whether everything first sent up to `time` is acknowledged.
     pub fn is_acknowledged_until(&self, time: Nanos) -> bool {
         self.spans

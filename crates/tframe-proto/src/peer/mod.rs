@@ -19,7 +19,7 @@ pub use inbox::HeldMessage;
 pub use outbox::{Submission, hash_address};
 pub use session::{Binding, Verdict};
 
-use crate::collections::{RecordId, prefetch_bytes, prefetch_value};
+use crate::collections::{RecordId, prefetch_bytes};
 use crate::context::Context;
 use crate::path::{Class, Cursor, Path, PathLoss};
 use crate::wire::frame::{Frame, Reader};
@@ -70,10 +70,9 @@ impl Peer {
         }
     }
 
-    /// Starts to load what a received packet is likely to touch.
+    /// Starts to load the allocations that a received packet is likely to touch.
     #[inline(always)]
-    pub fn prefetch_state(&self) {
-        prefetch_value(self);
+    pub fn prefetch_queues(&self) {
         self.outbox.messages.prefetch_first();
         if let Some(flow) = self.path.as_ref().and_then(Path::get_flow) {
             flow.sender.prefetch_first_span();

@@ -50,12 +50,13 @@ impl Backend {
 
     /// Gives a bounded batch of input to `engine` and returns whether there was any.
     pub(super) fn receive(&mut self, now: Nanos, engine: &mut Engine) -> bool {
-        let handler = |packet: &[u8], is_verified| engine.handle_packet(now, packet, is_verified);
+        let handler = |packet: &[u8], is_verified| engine.queue_packet(now, packet, is_verified);
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,
             PacketDevice::Real(device) => device.receive(handler),
             PacketDevice::Memory(device) => device.receive(handler),
         };
+        engine.handle_queued_packets(now);
         let ready_count = self
             .streams
             .as_mut()
