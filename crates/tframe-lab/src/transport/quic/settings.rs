@@ -62,6 +62,10 @@ impl Settings {
 fn build_transport_config(
     config: &TransportConfig,
 ) -> anyhow::Result<quinn_proto::TransportConfig> {
+    // On a link of known rate, the stream window bounds the switch queue that short messages wait in.
+    let stream_window = config
+        .get_window_bytes()
+        .map_or(2 << 20, |bytes| bytes * 4 / 3);
     let mut congestion = CubicConfig::default();
     congestion.initial_window(1 << 20);
     let mut ack_frequency = AckFrequencyConfig::default();
@@ -72,7 +76,7 @@ fn build_transport_config(
         .max_concurrent_uni_streams(INITIAL_STREAM_LIMIT.into())
         .max_idle_timeout(Some((KEEPALIVE_INTERVAL + config.timeout).try_into()?))
         .keep_alive_interval(Some(KEEPALIVE_INTERVAL))
-        .stream_receive_window((2u32 << 20).into())
+        .stream_receive_window(stream_window.try_into()?)
         // The queue is bounded by `check_admission`. A send window would let long messages block short ones.
         .send_window(u64::MAX)
         .send_fairness(false)
