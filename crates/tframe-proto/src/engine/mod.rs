@@ -12,6 +12,8 @@ mod messages;
 mod paths;
 mod peers;
 mod shutdown;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::collections::VecDeque;

@@ -1,0 +1,124 @@
+use super::{Pair, create_engine, create_payload, get_address};
+use crate::wire::packet::Segment;
+use crate::wire::tag;
+use crate::{
+    Delivery, Destination, Event, FailureReason, MILLISECOND, SECOND, SendError, SendOptions,
+};
+
+#[test]
+fn messages_at_every_size_boundary_arrive_once() {
+    let lengths = [
+        0,
+        1,
+        1024,
+        1025,
+        1428,
+        1429,
+        1460,
+        8192,
+        16_384,
+        16_385,
+        17_520,
+        747_520,
+        747_521,
+        4 << 20,
+    ];
+    let mut pair = Pair::new();
+    for length in lengths {
+        pair.send_to(1, length as u64, length);
+    }
+    pair.run(SECOND);
+    let mut payloads = pair.list_payloads(1);
+    payloads.sort_by_key(|payload| payload.len());
+    assert!(payloads == lengths.map(|length| create_payload(length as u64, length)));
+    assert_eq!(pair.list_confirmed_tags().len(), lengths.len());
+}
+
+#[test]
+fn an_endpoint_can_send_to_itself() {
+    let mut pair = Pair::new();
+    pair.send_to(0, 1, 100);
+    pair.send_to(0, 2, 1 << 20);
+    pair.run(SECOND);
+    assert!(pair.list_payloads(0) == [create_payload(1, 100), create_payload(2, 1 << 20)]);
+    assert_eq!(pair.list_confirmed_tags(), [1, 2]);
+}
+
+#[test]
+fn a_hole_in_a_long_message_does_not_delay_a_short_one() {
+    let mut pair = Pair::new();
+    let drop_tagged = |packet: Vec<u8>| {
+        let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
+            !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
+        });
+        if is_tagged { Vec::new() } else { vec![packet] }
+    };
+    pair.send_to(1, 1, 4 << 20);
+    pair.run_with(MILLISECOND, drop_tagged);
+    pair.send_to(1, 2, 500);
+    pair.run_with(MILLISECOND / 10, drop_tagged);
+    assert_eq!(pair.list_confirmed_tags(), [2]);
+    // The flow is replaced by one that uses chunk frames.
+    pair.run_with(SECOND, drop_tagged);
+    assert_eq!(pair.list_confirmed_tags(), [2, 1]);
+}
+
+#[test]
+fn a_restart_fails_the_unconfirmed_message() {
+    let mut pair = Pair::new();
+    pair.engines[1].set_delivery_paused(true);
+    pair.send_to(1, 1, 100);
+    pair.run(10 * MILLISECOND);
+    pair.engines[1] = create_engine(1, 3, pair.now);
+    pair.run(SECOND);
+    let expected = |event: &Event| {
+        matches!(
+            event,
+            Event::Failed {
+                tag: 1,
+                reason: FailureReason::PeerRestarted,
+                delivery: Delivery::Unknown
+            }
+        )
+    };
+    assert!(pair.events[0].iter().any(expected));
+    assert!(pair.list_payloads(1).is_empty());
+}
+
+#[test]
+fn a_queued_message_is_not_delivered_after_its_sender_has_restarted() {
+    let mut pair = Pair::new();
+    pair.engines[1].set_delivery_paused(true);
+    pair.send_to(1, 1, 100);
+    pair.run(10 * MILLISECOND);
+    pair.engines[0] = create_engine(0, 3, pair.now);
+    pair.now = pair.engines[0].get_ready_time();
+    pair.engines[1].set_delivery_paused(false);
+    pair.send_to(1, 2, 200);
+    pair.run(SECOND);
+    assert_eq!(pair.list_payloads(1), [create_payload(2, 200)]);
+}
+
+#[test]
+fn a_full_long_budget_refuses_no_short_message() {
+    let mut pair = Pair::new();
+    let long = bytes::Bytes::from(vec![0; (4 << 20) + 1]);
+    let mut send = |length| {
+        pair.engines[0].send(
+            0,
+            Destination::Address(get_address(1)),
+            (&long.slice(..length)).into(),
+            SendOptions::default(),
+        )
+    };
+    assert_eq!(
+        send(long.len()),
+        Err(SendError::TooLarge {
+            length: long.len(),
+            limit: 4 << 20
+        })
+    );
+    assert_eq!((0..100).filter(|_| send(4 << 20).is_ok()).count(), 32);
+    assert_eq!(send(1025), Err(SendError::Backpressure));
+    assert_eq!(send(1024), Ok(()));
+}

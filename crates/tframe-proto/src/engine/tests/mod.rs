@@ -1,0 +1,137 @@
+//! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
+
+mod fuzz;
+mod messages;
+
+use std::net::SocketAddr;
+
+use crate::{
+    Config, Destination, Engine, Event, MICROSECOND, Nanos, Output, Packet, SendOptions, StreamId,
+};
+
+#[derive(Default)]
+struct Packets(Vec<Vec<u8>>);
+
+impl Output for Packets {
+    fn has_capacity(&mut self) -> bool {
+        true
+    }
+
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        self.0
+            .push([packet.headers, packet.payload.as_slice()].concat());
+    }
+
+    fn write_stream(&mut self, _stream: StreamId, bytes: &[u8]) -> usize {
+        bytes.len()
+    }
+}
+
+fn get_address(side: usize) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, 1 + side as u8], 7000))
+}
+
+fn create_engine(side: usize, incarnation: u64, now: Nanos) -> Engine {
+    let mut config = Config::new(
+        format!("side{side}"),
+        get_address(side),
+        incarnation,
+        incarnation,
+    );
+    config.dial_ports = vec![40_000, 40_001, 40_002, 40_003];
+    Engine::create_group(config, now).remove(0)
+}
+
+/// Returns bytes that depend on `tag` and on their offset.
+fn create_payload(tag: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(tag).fill(&mut bytes);
+    bytes
+}
+
+struct Pair {
+    now: Nanos,
+    engines: [Engine; 2],
+    events: [Vec<Event>; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let engines = [create_engine(0, 1, 0), create_engine(1, 2, 0)];
+        Self {
+            now: engines[0].get_ready_time(),
+            engines,
+            events: [Vec::new(), Vec::new()],
+        }
+    }
+
+    /// Sends `create_payload(tag, length)` from side 0 to `side`.
+    fn send_to(&mut self, side: usize, tag: u64, length: usize) {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        self.engines[0]
+            .send(
+                self.now,
+                Destination::Address(get_address(side)),
+                create_payload(tag, length)[..].into(),
+                options,
+            )
+            .unwrap();
+    }
+
+    /// Runs for `duration`. `forward` turns each packet into the packets that arrive.
+    fn run_with(&mut self, duration: Nanos, mut forward: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) {
+        let end = self.now + duration;
+        while self.now < end {
+            for side in 0..2 {
+                let (engine, mut packets) = (&mut self.engines[side], Packets::default());
+                engine.handle_timers(self.now);
+                self.events[side].extend(std::iter::from_fn(|| engine.poll_event(self.now)));
+                engine.transmit(self.now, &mut packets);
+                while engine.poll_action().is_some() {}
+                for packet in packets.0.into_iter().flat_map(&mut forward) {
+                    self.engines[1 - side].handle_packet(self.now, &packet, true);
+                }
+            }
+            let deadline = self
+                .engines
+                .iter()
+                .map(Engine::get_next_deadline)
+                .min()
+                .unwrap();
+            self.now = deadline.min(end).max(self.now + 5 * MICROSECOND);
+        }
+    }
+
+    fn run(&mut self, duration: Nanos) {
+        self.run_with(duration, |packet| vec![packet]);
+    }
+
+    fn list_payloads(&self, side: usize) -> Vec<&[u8]> {
+        self.events[side]
+            .iter()
+            .filter_map(|event| {
+                if let Event::Message(message) = event {
+                    Some(&message.data[..])
+                } else {
+                    None
+                }
+            })
+            .collect()
+    }
+
+    fn list_confirmed_tags(&self) -> Vec<u64> {
+        self.events[0]
+            .iter()
+            .filter_map(|event| {
+                if let Event::Confirmed { tag, .. } = event {
+                    Some(*tag)
+                } else {
+                    None
+                }
+            })
+            .collect()
+    }
+}
