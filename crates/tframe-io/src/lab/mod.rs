@@ -15,5 +15,5 @@ pub use link::{
 pub use namespace::{
     Namespace, acquire_privileges, isolate_command, isolate_test, kill_with_parent,
 };
-pub use tcp::{get_tcp_byte_counts, set_max_pacing_rate, set_tcp_window_clamp};
+pub use tcp::get_tcp_byte_counts;
 pub use tun::{TunLayer, TunPacket, TunQueue};

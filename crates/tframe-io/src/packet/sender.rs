@@ -1,4 +1,4 @@
-//! The sending packet socket and its batch.
+//! The sending packet sockets and their batch.
 
 use std::io;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use socket2::{Domain, Socket};
 use tframe_proto::{Packet, PacketPayload};
 
 use crate::error::{Context, Error};
-use crate::headers::{IpLayout, VirtioHeader};
+use crate::headers::{self, IpLayout, VirtioHeader};
 use crate::route::NextHop;
 use crate::sys;
 
@@ -19,7 +19,11 @@ const BATCH_BYTES: usize = 128 << 10;
 /// Limit of the bytes in the interface's queue. At the limit the device has no capacity.
 const QUEUE_BYTES: usize = 2 << 20;
 
+/// `TC_PRIO_INTERACTIVE`, the highest priority that needs no capability.
+const SHORT_PRIORITY: u32 = 6;
+
 struct QueuedPacket {
+    has_dscp: bool,
     address: libc::sockaddr_ll,
     /// The part of `Sender::buffer` with the headers and, unless it is tagged, the payload.
     range: Range<usize>,
@@ -28,6 +32,8 @@ struct QueuedPacket {
 
 pub(super) struct Sender {
     socket: Socket,
+    /// For packets with a DSCP. A queueing discipline takes the priority from the socket.
+    priority_socket: Socket,
     buffer: Vec<u8>,
     queue: Vec<QueuedPacket>,
     queued_bytes: usize,
@@ -36,12 +42,9 @@ pub(super) struct Sender {
 
 impl Sender {
     pub(super) fn open() -> Result<Self, Error> {
-        let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
-        sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
-            .and_then(|()| sys::set_send_buffer(&socket, QUEUE_BYTES))
-            .context("set up the sending packet socket")?;
         Ok(Self {
-            socket,
+            socket: open_socket(0)?,
+            priority_socket: open_socket(SHORT_PRIORITY)?,
             buffer: Vec::new(),
             queue: Vec::new(),
             queued_bytes: 0,
@@ -85,6 +88,7 @@ impl Sender {
         };
         let ethertype = IpLayout::for_address(packet.destination).ethertype;
         self.queue.push(QueuedPacket {
+            has_dscp: headers::has_dscp(packet.headers),
             address: sys::build_link_address(next_hop.interface_index, ethertype),
             range: start..self.buffer.len(),
             tagged_payload,
@@ -108,7 +112,7 @@ impl Sender {
         self.queued_bytes = 0;
     }
 
-    /// Returns the number of packets sent, or the error of the first packet.
+    /// Sends the leading packets of one priority. Returns their number, or the error of the first.
     fn send_batch(&mut self) -> io::Result<usize> {
         let describe = |bytes: &[u8]| libc::iovec {
             iov_base: bytes.as_ptr().cast_mut().cast(),
@@ -133,17 +137,31 @@ impl Sender {
                 2
             };
         }
-        let count = self.queue.len().min(BATCH_PACKETS);
+        let has_dscp = self.queue[0].has_dscp;
+        let socket = if has_dscp {
+            &self.priority_socket
+        } else {
+            &self.socket
+        };
+        let count = self
+            .queue
+            .iter()
+            .take(BATCH_PACKETS)
+            .take_while(|packet| packet.has_dscp == has_dscp)
+            .count();
         // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
         // the call. The kernel writes only to the messages.
-        let status = unsafe {
-            libc::sendmmsg(
-                self.socket.as_raw_fd(),
-                messages.as_mut_ptr(),
-                count as _,
-                0,
-            )
-        };
+        let status =
+            unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count as _, 0) };
         sys::check_status(status).map(|count| count as usize)
     }
+}
+
+fn open_socket(priority: u32) -> Result<Socket, Error> {
+    let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
+    sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
+        .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
+        .and_then(|()| sys::set_send_buffer(&socket, QUEUE_BYTES))
+        .context("set up a sending packet socket")?;
+    Ok(socket)
 }

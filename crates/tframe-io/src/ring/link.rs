@@ -20,6 +20,8 @@ const MAX_QUEUES: usize = 64;
 /// descriptor number of each queue's doorbell.
 const MAGIC: u32 = u32::from_be_bytes(*b"tfr1");
 const HEADER_WORDS: usize = 3 + 2 * MAX_QUEUES;
+/// One byte per side, set when the side first steers a flow.
+const HAS_STEERED_OFFSET: usize = 2048;
 const QUEUE_FLAGS_OFFSET: usize = 4096;
 const QUEUE_FLAGS_BYTES: usize = 2 * CACHE_LINE_BYTES;
 const STEERING_OFFSET: usize = QUEUE_FLAGS_OFFSET + 2 * MAX_QUEUES * QUEUE_FLAGS_BYTES;
@@ -158,6 +160,13 @@ impl LinkMemory {
         self.get_byte(QUEUE_FLAGS_OFFSET + (side as usize * MAX_QUEUES + queue) * QUEUE_FLAGS_BYTES)
     }
 
+    #[inline]
+    pub(super) fn has_steered(&self, side: Side) -> bool {
+        self.get_byte(HAS_STEERED_OFFSET + side as usize)
+            .load(Ordering::Relaxed)
+            != 0
+    }
+
     /// Returns the queue of `side` that receives the flows with this hash, if one has been set.
     #[inline]
     pub(super) fn get_steering(&self, side: Side, flow_hash: u64) -> Option<usize> {
@@ -170,6 +179,10 @@ impl LinkMemory {
     }
 
     pub(super) fn set_steering(&self, side: Side, flow_hash: u64, queue: Option<usize>) {
+        if !self.has_steered(side) {
+            self.get_byte(HAS_STEERED_OFFSET + side as usize)
+                .store(1, Ordering::Relaxed);
+        }
         self.get_steering_entry(side, flow_hash)
             .store(queue.map_or(0, |queue| queue as u8 + 1), Ordering::Relaxed);
     }

@@ -191,6 +191,9 @@ impl RingQueue {
     /// Returns the queue to which the other side has steered the flow of an IP packet, if any.
     #[inline]
     pub fn get_steered_queue(&self, packet: &[u8]) -> Option<usize> {
+        if !self.memory.has_steered(self.side.get_opposite()) {
+            return None;
+        }
         let (source, destination) = headers::parse_flow(packet)?;
         let hashes = [
             hash_connection(source, destination),

@@ -358,6 +358,29 @@ fn reports_no_capacity_while_the_interface_queue_is_full() {
 }
 
 #[test]
+fn packets_with_a_dscp_pass_the_interface_queue() {
+    if !lab::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    lab::set_rate_limit("eth0", 80_000, 3000, 24).unwrap();
+    let mut sender = Host::open(IPV4[0]);
+    let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
+    sender.resolve_next_hop(&mut receiver);
+    // These take 15 s to leave.
+    let long = create_burst(&sender, &receiver, 1460);
+    (0..100).for_each(|_| long.queue(&mut sender.device, None));
+    let short = Segment::new(sender.address, receiver.address, 10)
+        .with_header(|header| header.window_size = PRIORITY_WINDOW);
+    short.send(&mut sender.device, None);
+    let mut received = Vec::new();
+    while !received.contains(&short) {
+        received.extend(receive_segments(&mut receiver.device));
+    }
+    assert!(received.iter().filter(|&segment| *segment == long).count() < 50);
+}
+
+#[test]
 fn spreads_flows_over_engines() {
     if !lab::isolate_test() {
         return;
