@@ -26,6 +26,8 @@ pub(super) struct HostConfig {
     pub ring: Option<PathBuf>,
     /// Each kind of traffic has its own transport, port and threads.
     pub traffic: Vec<Traffic>,
+    /// The CPUs of each kind of traffic.
+    pub cpus: [Vec<usize>; 2],
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use tframe_fabric::Network;
 
 use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
 use super::load::{LoadLoop, LoopResponse, LoopResult};
+use super::plan::run_on_cpus;
 
 struct LoopHandle {
     traffic_index: usize,
@@ -51,10 +52,13 @@ fn spawn_load_loops(config: &HostConfig) -> Result<Vec<LoopHandle>> {
             let (commands, command_receiver) = mpsc::channel();
             let (response_sender, responses) = mpsc::channel();
             let name = format!("host-{}.{}", config.host, handles.len());
-            thread::Builder::new().name(name).spawn(move || {
+            let run = move || {
                 if let Err(error) = load_loop.run(&command_receiver, &response_sender) {
                     let _ = response_sender.send(Err(error));
                 }
+            };
+            run_on_cpus(&config.cpus[traffic_index], || {
+                Ok(thread::Builder::new().name(name).spawn(run)?)
             })?;
             handles.push(LoopHandle {
                 traffic_index,

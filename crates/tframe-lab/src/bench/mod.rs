@@ -148,7 +148,7 @@ impl Bench {
 
         bar.set_message("measuring the noise floor");
         let noise_duration = (duration / 10).clamp(NOISE_DURATIONS.0, NOISE_DURATIONS.1);
-        let cpus = CpuSets::new(&self.layout, main.busy_poll)?;
+        let cpus = CpuSets::new(&self.layout, main.busy_poll, self.traffic.len() > 1)?;
         let noise =
             noise::measure_noise_floor(&self.layout, &cpus, main.busy_poll, noise_duration)?;
 
@@ -161,7 +161,7 @@ impl Bench {
                 .map(|path| (path, self.options.pcap_host as usize)),
         };
         let emulator = run_on_cpus(&cpus.emulator, || Emulator::start(config))?;
-        let mut hosts = run_on_cpus(&cpus.hosts, || self.start_hosts(&emulator))?;
+        let mut hosts = run_on_cpus(&cpus.hosts, || self.start_hosts(&emulator, &cpus))?;
         if !self.options.run.cold {
             bar.set_message("opening flows");
             open_flows(&mut hosts)?;
@@ -189,7 +189,7 @@ impl Bench {
         report::create_report(self, results, &emulator.stop()?, interface, &noise)
     }
 
-    fn start_hosts(&self, emulator: &Emulator) -> Result<HostProcesses> {
+    fn start_hosts(&self, emulator: &Emulator, cpus: &CpuSets) -> Result<HostProcesses> {
         let mut hosts = HostProcesses::default();
         let mut config = HostConfig {
             host: 0,
@@ -197,6 +197,7 @@ impl Bench {
             network: self.network.get_config().clone(),
             ring: None,
             traffic: self.traffic.clone(),
+            cpus: [cpus.hosts.clone(), cpus.bulk.clone()],
         };
         for host in 0..self.layout.host_count {
             config.host = host as u32;

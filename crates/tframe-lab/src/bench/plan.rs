@@ -24,6 +24,11 @@ pub(super) struct Plan {
     pub busy_poll: bool,
 }
 
+/// The loops of the bulk traffic sleep, and leave the receive path to the emulator's writers.
+fn get_bulk_core_count(host_count: usize) -> usize {
+    host_count.div_ceil(2)
+}
+
 /// Fills in the thread counts that `options` leaves open.
 pub(super) fn plan_threads(
     options: &BenchOptions,
@@ -55,8 +60,10 @@ pub(super) fn plan_threads(
         false => 0,
     };
 
-    // The loops of the bulk traffic sleep, and leave the work to the writers.
-    let spare_cores = core_count.saturating_sub(host_count * host_cores);
+    let bulk_cores = options
+        .tcp_share
+        .map_or(0, |_| get_bulk_core_count(host_count));
+    let spare_cores = core_count.saturating_sub(host_count * host_cores + bulk_cores);
     let available_cores = match spare_cores {
         0 => (core_count / 3).max(1),
         _ => spare_cores,
@@ -82,37 +89,42 @@ pub(super) fn plan_threads(
     })
 }
 
-/// The CPUs of the emulator and of the hosts.
+/// The CPUs of each kind of thread.
 ///
-/// Where hosts sleep and the emulator polls, the scheduler would wake hosts on the emulator's CPUs,
-/// so the two get separate sets. Otherwise both have all CPUs, and the scheduler finds idle ones.
+/// The scheduler wakes a sleeping thread on the CPU of the polling thread that woke it, so threads
+/// that sleep get CPUs of their own. Within a set, the scheduler finds the idle CPUs.
 pub(super) struct CpuSets {
-    pub emulator: CpuSet,
-    pub hosts: CpuSet,
+    pub emulator: Vec<usize>,
+    pub hosts: Vec<usize>,
+    pub bulk: Vec<usize>,
 }
 
 impl CpuSets {
-    pub fn new(layout: &ThreadLayout, hosts_poll: bool) -> Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let (mut emulator, mut hosts) = (allowed, allowed);
-        if layout.busy_poll && !hosts_poll && layout.thread_count < allowed.count() as usize {
-            let cpus = (0..CpuSet::MAX_CPU)
-                .rev()
-                .filter(|&cpu| allowed.is_set(cpu));
-            emulator.clear();
-            for cpu in cpus.take(layout.thread_count) {
-                emulator.set(cpu);
-                hosts.unset(cpu);
-            }
-        }
-        Ok(Self { emulator, hosts })
+    pub fn new(layout: &ThreadLayout, hosts_poll: bool, has_bulk: bool) -> Result<Self> {
+        let cpus = tframe_io::list_allowed_cpus()?;
+        let sleeping_count = match hosts_poll {
+            true if has_bulk => get_bulk_core_count(layout.host_count),
+            false if layout.busy_poll => cpus.len().saturating_sub(layout.thread_count),
+            _ => 0,
+        };
+        let (sleeping, polling) = match sleeping_count {
+            0 => (&cpus[..], &cpus[..]),
+            _ => cpus.split_at(sleeping_count),
+        };
+        Ok(Self {
+            emulator: polling.into(),
+            hosts: if hosts_poll { polling } else { sleeping }.into(),
+            bulk: sleeping.into(),
+        })
     }
 }
 
 /// Calls `function` on `cpus`. The threads and processes that it starts stay there.
-pub(super) fn run_on_cpus<T>(cpus: &CpuSet, function: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(super) fn run_on_cpus<T>(cpus: &[usize], function: impl FnOnce() -> Result<T>) -> Result<T> {
     let previous = sched_getaffinity(None)?;
-    sched_setaffinity(None, cpus)?;
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    sched_setaffinity(None, &set)?;
     let result = function();
     sched_setaffinity(None, &previous)?;
     result
