@@ -81,7 +81,7 @@ fn ring_carries_framed_traffic_beside_kernel_bulk_traffic() {
 
 #[test]
 fn shards_together_keep_to_the_link_rate() {
-    // Hosts 0 to 2 reach host 3 through two shards. The model never delivers early, so a lower
+    // Hosts 0 to 2 reach host 3 through three shards. The model never delivers early, so a lower
     // bound on the completion time holds on any machine.
     let directory = tempfile::tempdir().unwrap();
     let arguments = "--link-gbps 0.2 --workload incast --message-bytes 2000000 --attach ring \

@@ -12,7 +12,7 @@ use crate::{
 pub(crate) struct Middleboxes<P> {
     network: Network,
     pub(crate) firewall: Firewall<P>,
-    nat: Nat,
+    pub(crate) nat: Nat,
     load_balancer: LoadBalancer,
     prefetch_keys: Vec<TupleKey>,
 }

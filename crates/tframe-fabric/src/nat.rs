@@ -18,6 +18,8 @@ struct PortMap {
     public_address: Ipv4Addr,
     timeout_ns: u64,
     preserves_ports: bool,
+    /// Only ports with this remainder and modulus are allocated.
+    port_class: (u16, u16),
     /// (private, remote) to the public port and the key in `inbound`.
     outbound: ExpiringMap<(u16, TupleKey)>,
     /// (public, remote) to the private endpoint.
@@ -32,6 +34,7 @@ impl PortMap {
             public_address,
             timeout_ns,
             preserves_ports,
+            port_class: (0, 1),
             outbound: ExpiringMap::new(timeout_ns),
             inbound: FxHashMap::default(),
             rng: fastrand::Rng::with_seed(seed),
@@ -61,9 +64,13 @@ impl PortMap {
 
     #[cold]
     fn allocate_port(&mut self, now: u64, key: TupleKey, header: &Header) -> Option<u16> {
-        let own_port = Some(header.source.port())
-            .filter(|port| self.preserves_ports && DYNAMIC_PORTS.contains(port));
-        let random_ports = (0..MAX_ALLOCATION_ATTEMPTS).map(|_| self.rng.u16(DYNAMIC_PORTS));
+        let (remainder, modulus) = self.port_class;
+        let is_allowed = |port: &u16| DYNAMIC_PORTS.contains(port) && port % modulus == remainder;
+        let own_port =
+            Some(header.source.port()).filter(|port| self.preserves_ports && is_allowed(port));
+        let random_ports = std::iter::repeat_with(|| self.rng.u16(DYNAMIC_PORTS))
+            .filter(is_allowed)
+            .take(MAX_ALLOCATION_ATTEMPTS);
         let (port, inbound_key) = own_port
             .into_iter()
             .chain(random_ports)
@@ -106,6 +113,10 @@ impl Nat {
                 seed,
             ),
         }
+    }
+
+    pub(crate) fn restrict_ports(&mut self, remainder: u16, modulus: u16) {
+        self.ports.port_class = (remainder, modulus);
     }
 
     pub(crate) fn rebind(&mut self) {

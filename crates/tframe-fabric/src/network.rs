@@ -211,8 +211,9 @@ impl Network {
         })
     }
 
+    /// Returns the private address that the NAT forwards `public_port` to, if there is one.
     #[inline]
-    pub(crate) fn resolve_forwarded_port(&self, public_port: u16) -> Option<SocketAddrV4> {
+    pub fn resolve_forwarded_port(&self, public_port: u16) -> Option<SocketAddrV4> {
         let index = public_port.checked_sub(FIRST_FORWARDED_PORT)?;
         let host = usize::from(index / FORWARDED_PORT_COUNT);
         let port = SERVICE_PORT + index % FORWARDED_PORT_COUNT;

@@ -128,7 +128,7 @@ fn main() -> Result<()> {
     };
     let network = Network::new(config, HOST_COUNT)?;
     let shards =
-        (parse_argument(1, 4.0)? as usize).clamp(1, ThreadLayout::get_max_shard_count(&network));
+        (parse_argument(1, 6.0)? as usize).clamp(1, ThreadLayout::get_max_shard_count(&network));
     let counts = ThreadCounts {
         threads: shards,
         shards,
@@ -177,10 +177,11 @@ fn main() -> Result<()> {
     let result = emulator.stop()?;
     let stats = &result.stats;
     println!(
-        "{shards} shards: {:.2} million packets/s, load {:.3}, {} dropped",
+        "{shards} shards: {:.2} million packets/s, load {:.3}, {} lost to overload, dropped {:?}",
         stats.delivered_packets as f64 / seconds / 1e6,
         stats.delivered_wire_bytes as f64 * 8.0 / (seconds * gbps * 1e9 * HOST_COUNT as f64),
-        stats.get_dropped_packets() + result.overload_drops,
+        result.overload_drops,
+        stats.drops,
     );
     println!("short latency  {}", Quantiles::from(&latencies));
     println!("read delay     {}", Quantiles::from(&result.read_delay));

@@ -229,6 +229,18 @@ impl<P: Payload> Partition<P> {
         }
     }
 
+    /// Makes the NAT of replica `index` among `count` allocate only the ports that equal `index`
+    /// modulo `count`. Replicas then never share a port, and a port names its replica.
+    ///
+    /// # Panics
+    /// If `index` is not below `count`.
+    pub fn restrict_nat_ports(&mut self, index: u8, count: u8) {
+        assert!(index < count, "replica {index} is not below count {count}");
+        if let Some(middleboxes) = &mut self.middleboxes {
+            middleboxes.nat.restrict_ports(index.into(), count.into());
+        }
+    }
+
     /// Returns this partition's counters.
     pub fn get_stats(&self) -> Stats {
         self.stats.clone()

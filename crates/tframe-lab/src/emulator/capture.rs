@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
-use tframe_fabric::{Checksum, Packet};
+use tframe_fabric::{Checksum, Packet, Payload};
 
 pub(super) struct Capture {
     path: PathBuf,
@@ -39,7 +39,7 @@ impl Capture {
         })
     }
 
-    pub fn write_packet(&mut self, time_ns: u64, packet: &Packet) {
+    pub fn write_packet(&mut self, time_ns: u64, packet: &Packet<impl Payload>) {
         if self.error.is_some() {
             return;
         }

@@ -1,4 +1,4 @@
-//! The copy of a host's packet out of its queue.
+//! Packets that can move between threads.
 
 use bytes::BytesMut;
 use tframe_fabric::{Header, Packet};
@@ -20,20 +20,11 @@ pub struct Transmission {
 pub(super) struct PayloadArena(BytesMut);
 
 impl PayloadArena {
-    #[inline]
-    pub fn create_transmission(
-        &mut self,
-        header: Header,
-        payload: &[u8],
-        segment_size: Option<u16>,
-    ) -> Transmission {
+    pub fn create_packet(&mut self, header: Header, payload: &[u8]) -> Packet {
         if self.0.capacity() < payload.len() {
             self.0 = BytesMut::with_capacity(CHUNK_BYTES);
         }
         self.0.extend_from_slice(payload);
-        Transmission {
-            packet: Packet::new(header, self.0.split().freeze()),
-            segment_size,
-        }
+        Packet::new(header, self.0.split().freeze())
     }
 }

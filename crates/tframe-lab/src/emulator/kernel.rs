@@ -123,8 +123,9 @@ impl KernelReader {
                 false => Checksum::Complete,
             };
             return Ok(Some(Header::parse(bytes, checksum).map(
-                |(header, range)| {
-                    (self.arena).create_transmission(header, &bytes[range], frame.segment_size)
+                |(header, range)| Transmission {
+                    packet: self.arena.create_packet(header, &bytes[range]),
+                    segment_size: frame.segment_size,
                 },
             )));
         }

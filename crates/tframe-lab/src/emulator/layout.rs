@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tframe_fabric::{Header, Network};
+use tframe_fabric::{Header, NAT_ADDRESS, Network};
 
 use super::Attachment;
 
@@ -44,20 +44,8 @@ pub struct ThreadLayout {
     writers: Range<usize>,
 }
 
-/// Returns the sets of host pairs that must share a shard, largest first. A NAT hides the inside
-/// host from the return traffic, so all crossing flows of one outside host form a set.
-fn list_pair_sets(network: &Network) -> Vec<Vec<(usize, usize)>> {
-    let (inside_count, host_count) = (network.get_inside_host_count(), network.get_host_count());
-    let crossing = (inside_count..host_count)
-        .map(|outside| (0..inside_count).map(|inside| (inside, outside)).collect());
-    let others = (0..host_count)
-        .flat_map(|high| (0..high).map(move |low| (low, high)))
-        .filter(|&(low, high)| (low < inside_count) == (high < inside_count))
-        .map(|pair| vec![pair]);
-    (crossing
-        .chain(others)
-        .filter(|set: &Vec<_>| !set.is_empty()))
-    .collect()
+fn list_pairs(host_count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..host_count).flat_map(|high| (0..high).map(move |low| (low, high)))
 }
 
 impl ThreadLayout {
@@ -65,7 +53,7 @@ impl ThreadLayout {
     pub fn get_max_shard_count(network: &Network) -> usize {
         // Shards share only the hosts' own links, which are all the links of a single rack.
         match network.get_host_count() <= network.get_config().rack_size {
-            true => list_pair_sets(network).len().min(MAX_SHARDS),
+            true => list_pairs(network.get_host_count()).count().min(MAX_SHARDS),
             false => 1,
         }
     }
@@ -87,15 +75,9 @@ impl ThreadLayout {
         let mut pair_shards = Vec::new();
         if shard_count > 1 {
             pair_shards.resize(host_count * host_count, 0);
-            let mut pair_counts = vec![0; shard_count];
-            for set in list_pair_sets(network) {
-                let shard = (0..shard_count).min_by_key(|&shard| pair_counts[shard]);
-                let shard = shard.expect("there are shards");
-                pair_counts[shard] += set.len();
-                for (low, high) in set {
-                    pair_shards[low * host_count + high] = shard as u8;
-                    pair_shards[high * host_count + low] = shard as u8;
-                }
+            for (index, (low, high)) in list_pairs(host_count).enumerate() {
+                pair_shards[low * host_count + high] = (index % shard_count) as u8;
+                pair_shards[high * host_count + low] = (index % shard_count) as u8;
             }
         }
         // A write runs the host's receive path, so it costs about twice as much as a read.
@@ -149,8 +131,15 @@ impl ThreadLayout {
         if self.shard_count == 1 {
             return 0;
         }
-        // Host 0 stands for the NAT's address: it is inside, so it is in the same set.
-        let destination = network.find_host(*header.destination.ip()).unwrap_or(0);
+        let mut address = header.destination;
+        if *address.ip() == NAT_ADDRESS {
+            match network.resolve_forwarded_port(address.port()) {
+                Some(private_address) => address = private_address,
+                // Each shard's NAT allocates the ports that equal its index.
+                None => return usize::from(address.port()) % self.shard_count,
+            }
+        }
+        let destination = network.find_host(*address.ip()).unwrap_or(source);
         self.get_pair_shard(source, destination)
     }
 }
@@ -163,7 +152,7 @@ mod tests {
 
     #[test]
     fn both_directions_of_a_flow_reach_one_shard() {
-        for (host_count, shards) in [(2, 1), (4, 3), (4, 4), (9, 5), (32, 7)] {
+        for (host_count, shards) in [(2, 1), (4, 3), (4, 6), (9, 5), (32, 7)] {
             let network = Network::new(NetworkConfig::default(), host_count).unwrap();
             let counts = ThreadCounts {
                 threads: shards,
@@ -177,7 +166,7 @@ mod tests {
                 layout.get_shard(&network, from, &header)
             };
             let mut used_shards = vec![false; layout.shard_count];
-            for (low, high) in list_pair_sets(&network).concat() {
+            for (low, high) in list_pairs(host_count) {
                 assert_eq!(get_shard(low, high), get_shard(high, low));
                 used_shards[get_shard(low, high)] = true;
             }

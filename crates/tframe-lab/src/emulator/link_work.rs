@@ -7,7 +7,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tframe_fabric::Partition;
+use tframe_fabric::{Partition, Payload};
 
 use super::ThreadLayout;
 
@@ -51,7 +51,12 @@ impl LinkWorkReader {
     }
 
     /// Publishes the work of `partition` and adds the other shards' new work to it.
-    pub fn exchange(&mut self, table: &LinkWorkTable, partition: &mut Partition, now_ns: u64) {
+    pub fn exchange(
+        &mut self,
+        table: &LinkWorkTable,
+        partition: &mut Partition<impl Payload>,
+        now_ns: u64,
+    ) {
         for (host, imported_ps) in self.imported_ps.iter_mut().enumerate() {
             let mut sum_ps = [0; 2];
             for shard in (0..table.0.len()).filter(|&shard| shard != self.shard) {

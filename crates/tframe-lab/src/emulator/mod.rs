@@ -13,6 +13,7 @@ mod layout;
 mod link_work;
 mod ring;
 mod shard;
+mod staging;
 mod worker;
 
 use std::path::PathBuf;
@@ -33,6 +34,7 @@ pub use ingress::Transmission;
 pub use kernel::{KernelPort, KernelReader, KernelWriter};
 pub use layout::{ThreadCounts, ThreadLayout};
 use link_work::LinkWorkTable;
+use shard::Shard;
 use worker::Worker;
 
 /// How hosts exchange framed packets with the emulator.
@@ -160,7 +162,7 @@ impl Emulator {
             capture,
         });
         let interface_kind = ports[0].kind;
-        let workers = Worker::create_all(&shared, config.seed, ports, &rings)?;
+        let workers = Worker::create_all(&shared, ports, &rings)?;
         let mut emulator = Self {
             shared,
             namespaces,
@@ -168,9 +170,14 @@ impl Emulator {
             interface_kind,
             threads: Vec::new(),
         };
-        for (index, worker) in workers.into_iter().enumerate() {
+        for (index, (worker, queues)) in workers.into_iter().enumerate() {
             let builder = thread::Builder::new().name(format!("emulator-{index}"));
-            emulator.threads.push(builder.spawn(move || worker.run())?);
+            let shared = emulator.shared.clone();
+            // A shard is not `Send`, so its thread creates it.
+            emulator.threads.push(builder.spawn(move || {
+                let is_shard = index < shared.layout.shard_count;
+                worker.run(is_shard.then(|| Shard::new(index, shared, config.seed, queues)))
+            })?);
         }
         Ok(emulator)
     }

@@ -9,6 +9,8 @@ use tframe_fabric::{
 };
 use tframe_io::ring::RingQueue;
 
+use super::staging::LocalPayload;
+
 /// Which of a host's receivers gets a packet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Receiver {
@@ -23,7 +25,7 @@ pub(super) struct RingPort {
     /// When the ring was last found empty.
     pub empty_ns: u64,
     /// One for each of the host's queues.
-    coalescers: Vec<Coalescer>,
+    coalescers: Vec<Coalescer<LocalPayload>>,
     /// The local port and the remote address of the flows whose last SYN came from the kernel.
     kernel_flows: FxHashSet<(u16, SocketAddrV4)>,
 }
@@ -70,7 +72,7 @@ impl RingPort {
 
     /// Gives a packet to GRO, which may hold it until [`flush`](Self::flush).
     #[inline]
-    pub fn deliver(&mut self, delivery: Delivery, stats: &mut Stats) {
+    pub fn deliver(&mut self, delivery: Delivery<LocalPayload>, stats: &mut Stats) {
         let index = match self.coalescers.len() {
             1 => 0,
             queue_count => delivery.queue % queue_count,
@@ -89,15 +91,20 @@ impl RingPort {
 }
 
 #[inline]
-fn write_burst(ring: &mut RingQueue, rss_queue: usize, burst: &Burst, stats: &mut Stats) {
+fn write_burst(
+    ring: &mut RingQueue,
+    rss_queue: usize,
+    burst: &Burst<LocalPayload>,
+    stats: &mut Stats,
+) {
     let mut buffer = [0; MAX_HEADER_LEN];
     let header_len = burst.header.write(burst.payload_len, &mut buffer);
     let headers = &buffer[..header_len];
     let queue = ring.get_steered_queue(headers).unwrap_or(rss_queue);
     let is_sent = if let [payload] = &burst.payloads[..] {
-        ring.send(queue, &[headers, payload], None, true)
+        ring.send(queue, &[headers, payload.as_ref()], None, true)
     } else {
-        let payloads = burst.payloads.iter().map(|payload| &payload[..]);
+        let payloads = burst.payloads.iter().map(AsRef::as_ref);
         let parts: Vec<_> = [headers].into_iter().chain(payloads).collect();
         ring.send(queue, &parts, burst.get_segment_size(), true)
     };

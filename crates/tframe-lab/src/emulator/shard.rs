@@ -14,6 +14,7 @@ use super::channel::{Message, Senders};
 use super::ingress::{PayloadArena, Transmission};
 use super::link_work::LinkWorkReader;
 use super::ring::{Receiver, RingPort};
+use super::staging::{LocalPayload, Staging};
 use super::{EmulatorResult, Shared};
 
 /// Most packets read from one ring in one iteration.
@@ -22,15 +23,15 @@ const RING_BATCH: usize = 64;
 const EXCHANGE_INTERVAL_NS: u64 = 1000;
 
 /// The packets that the model has emitted ahead of their time, indexed by host.
-struct PendingDeliveries(Vec<VecDeque<Delivery>>);
+struct PendingDeliveries(Vec<VecDeque<Delivery<LocalPayload>>>);
 
-impl Output for PendingDeliveries {
+impl Output<LocalPayload> for PendingDeliveries {
     #[inline]
-    fn deliver(&mut self, delivery: Delivery) {
+    fn deliver(&mut self, delivery: Delivery<LocalPayload>) {
         self.0[delivery.host].push_back(delivery);
     }
 
-    fn forward(&mut self, _: usize, _: Transit) {
+    fn forward(&mut self, _: usize, _: Transit<LocalPayload>) {
         unreachable!("a network of one partition forwards nothing");
     }
 }
@@ -38,10 +39,12 @@ impl Output for PendingDeliveries {
 pub(super) struct Shard {
     index: usize,
     shared: Arc<Shared>,
-    partition: Partition,
+    partition: Partition<LocalPayload>,
     pending: PendingDeliveries,
     /// Indexed by host. Empty without rings.
     rings: Vec<RingPort>,
+    staging: Staging,
+    /// Holds the payloads that go to other threads.
     arena: PayloadArena,
     link_work: LinkWorkReader,
     next_exchange_ns: u64,
@@ -55,13 +58,16 @@ impl Shard {
         } = &*shared;
         let offload = network.get_config().nic.receive_offload;
         let seed = seed.wrapping_add(index as u64);
+        let mut partition = network.create_partitions(Layout::Single, seed).remove(0);
+        partition.restrict_nat_ports(index as u8, layout.shard_count as u8);
         Self {
             index,
-            partition: network.create_partitions(Layout::Single, seed).remove(0),
+            partition,
             pending: PendingDeliveries((0..layout.host_count).map(|_| VecDeque::new()).collect()),
             rings: (rings.into_iter())
                 .map(|queue| RingPort::new(queue, layout.queue_count, offload))
                 .collect(),
+            staging: Staging::default(),
             arena: PayloadArena::default(),
             link_work: LinkWorkReader::new(index, layout.host_count),
             next_exchange_ns: if layout.shard_count > 1 { 0 } else { u64::MAX },
@@ -77,14 +83,17 @@ impl Shard {
         {
             ring.assign_flow(&sent.packet.header, is_kernel);
         }
-        capture_packet(&self.shared, time_ns, host, &sent.packet);
-        (self.partition).send(
-            time_ns,
-            host,
-            sent.packet,
-            sent.segment_size,
-            &mut self.pending,
-        );
+        self.staging
+            .push(sent.packet.header, &sent.packet.payload, sent.segment_size);
+        self.send_staged_packets(time_ns, host);
+    }
+
+    #[inline]
+    fn send_staged_packets(&mut self, time_ns: u64, host: usize) {
+        self.staging.drain(|packet, segment_size| {
+            capture_packet(&self.shared, time_ns, host, &packet);
+            (self.partition).send(time_ns, host, packet, segment_size, &mut self.pending);
+        });
     }
 
     /// Reads a batch from each ring. Returns whether there was a packet.
@@ -94,26 +103,31 @@ impl Shard {
         senders: &mut Senders,
         result: &mut EmulatorResult,
     ) -> bool {
-        let shared = &*self.shared;
-        let is_measured = shared.is_measured(now_ns);
+        let is_measured = self.shared.is_measured(now_ns);
         let mut has_packets = false;
-        let mut unusual = Vec::new();
-        for (host, ring) in self.rings.iter_mut().enumerate() {
+        // SYNs, and the packets of flows that are not yet steered to their shard.
+        let mut forwarded = VecDeque::new();
+        for host in 0..self.rings.len() {
+            let (shared, ring) = (&*self.shared, &mut self.rings[host]);
             let packet_count = ring.queue.receive(RING_BATCH, |entry| {
                 let Ok((header, range)) = Header::parse(entry.bytes, Checksum::Offloaded) else {
                     return (result.stats).count_drop(DropReason::Malformed, entry.bytes.len());
                 };
                 let shard = shared.layout.get_shard(&shared.network, host, &header);
-                let payload = &entry.bytes[range];
-                let sent = (self.arena).create_transmission(header, payload, entry.segment_size);
-                if shard != self.index || header.has_flag(flags::SYN) {
-                    return unusual.push((shard, sent));
+                let (payload, segment_size) = (&entry.bytes[range], entry.segment_size);
+                if shard == self.index && !header.has_flag(flags::SYN) {
+                    return self.staging.push(header, payload, segment_size);
                 }
-                capture_packet(shared, now_ns, host, &sent.packet);
-                let output = &mut self.pending;
-                (self.partition).send(now_ns, host, sent.packet, sent.segment_size, output);
+                let packet = self.arena.create_packet(header, payload);
+                forwarded.push_back((
+                    shard,
+                    Transmission {
+                        packet,
+                        segment_size,
+                    },
+                ));
             });
-            for (shard, transmission) in unusual.drain(..) {
+            while let Some((shard, transmission)) = forwarded.pop_front() {
                 ring.steer_flow(&transmission.packet.header, shard);
                 let message = Message::Transmit {
                     time_ns: now_ns,
@@ -130,7 +144,10 @@ impl Shard {
             if packet_count < RING_BATCH {
                 ring.empty_ns = now_ns;
             }
-            has_packets |= packet_count > 0;
+            if packet_count > 0 {
+                has_packets = true;
+                self.send_staged_packets(now_ns, host);
+            }
         }
         has_packets
     }
@@ -166,23 +183,35 @@ impl Shard {
             let mut ring = self.rings.get_mut(host);
             while let Some(delivery) = queue.pop_front_if(|next| next.time_ns <= now_ns) {
                 capture_packet(shared, delivery.time_ns, host, &delivery.packet);
-                let Some(ring) = &mut ring else {
-                    senders.send(writer, Message::Deliver(delivery));
-                    continue;
-                };
-                match ring.select_receiver(&delivery.packet.header) {
-                    Receiver::Ring => {
-                        if is_measured {
-                            result.delivery_lateness.record(now_ns - delivery.time_ns);
-                        }
-                        ring.deliver(delivery, &mut result.stats);
+                let header = &delivery.packet.header;
+                let receiver =
+                    (ring.as_ref()).map_or(Receiver::Kernel, |ring| ring.select_receiver(header));
+                if receiver != Receiver::Ring {
+                    let Delivery {
+                        time_ns,
+                        queue,
+                        hash,
+                        ..
+                    } = delivery;
+                    let packet = self
+                        .arena
+                        .create_packet(*header, delivery.packet.payload.as_ref());
+                    senders.send(
+                        writer,
+                        Message::Deliver(Delivery {
+                            time_ns,
+                            host,
+                            queue,
+                            hash,
+                            packet,
+                        }),
+                    );
+                }
+                if let Some(ring) = ring.as_mut().filter(|_| receiver != Receiver::Kernel) {
+                    if is_measured {
+                        result.delivery_lateness.record(now_ns - delivery.time_ns);
                     }
-                    Receiver::Kernel => senders.send(writer, Message::Deliver(delivery)),
-                    Receiver::Both => {
-                        let packet = delivery.packet.clone();
-                        ring.deliver(Delivery { packet, ..delivery }, &mut result.stats);
-                        senders.send(writer, Message::Deliver(delivery));
-                    }
+                    ring.deliver(delivery, &mut result.stats);
                 }
             }
             if let Some(ring) = ring {
@@ -219,7 +248,7 @@ impl Shard {
 }
 
 #[inline]
-fn capture_packet(shared: &Shared, time_ns: u64, host: usize, packet: &Packet) {
+fn capture_packet(shared: &Shared, time_ns: u64, host: usize, packet: &Packet<LocalPayload>) {
     if let Some((captured_host, capture)) = &shared.capture
         && *captured_host == host
         && let Ok(mut capture) = capture.lock()

@@ -41,7 +41,6 @@ struct Writer {
 
 pub(super) struct Worker {
     shared: Arc<Shared>,
-    shard: Option<Shard>,
     /// Indexed by host.
     readers: Vec<Option<Reader>>,
     /// Indexed by host.
@@ -57,13 +56,13 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    /// `ports` and `rings` are indexed by host.
+    /// Returns each thread's worker, with the ring queues for its shard. `ports` and `rings` are
+    /// indexed by host.
     pub fn create_all(
         shared: &Arc<Shared>,
-        seed: u64,
         ports: Vec<KernelPort>,
         rings: &[RingLink],
-    ) -> Result<Vec<Self>> {
+    ) -> Result<Vec<(Self, Vec<RingQueue>)>> {
         let layout = &shared.layout;
         let mut ring_queues = Vec::new();
         for ring in rings {
@@ -71,12 +70,8 @@ impl Worker {
         }
         let mut workers = Vec::new();
         for (senders, receivers) in channel::create_mesh(layout.thread_count) {
-            let index = workers.len();
-            let queues = ring_queues.iter_mut().filter_map(Iterator::next).collect();
             workers.push(Self {
                 shared: shared.clone(),
-                shard: (index < layout.shard_count)
-                    .then(|| Shard::new(index, shared.clone(), seed, queues)),
                 readers: (0..layout.host_count).map(|_| None).collect(),
                 writers: (0..layout.host_count).map(|_| None).collect(),
                 epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
@@ -104,17 +99,23 @@ impl Worker {
                 needs_flush: false,
             });
         }
-        Ok(workers)
+        let add_queues = |worker| {
+            (
+                worker,
+                ring_queues.iter_mut().filter_map(Iterator::next).collect(),
+            )
+        };
+        Ok(workers.into_iter().map(add_queues).collect())
     }
 
-    pub fn run(mut self) -> Result<EmulatorResult> {
+    pub fn run(mut self, mut shard: Option<Shard>) -> Result<EmulatorResult> {
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         let shared = self.shared.clone();
         let (mut busy_ns, mut last_busy_ns, mut now_ns) = (0, 0, shared.get_time());
         while !shared.is_stopping.load(Ordering::Relaxed) {
-            let is_busy = self.run_iteration(now_ns)?;
+            let is_busy = self.run_iteration(&mut shard, now_ns)?;
             if !is_busy && !shared.layout.busy_poll {
-                self.sleep()?;
+                self.sleep(shard.as_mut().expect("the only thread is a shard"))?;
             }
             let start_ns = std::mem::replace(&mut now_ns, shared.get_time());
             if is_busy && shared.is_measured(start_ns) {
@@ -126,7 +127,7 @@ impl Worker {
             let measured_ns = last_busy_ns.saturating_sub(timeline.warmup_end_ns).max(1);
             self.result.busiest_thread_load = busy_ns as f64 / measured_ns as f64;
         }
-        if let Some(shard) = &self.shard {
+        if let Some(shard) = shard {
             self.result.stats.merge(&shard.get_stats());
         }
         self.result.overload_drops += self.senders.drop_count;
@@ -134,10 +135,11 @@ impl Worker {
     }
 
     /// Returns whether it moved a packet.
-    fn run_iteration(&mut self, now_ns: u64) -> Result<bool> {
-        let mut is_busy = now_ns >= self.next_port_poll_ns && self.read_ports(now_ns)?;
-        is_busy |= self.handle_messages()?;
-        if let Some(shard) = &mut self.shard {
+    fn run_iteration(&mut self, shard: &mut Option<Shard>, now_ns: u64) -> Result<bool> {
+        let mut is_busy =
+            now_ns >= self.next_port_poll_ns && self.read_ports(now_ns, shard.is_some())?;
+        is_busy |= self.handle_messages(shard)?;
+        if let Some(shard) = shard {
             let (senders, result) = (&mut self.senders, &mut self.result);
             is_busy |= shard.read_rings(now_ns, senders, result);
             let now_ns = if is_busy {
@@ -150,7 +152,7 @@ impl Worker {
         Ok(is_busy)
     }
 
-    fn read_ports(&mut self, poll_ns: u64) -> Result<bool> {
+    fn read_ports(&mut self, poll_ns: u64, is_shard: bool) -> Result<bool> {
         let shared = &*self.shared;
         let mut buffer = [MaybeUninit::uninit(); EVENT_BATCH];
         let (events, _) = epoll::wait(&self.epoll, &mut buffer, Some(&Timespec::default()))?;
@@ -186,14 +188,14 @@ impl Worker {
             }
         }
         self.last_port_poll_ns = poll_ns;
-        let has_rings = self.shard.is_some() && shared.layout.attachment == Attachment::Ring;
+        let has_rings = is_shard && shared.layout.attachment == Attachment::Ring;
         if events.is_empty() && has_rings && shared.layout.busy_poll {
             self.next_port_poll_ns = poll_ns + IDLE_PORT_INTERVAL_NS;
         }
         Ok(!events.is_empty())
     }
 
-    fn handle_messages(&mut self) -> Result<bool> {
+    fn handle_messages(&mut self, shard: &mut Option<Shard>) -> Result<bool> {
         let mut has_messages = false;
         for index in 0..self.receivers.len() {
             let mut delivery_count = 0;
@@ -208,7 +210,7 @@ impl Worker {
                         transmission,
                         is_from_kernel,
                     } => {
-                        let shard = self.shard.as_mut().expect("the thread is a shard");
+                        let shard = shard.as_mut().expect("the thread is a shard");
                         shard.transmit(time_ns, host, transmission, is_from_kernel);
                     }
                     Message::Deliver(delivery) => {
@@ -248,8 +250,7 @@ impl Worker {
     }
 
     /// Sleeps until a packet arrives or is due. Only an emulator of one thread sleeps.
-    fn sleep(&mut self) -> Result<()> {
-        let shard = self.shard.as_mut().expect("the only thread is a shard");
+    fn sleep(&mut self, shard: &mut Shard) -> Result<()> {
         let due_ns = shard.prepare_sleep().unwrap_or(u64::MAX);
         let timeout_ns = (due_ns.saturating_sub(self.shared.get_time())).min(MAX_SLEEP_NS);
         if timeout_ns == 0 {
