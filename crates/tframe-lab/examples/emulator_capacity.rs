@@ -10,8 +10,8 @@ use std::net::SocketAddrV4;
 use anyhow::{Context, Result};
 use tframe_fabric::flags::{ACK, PSH, SYN};
 use tframe_fabric::{Header, MAX_HEADER_LEN, Network, NetworkConfig, SERVICE_PORT, TcpOptions};
-use tframe_io::get_time;
 use tframe_io::ring::{RingQueue, Side, select_queue};
+use tframe_io::{Ports, get_time};
 use tframe_lab::bench::Quantiles;
 use tframe_lab::emulator::{Attachment, Emulator, EmulatorConfig, ThreadCounts, ThreadLayout};
 use tframe_lab::report::Distribution;
@@ -37,7 +37,8 @@ struct Generator {
 impl Generator {
     fn send_packet(&mut self, flow: usize, flags: u16, payload: &[u8]) -> bool {
         let header = &mut self.flows[flow];
-        header.flags = flags;
+        // PSH hides the SYN from the listener that keeps the host's kernel from sending RST.
+        header.flags = flags | PSH;
         header.window = u16::MAX;
         header.options = TcpOptions::new(if flags & SYN == 0 { &[] } else { &WINDOW_SCALE });
         let mut buffer = [0; MAX_HEADER_LEN];
@@ -62,7 +63,8 @@ impl Generator {
         self.queue.receive(64, |packet| {
             let header = Header::parse_headers(packet.bytes).expect("the emulator writes TCP");
             let payload = &packet.bytes[header.get_len()..];
-            if header.flags == SYN {
+            let is_syn = header.flags & (SYN | ACK) == SYN;
+            if is_syn {
                 (self.flows).push(Header::new_tcp(header.destination, header.source, 0));
             }
             let is_match = |flow: &Header| flow.destination == header.source;
@@ -70,10 +72,7 @@ impl Generator {
             let length = payload.len() as u32 + u32::from(header.has_flag(SYN));
             self.flows[flow].ack = header.seq.wrapping_add(length);
             if header.has_flag(SYN) {
-                answers.push((
-                    flow,
-                    header.flags ^ if header.flags == SYN { ACK } else { SYN },
-                ));
+                answers.push((flow, if is_syn { SYN | ACK } else { ACK }));
             } else if payload.len() == SHORT_BYTES {
                 let scheduled_ns = u64::from_le_bytes(*payload.first_chunk().expect("8 bytes"));
                 self.latencies.record(now_ns.saturating_sub(scheduled_ns));
@@ -106,7 +105,7 @@ impl Generator {
                 } else {
                     SHORT_BYTES
                 };
-                if self.send_packet(rng.usize(..self.flows.len()), ACK | PSH, &payload[..length]) {
+                if self.send_packet(rng.usize(..self.flows.len()), ACK, &payload[..length]) {
                     next_ns += rng.f64() * 2e9 / (PACKETS_PER_GIGABIT * gbps);
                 }
             }
@@ -142,9 +141,15 @@ fn main() -> Result<()> {
         capture: None,
     })?;
 
-    let mut generators = Vec::new();
+    let (mut generators, mut listeners) = (Vec::new(), Vec::new());
     for host in 0..HOST_COUNT {
         let path = emulator.get_ring_path(host).context("no ring")?;
+        let address = (network.get_host_address(host), SERVICE_PORT).into();
+        listeners.push(
+            emulator
+                .get_namespace(host)
+                .run(|| Ports::reserve(address, 0))??,
+        );
         let create_flow = |peer| {
             let source = SocketAddrV4::new(network.get_host_address(host), 40_000 + peer as u16);
             Header::new_tcp(
