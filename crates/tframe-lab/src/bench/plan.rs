@@ -26,7 +26,7 @@ pub(super) struct Plan {
 
 /// The loops of the bulk traffic sleep, and leave the receive path to the emulator's writers.
 fn get_bulk_core_count(host_count: usize) -> usize {
-    host_count.div_ceil(2)
+    host_count.div_ceil(4)
 }
 
 /// Fills in the thread counts that `options` leaves open.
