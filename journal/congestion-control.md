@@ -1,0 +1,80 @@
+# Congestion control
+
+Goal: short p99 of 25 µs on FIFO switches at 80% load, while long messages keep up. All figures are
+simulated unless marked. Two setups were used for tuning, both with `lanmark` and free CPU:
+
+- **Edge:** 12 hosts in racks of two with an uncongested core, 200 ms. Only the host links queue.
+- **Core:** 64 hosts with 2:1 oversubscription, 40 or 60 ms. ECMP overloads some uplinks for good.
+
+A *burst* is 2 µs of the link, and at least 6,000 bytes. Other parameters are multiples of it.
+
+## The three designs (edge)
+
+| Design | Short p50 / p99 / p99.9, µs | Long slowdown p50 / p99 |
+| --- | --- | --- |
+| Homa's defaults: 400 KB of grants, 64 KB bursts | 26.5 / 446 / 541 | 6.6 / 28 |
+| Grants alone: one bandwidth-delay product plus slack | 8.4 / 26.0 / 29.6 | 3.8 / 25 |
+| **Grants with a delay window** | 8.3 / 16.3 / 18.8 | 4.0 / 14 |
+
+ECN was not built. The default switch does not mark, and common thresholds (150 KB) are 48 µs of
+queue at 25 Gb/s. A sender-side delay window was rejected on paper: credit that the sender cannot
+use stays stranded, and the receiver does not learn why. At the receiver, one measurement (grant to
+last byte) covers a busy sender, the core and the downlink.
+
+## Parameters (edge, one change at a time)
+
+| Change from slack 1.5 bursts per peer and 2.5 per link | Short p99 | Slowdown p50 | Kept |
+| --- | --- | --- | --- |
+| None | 16.3 | 4.05 | |
+| Slack independent of rate and remaining size | 16.1 | 4.48 | No |
+| Slack 2.5 and 4 | 21.0 | 3.66 | No |
+| Link slack 4 | 21.1 | 4.35 | No |
+| Target delay 2.5 bursts instead of 1 | 19.1 | 3.97 | No |
+| A waiting peer gets a burst every 40 burst times instead of 10 | 16.5 | 3.87 | Yes |
+| All unused link rate added to the budget instead of half | 16.6 | 4.13 | No |
+| Initial window 0.6 of the link instead of 0.25 | 16.3 | 4.08 | No |
+| Aging at 0.2% of the link rate instead of 1% | 16.2 | 3.94 | No: within noise, and a longer worst wait |
+
+Aging replaces a reserved share for the oldest message. Priority is remaining bytes plus arrival
+time times a constant, so it never needs re-sorting.
+
+## The wrong rate estimate (core)
+
+The first window was "bytes that arrived in the last target round trip, plus slack". It needs no
+per-grant state and was fine at the edge. In the core it failed:
+
+| Window | Short p99, µs |
+| --- | --- |
+| Recent arrivals + constant slack (60 ms) | 159 |
+| Slack scaled by the square root of the rate | 148 |
+| Slack scaled by the rate | 73 |
+| **Delivery rate per grant**, square root, pauses below one segment (40 ms) | 30.0 |
+| The same with exponent 0.7 (kept) | 22.8 |
+
+Scaling the slack was expected to be enough. It was not, because a window is evaluated just after
+a burst arrives, when "recent arrivals" is a whole burst whatever the rate. Each flow kept 7 KB
+queued. Bytes outstanding over the grant's latency has no such floor. The 40 ms runs understate the
+gap a little, since the first design's queue was still growing (99 µs at 20 ms).
+
+## Delay that is not congestion (wall-clock)
+
+A delay window shrinks under any delay. With rings at 10 Gb/s on a busy machine, utilization was
+0.36 with empty switch queues.
+
+| Attempt | Result |
+| --- | --- |
+| Add 4 or 8 times the driver's timer lateness to the target | 0.42 and 0.31: it cannot see the other host or the emulator. Kept only for the NIC backlog |
+| The sender reports a standing queue in a new frame | Built and removed. Its threshold had to be 32 bursts, and the collapse starts at 6 |
+| Median first-byte latency over all peers | Rejected on paper: links are busy two thirds of the time, so the median includes this transport's own queues and runs away |
+| **Lower quartile, less 4 bursts, decaying while the link is full** | No effect in either simulated setup (p99 16.3 and 22.7 with and without) |
+
+Windows 20 times larger reached only 0.48 in that run, so most of its shortfall was CPU.
+
+Grants of a silent peer stop counting after four round trips, so that a crash does not block the
+link. In a wall-clock incast this ran away (4.4 MB of queue): bytes waiting in the queue looked
+silent, and more peers were granted. They now keep counting while the link is saturated.
+
+## A false loss
+
+Acknowledging the head of a burst counted as proof that its tail was overtaken, which retransmitted
+0.56% of all bytes on a lossless network. Ordering by (transmission, position) made that 0.
