@@ -61,6 +61,15 @@ struct Slot {
     progress: Progress,
 }
 
+/// Reads each cache line of a short message. In a batch, these misses overlap.
+#[inline]
+fn load_cache_lines(data: &[u8]) {
+    let lines = data[..data.len().min(SHORT_MESSAGE_BYTES)]
+        .iter()
+        .step_by(64);
+    std::hint::black_box(lines.chain(data.last()).fold(0, |sum, byte| sum ^ byte));
+}
+
 fn get_slot_index(tag: u64) -> usize {
     tag as u32 as usize
 }
@@ -139,6 +148,9 @@ impl Channel {
             let Some((tag, outcome)) = state.undistributed.pop_front() else {
                 break;
             };
+            if let Outcome::Replied(reply) = &outcome {
+                load_cache_lines(&reply.data);
+            }
             wakers.extend(state.complete(get_slot_index(tag), outcome));
         }
         if wakers.is_empty() && limit == PROMPT_OUTCOME_COUNT && !state.undistributed.is_empty() {
