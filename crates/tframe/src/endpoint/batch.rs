@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tframe_proto::{Message, MessageId, Nanos, SendOptions};
+use tframe_proto::{Message, MessageId, Nanos, SHORT_MESSAGE_BYTES, SendOptions};
 
 use super::budget::Target;
 
@@ -84,4 +84,13 @@ fn claim_cache_lines<T>(vector: &mut Vec<T>, count: usize) {
     let end = spare.len().min(count + block_length);
     spare[..end].fill_with(MaybeUninit::zeroed);
     std::hint::black_box(spare);
+}
+
+/// Reads each cache line of a short message. In a batch, these misses overlap.
+#[inline]
+pub(super) fn load_cache_lines(data: &[u8]) {
+    let lines = data[..data.len().min(SHORT_MESSAGE_BYTES)]
+        .iter()
+        .step_by(64);
+    std::hint::black_box(lines.chain(data.last()).fold(0, |sum, byte| sum ^ byte));
 }

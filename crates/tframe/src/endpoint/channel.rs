@@ -18,7 +18,7 @@ use tframe_proto::{
     SendError, SendOptions,
 };
 
-use super::batch::{Batch, Body, Command, Operation};
+use super::batch::{Batch, Body, Command, Operation, load_cache_lines};
 use super::budget::{Budget, Target};
 use super::outcome::Failure;
 use crate::read_clock;
@@ -59,15 +59,6 @@ struct Slot {
     /// The length that is charged to the budget, until the first outcome.
     charged_length: Option<usize>,
     progress: Progress,
-}
-
-/// Reads each cache line of a short message. In a batch, these misses overlap.
-#[inline]
-fn load_cache_lines(data: &[u8]) {
-    let lines = data[..data.len().min(SHORT_MESSAGE_BYTES)]
-        .iter()
-        .step_by(64);
-    std::hint::black_box(lines.chain(data.last()).fold(0, |sum, byte| sum ^ byte));
 }
 
 fn get_slot_index(tag: u64) -> usize {

@@ -12,11 +12,12 @@ use event_listener::IntoNotification;
 use parking_lot::Mutex;
 use tframe_proto::{Message, MessageId, MessageKind, Nanos, PeerId, PeerIdentity};
 
-use super::batch::Command;
+use super::batch::{Command, load_cache_lines};
 use super::channel::Channel;
 use crate::poller::RENEWAL_TIMEOUT_NS;
 use crate::read_clock;
 
+const PRELOAD_COUNT: usize = 16;
 /// The queue is full when the weight of its messages reaches this, and until it falls to half.
 pub(super) const CAPACITY: usize = 16 << 20;
 
@@ -69,6 +70,8 @@ pub(super) enum Dequeued {
 struct State {
     /// Each message with the index of the engine that returned it.
     messages: VecDeque<(usize, Message)>,
+    /// How many more dequeues the last preload covers.
+    preloaded_count: usize,
     weight: usize,
     is_full: bool,
     open_engine_count: usize,
@@ -78,6 +81,17 @@ struct State {
 }
 
 impl State {
+    /// Loads the next payloads into the cache together, ahead of their dequeues.
+    fn preload_messages(&mut self) {
+        if self.preloaded_count == 0 {
+            self.preloaded_count = self.messages.len().min(PRELOAD_COUNT);
+            for (_, message) in self.messages.range(..self.preloaded_count) {
+                load_cache_lines(&message.data);
+            }
+        }
+        self.preloaded_count = self.preloaded_count.saturating_sub(1);
+    }
+
     fn subtract_weight(&mut self, weight: usize, channels: &[Arc<Channel>]) {
         self.weight -= weight;
         if self.is_full && self.weight <= CAPACITY / 2 {
@@ -100,6 +114,7 @@ impl Inbox {
         Self {
             state: Mutex::new(State {
                 messages: VecDeque::new(),
+                preloaded_count: 0,
                 weight: 0,
                 is_full: false,
                 open_engine_count: engine_count,
@@ -137,6 +152,7 @@ impl Inbox {
     /// engines for renewal.
     pub(super) fn pop(&self, channels: &[Arc<Channel>]) -> Dequeued {
         let mut state = self.state.lock();
+        state.preload_messages();
         while let Some((engine_index, message)) = state.messages.pop_front() {
             state.subtract_weight(get_weight(&message), channels);
             let now = read_clock();
