@@ -10,8 +10,8 @@ use tframe_lab::sim::{SimOptions, Simulation};
 
 /// Run the protocol in virtual time on a simulated network
 ///
-/// The result depends only on the options. The default duration is 20 ms; long messages need
-/// several hundred to build their backlog.
+/// The result depends only on the options. At 25 Gb/s the default duration is 2,000 ms divided by
+/// the host count, and at least 10 ms; long messages need several hundred to build their backlog.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -16,7 +16,10 @@ use super::{CostTable, Device, MILLISECOND, SECOND, START_NS, SimReport};
 use crate::report::{RunOptions, Window};
 use crate::workload::{Workload, derive_seed};
 
-const DEFAULT_DURATION_MS: f64 = 20.0;
+/// The default duration times the host count at 25 Gb/s: about 4 million messages of `lanmark`.
+const DEFAULT_HOST_MS: f64 = 2000.0;
+/// A thread with less host link rate than this to simulate spends its time waiting for the others.
+const MIN_GBPS_PER_THREAD: f64 = 50.0;
 const PROCESS_START_NS: Nanos = START_NS - 450 * MILLISECOND;
 /// Flows are opened at even intervals in this part of the virtual time.
 const CONNECT_INTERVAL: Range<Nanos> = START_NS - 60 * MILLISECOND..START_NS - 20 * MILLISECOND;
@@ -53,7 +56,7 @@ pub struct SimOptions {
     /// Ratio of a rack's host rate to its uplink rate [default: 1]
     #[arg(long, value_name = "RATIO")]
     pub oversubscription: Option<f64>,
-    /// Threads to simulate with; the result does not depend on it [default: one per core]
+    /// Threads to simulate with; the result does not depend on it [default: up to one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
 }
@@ -61,13 +64,6 @@ pub struct SimOptions {
 impl Default for SimOptions {
     fn default() -> Self {
         crate::report::get_default_args()
-    }
-}
-
-impl SimOptions {
-    pub(super) fn get_thread_count(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or(core_count, usize::from)
     }
 }
 
@@ -111,8 +107,10 @@ impl Simulation {
         config.oversubscription = options.oversubscription.unwrap_or(config.oversubscription);
         let link_gbps = config.link_gbps;
         let network = Network::new(config, run.hosts as usize)?;
+        let default_ms =
+            (DEFAULT_HOST_MS / f64::from(run.hosts)).max(10.0) * (25.0 / link_gbps).max(1.0);
         let (workload, window) =
-            run.create_workload(link_gbps, options.endpoints_per_host, DEFAULT_DURATION_MS)?;
+            run.create_workload(link_gbps, options.endpoints_per_host, default_ms.round())?;
         let mut tuning = Tuning::default();
         if let Some(name) = options.congestion_control {
             tuning.congestion_control = match name {
@@ -147,6 +145,15 @@ impl Simulation {
     pub(super) fn get_engine_count(&self) -> usize {
         let default = (MAX_ENGINES / self.options.endpoints_per_host as usize).max(1);
         self.options.engines.map_or(default, usize::from)
+    }
+
+    fn get_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let total_gbps = self.network.get_host_count() as f64 * self.network.get_config().link_gbps;
+        let useful_count = (total_gbps / MIN_GBPS_PER_THREAD) as usize;
+        self.options
+            .threads
+            .map_or(core_count.min(useful_count), usize::from)
     }
 
     /// Returns the time during which messages are scheduled.
@@ -245,7 +252,7 @@ impl Simulation {
         std::thread::scope(|scope| {
             let floor =
                 scope.spawn(|| compute_floor_p99(&self.network, &self.workloads[0].1, self.window));
-            let (hosts, stats, _) = cluster.run(rule, self.options.get_thread_count(), &|time| {
+            let (hosts, stats, _) = cluster.run(rule, self.get_thread_count(), &|time| {
                 report_progress(time.saturating_sub(START_NS));
             });
             let floor_p99_us = floor.join().expect("the floor computation does not panic");

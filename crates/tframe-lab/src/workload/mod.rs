@@ -109,9 +109,13 @@ impl Workload {
         })
     }
 
-    /// Returns the workload that replays `trace`, which determines the duration and the load.
+    /// Returns the workload that replays `trace`, which determines the duration and the load. If
+    /// all its messages are at time 0, the duration is the time that one link takes for them.
     pub fn replay(trace: Trace, mut parameters: Parameters) -> Self {
-        parameters.duration_ns = trace.get_duration_ns();
+        parameters.duration_ns = match trace.get_duration_ns() {
+            1 => (trace.get_load_bytes() as f64 * 8.0 / parameters.link_gbps).ceil() as u64,
+            duration_ns => duration_ns,
+        };
         let link_count = f64::from(parameters.host_count / parameters.hosts_per_link);
         parameters.load = trace.get_load_bytes() as f64 * 8.0
             / (parameters.duration_ns as f64 * parameters.link_gbps * link_count);

@@ -127,6 +127,7 @@ fn trace_errors_name_the_line_and_the_value() {
         ("0,0,1,1,000,1", "line 3: the row has 6 fields"),
         ("0,0,1,4194305,0", "line 3: request_bytes is 4194305"),
         ("0,0,1,-5,0", "line 3: request_bytes is \"-5\""),
+        ("#N/A,0,1,5,0", "line 3: time_ns is \"#N/A\""),
         ("0,0,1,5", "line 3: reply_bytes is \"\""),
     ] {
         let error = Trace::parse_csv(&format!("{HEADER}\r\n{row}\r\n"), 2).unwrap_err();

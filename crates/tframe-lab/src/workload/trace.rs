@@ -102,7 +102,7 @@ impl Trace {
             .find_map(|delimiter| find_header(text, delimiter))
             .ok_or_else(|| {
                 anyhow!(
-                    "no header in the first {MAX_HEADER_ROW} rows; add the line {}",
+                    "none of the first {MAX_HEADER_ROW} rows names all five columns; use the header {}",
                     COLUMNS.join(",")
                 )
             })?;
@@ -111,7 +111,7 @@ impl Trace {
         let mut header = csv::StringRecord::new();
         reader.read_record(&mut header)?;
         while reader.read_record(&mut record)? {
-            if record.iter().all(str::is_empty) || record[0].starts_with('#') || record == header {
+            if record.iter().all(str::is_empty) || is_comment(&record) || record == header {
                 continue;
             }
             let row = parse_row(&record, header.len(), indexes, host_count).with_context(|| {
@@ -154,6 +154,11 @@ impl Trace {
 }
 
 const MAX_HEADER_ROW: usize = 100;
+
+/// A spreadsheet's `#N/A` in the first column is an invalid value, not a comment.
+fn is_comment(record: &csv::StringRecord) -> bool {
+    record[0].starts_with("# ") || (record[0].starts_with('#') && record.len() == 1)
+}
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
 pub(crate) fn read_text_file(path: &Path) -> Result<String> {

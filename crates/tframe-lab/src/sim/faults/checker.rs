@@ -48,6 +48,8 @@ pub enum Promise {
     FramingResumes,
     /// An engine does not claim pending work while it has none.
     NoBusyLoop,
+    /// The send budgets are free once every send has its outcome.
+    NoLeak,
 }
 
 /// A broken promise.
@@ -189,9 +191,13 @@ impl<'a> Checker<'a> {
                     self.report_record(Promise::OneOutcome, record, "no send awaits this outcome");
                 }
             }
-            Observation::Ended { max_idle_passes }
-                if max_idle_passes > MAX_IDLE_PASSES
-                    && !self.plan.has_fault(FaultKind::SlowReader) =>
+            Observation::Ended { charged: 1.., .. } => {
+                self.report_record(Promise::NoLeak, record, "a budget is still charged");
+            }
+            Observation::Ended {
+                max_idle_passes, ..
+            } if max_idle_passes > MAX_IDLE_PASSES
+                && !self.plan.has_fault(FaultKind::SlowReader) =>
             {
                 self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
             }

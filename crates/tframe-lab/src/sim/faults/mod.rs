@@ -119,7 +119,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         let endpoint = &mut host.endpoints[0];
         endpoint
             .program
-            .record_end(end, endpoint.totals.max_idle_passes);
+            .record_end(end, endpoint.totals.max_idle_passes, &endpoint.cores);
         history.append(&mut endpoint.program.records);
         if options.verbose {
             let counters = endpoint.get_counters();

@@ -66,6 +66,8 @@ pub enum FaultKind {
     SlowReader,
     /// Tiny queues, flow budget and switch buffer
     SmallLimits,
+    /// In one schedule of eight, enough traffic to make peers move between engines
+    HeavyLoad,
 }
 
 impl FaultKind {

@@ -61,6 +61,8 @@ pub(super) enum Observation {
     },
     Ended {
         max_idle_passes: u32,
+        /// Short messages and long bytes that still count against the send budgets.
+        charged: usize,
     },
 }
 
@@ -152,8 +154,18 @@ impl<'a> FaultProgram<'a> {
         });
     }
 
-    pub fn record_end(&mut self, time: Nanos, max_idle_passes: u32) {
-        self.record(time, Observation::Ended { max_idle_passes });
+    pub fn record_end(&mut self, time: Nanos, max_idle_passes: u32, cores: &[Core]) {
+        let statuses = cores.iter().map(|core| core.engine.get_status());
+        let charged = statuses
+            .map(|status| status.queued_short_messages + status.queued_long_bytes)
+            .sum();
+        self.record(
+            time,
+            Observation::Ended {
+                max_idle_passes,
+                charged,
+            },
+        );
     }
 
     fn record_outcome(&mut self, now: Nanos, tag: u64, outcome: Outcome) {

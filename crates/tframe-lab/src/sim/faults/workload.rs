@@ -191,7 +191,40 @@ pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<N
             }
         }
     }
+    if rng.u8(..8) == 0 && plan.has_fault(FaultKind::HeavyLoad) {
+        let end = boundaries[rng.usize(..boundaries.len())];
+        add_heavy_load(plan, &mut rng.fork(), end + 5 * MILLISECOND);
+    }
     add_probes(plan, rng);
+}
+
+/// Adds one-way messages from and to one endpoint until `end`, most of them with one peer.
+fn add_heavy_load(plan: &mut Plan, rng: &mut Rng, end: Nanos) {
+    const MESSAGE_COUNT: u64 = 30_000;
+    const GAP_NS: Nanos = 4000;
+    let regular_count = plan.get_regular_count();
+    let center = rng.usize(..regular_count);
+    for index in 0..MESSAGE_COUNT {
+        let peer =
+            (center + draw_log_uniform(rng, 1, regular_count as u64) as usize) % regular_count;
+        let (source, destination) = draw_choice(rng, [(center, peer), (peer, center)]);
+        let message = PlannedMessage {
+            source,
+            destination,
+            route: Route::Address,
+            role: Role::OneWay,
+            length: if rng.u8(..) == 0 {
+                50_000
+            } else {
+                rng.usize(IDENTIFIER_BYTES..=1024)
+            },
+            timeout_ns: LONG_TIMEOUT_NS,
+            engine: rng.usize(..12),
+            delay_ns: 0,
+            expectation: Expectation::None,
+        };
+        plan.add_message(end - index * GAP_NS, message);
+    }
 }
 
 /// The first round may fail, because it can be the first that a sender hears of a restart. Some
