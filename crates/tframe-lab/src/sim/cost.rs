@@ -48,31 +48,26 @@ impl CostTable {
         let ring = Self {
             device,
             poll_ns: 20,
-            transmit_packet_ns: 60,
-            receive_packet_ns: 60,
-            forward_packet_ns: 40,
-            forwarded_packet_ns: 40,
-            message_ns: 40,
-            kilobyte_ns: 50,
-            stream_call_ns: 3000,
+            transmit_packet_ns: 190,
+            receive_packet_ns: 230,
+            forward_packet_ns: 100,
+            forwarded_packet_ns: 190,
+            message_ns: 150,
+            kilobyte_ns: 125,
+            stream_call_ns: 7000,
             handoff_ns: 300,
+        };
+        let add_kernel = |transmit_packet_ns, receive_packet_ns| Self {
+            transmit_packet_ns,
+            receive_packet_ns,
+            forward_packet_ns: ring.forward_packet_ns + receive_packet_ns - ring.receive_packet_ns,
+            kilobyte_ns: 230,
+            ..ring
         };
         match device {
             Device::Ring => ring,
-            Device::Packet => Self {
-                transmit_packet_ns: 3500,
-                receive_packet_ns: 250,
-                forward_packet_ns: 230,
-                kilobyte_ns: 150,
-                ..ring
-            },
-            Device::Xdp => Self {
-                transmit_packet_ns: 2200,
-                receive_packet_ns: 250,
-                forward_packet_ns: 230,
-                kilobyte_ns: 150,
-                ..ring
-            },
+            Device::Packet => add_kernel(5400, 600),
+            Device::Xdp => add_kernel(3350, 550),
             Device::Free => Self {
                 device,
                 poll_ns: 0,
