@@ -180,6 +180,7 @@ impl Simulation {
         if let Some((_, interval)) = self.stall.as_ref().filter(|stall| stall.0 == index) {
             program.stall = START_NS + interval.start..START_NS + interval.end;
         }
+        program.warmup_ns = self.window.start_ns;
         program.cancellation = (self.cancellation)
             .filter(|&(_, source, _)| source == index)
             .map(|(time, _, peer)| (START_NS + time, peer));

@@ -53,6 +53,8 @@ pub(super) struct TrafficProgram {
     pub cancellation: Option<(Nanos, u32)>,
     /// From a message's scheduled time until a core sends it.
     pub send_wait: Distribution,
+    /// `send_wait` leaves out the messages scheduled before this time of the run.
+    pub warmup_ns: Nanos,
     /// Most sends and calls without an outcome at once.
     pub peak_unresolved: u64,
     options: SendOptions,
@@ -78,6 +80,7 @@ impl TrafficProgram {
             stall: 0..0,
             cancellation: None,
             send_wait: Distribution::default(),
+            warmup_ns: 0,
             peak_unresolved: 0,
             options: SendOptions { tag: 0, timeout_ns },
             assigned: Default::default(),
@@ -96,7 +99,7 @@ impl TrafficProgram {
     }
 
     fn send_arrival(&mut self, core: &mut Core, arrival: &Arrival) {
-        if arrival.index.is_multiple_of(SAMPLE_PERIOD) {
+        if arrival.index.is_multiple_of(SAMPLE_PERIOD) && arrival.time_ns >= self.warmup_ns {
             self.send_wait.record(core.now - START_NS - arrival.time_ns);
         }
         core.charge_message();

@@ -327,7 +327,8 @@ impl Dialer {
         }
         self.round_count += 1;
         // A middlebox or the peer's kernel may hold state for the 4-tuple that a SYN does not replace.
-        self.port_index += 2 * usize::from(self.round_count % 4 == 1);
+        // Probes visit every port; other rounds skip the one that the kernel has dialled from.
+        self.port_index += (2 - usize::from(has_path)) * usize::from(self.round_count % 4 == 1);
         if has_path {
             self.probe_interval_ns = self
                 .probe_interval_ns
