@@ -57,3 +57,17 @@ The profile of `auto` is flat. The largest part, 14%, is `tpacket_rcv` writing i
 - This kernel requires `CAP_NET_ADMIN` to attach a filter to a TCP socket. The design assumed that `CAP_NET_RAW` was enough.
 - Buffer autotuning can overwrite `TCP_WINDOW_CLAMP`, and a clamp that is set before the handshake lowers the window scale, so that the window field is large again. Fallback sockets therefore fix their buffer once the scale is known.
 - After SIGKILL the port stayed bound for 111–129 ms: each packet socket and link waits for an RCU grace period, and the listener is released last. A duplicate of the listener at a higher descriptor cut this to 36–70 ms, but any later duplicate of a packet socket undoes it. The bind retries instead.
+
+## With the protocol
+
+`tframe rate`, device `auto`, one core, 3 runs each on the busy machine.
+
+| Case | Framed | `tcp-tuned` |
+|---|---|---|
+| 800 peers, thousand messages/s (successive commits) | 278, 267, 333 | 131, 133, 157 |
+| Round trip p50 with 1 peer, µs | 9.2, 9.1, 9.1 | 19.2, 19.8, 18.0 |
+| 4 MiB with 1 peer, Gb/s | 29.0, 24.2, 19.2 | 21.1, 20.0, 19.6 |
+
+With 800 peers the framed rate was 43–59% of the raw device's, and with 100 peers 84% (one run). The engine's share of the profile grew from 27% to 54% between the two, in the functions that first touch a peer's state.
+
+With 10,000 peers and one call outstanding to each, the queue is far longer than the retransmission timeout, and retransmissions displaced the input (about 100 packets per message). Deferring timers for up to 20 ms while receive batches are full gave 6.8 packets per message in one run.

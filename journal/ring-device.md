@@ -22,3 +22,5 @@
 The 8 MiB ring is probably faster because the lines that the producer reuses have left the consumer's cache. It was not taken because memory grows with the product of the queue counts: 4 × 8 queues would take 512 MiB.
 
 The steering table is read only after the other side has steered a flow. Its two random reads were 6–7% of the host core in `tframe rate --device ring`.
+
+`prefetchnta` at the consumer, to keep ring lines from evicting the engine's state, was inconclusive in `tframe rate --device ring`: 1.77 (1.66–2.10) against 1.62 (1.50–2.32) million messages per second in 3 runs, with a timer experiment in the same build.
