@@ -96,11 +96,16 @@ impl Engine {
     }
 
     pub(super) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
+        let is_local = self.peers.find(binding.peer).is_some();
+        // A flow can also wait in this engine's mailbox for a peer that is on its way here.
+        let can_move = |owner: &usize| {
+            !is_local && (*owner != self.context.index || binding.path.get_flow().is_some())
+        };
         match self
             .context
             .group
             .find_peer_owner(binding.peer)
-            .filter(|&owner| owner != self.context.index)
+            .filter(can_move)
         {
             None => self.bind_path(now, binding),
             Some(owner) => {
@@ -117,7 +122,8 @@ impl Engine {
         }
     }
 
-    /// Runs on the engine that owns the peer. If the peer has just moved, the initiator retries.
+    /// Runs on the engine that owns the peer. A stream is transferred only once, so if its peer has
+    /// moved again, the initiator retries.
     pub(super) fn bind_path(&mut self, now: Nanos, mut binding: Binding) {
         let (id, dial) = (binding.peer, binding.dial);
         if !binding.path.is_initiator {

@@ -94,7 +94,11 @@ impl Engine {
                     binding.path.visit_records(&mut |id| {
                         self.context.records.import_record(id, &mut records)
                     });
-                    self.bind_path(now, binding);
+                    if binding.path.get_flow().is_some() {
+                        self.route_binding(now, binding);
+                    } else {
+                        self.bind_path(now, binding);
+                    }
                 }
                 Mail::Evict => {
                     let path_count = self.context.group.lock_directory().path_count;

@@ -265,8 +265,12 @@ impl Dialer {
             {
                 RESPONDER_DELAY_NS
             }
-            // A path that ends at once must not be redialled in a tight loop.
-            _ if now < path.opened_at + 10 * MILLISECOND => context.add_jitter(10 * MILLISECOND),
+            // One path may end at once in a simultaneous open. More must not cause a tight loop.
+            _ if now < path.opened_at + 10 * MILLISECOND
+                && (is_orderly || self.strike_count > 1) =>
+            {
+                context.add_jitter(10 * MILLISECOND)
+            }
             _ => 0,
         };
         self.restart_round(now + delay);
