@@ -31,12 +31,27 @@ last byte) covers a busy sender, the core and the downlink.
 | Link slack 4 | 21.1 | 4.35 | No |
 | Target delay 2.5 bursts instead of 1 | 19.1 | 3.97 | No |
 | A waiting peer gets a burst every 40 burst times instead of 10 | 16.5 | 3.87 | Yes |
-| All unused link rate added to the budget instead of half | 16.6 | 4.13 | No |
+| All unused link rate added to the budget instead of half | 16.6 | 4.13 | See below |
 | Initial window 0.6 of the link instead of 0.25 | 16.3 | 4.08 | No |
 | Aging at 0.2% of the link rate instead of 1% | 16.2 | 3.94 | No: within noise, and a longer worst wait |
 
 Aging replaces a reserved share for the oldest message. Priority is remaining bytes plus arrival
 time times a constant, so it never needs re-sorting.
+
+## Tuned to one workload
+
+With half the unused rate, `key-value` (long messages up to 128 KiB) did not keep up: one grant
+stranded at a busy sender took the whole slack. On 24 hosts:
+
+| Change | Delivered load of 0.798 | Slowdown p50 | Short p99 | Cost on `lanmark` |
+| --- | --- | --- | --- | --- |
+| None | 0.781 | 26.4 | 13.9 | |
+| Unused rate × 1 | 0.789 | 15.4 | 14.5 | |
+| **Unused rate × 2** | 0.793 | 10.5 | 15.9 | p99 up by about 1.2 µs |
+| Unused rate × 4 | 0.794 | 9.1 | 19.5 | |
+| Link slack 3.5 | 0.792 | 10.7 | 15.5 | p99 up by about 3 µs |
+| A burst for waiting peers every 8 burst times | 0.778 | 28.0 | 13.3 | |
+| Smaller initial window, no size weight | 0.795 | 9.7 | 13.9 | Slowdown p50 up by about 10% |
 
 ## The wrong rate estimate (core)
 

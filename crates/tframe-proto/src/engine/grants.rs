@@ -1,6 +1,6 @@
 //! Sharing the link's grant budget among peers, shortest message first.
 //!
-//! The budget is what arrived during the last round trip, plus a constant slack, plus half of what
+//! The budget is what arrived during the last round trip, plus a constant slack, plus twice what
 //! the link could have carried and did not. A saturated link then queues about the slack.
 
 use super::Engine;
@@ -161,7 +161,7 @@ impl Engine {
         match context.config.tuning.congestion_control {
             CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
             CongestionControl::Homa => 400_000,
-            _ => (in_transit + unused_bytes / 2.0) as usize + slack,
+            _ => (in_transit + 2.0 * unused_bytes) as usize + slack,
         }
     }
 
