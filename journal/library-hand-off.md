@@ -1,0 +1,41 @@
+# The hand-off between application threads and engine threads
+
+`Endpoint` must reach half the poll API's rate and keep every promise across a queue.
+
+## Structure
+
+A mutex around the engine would make refusals, receipts and lease checks exact for free. It was rejected without being built: the application would wait for the engine's packet batches, and peer state would change cores with every message.
+
+Instead, each engine has a command buffer that its thread swaps out under a lock, and a table of slots for outcomes.
+
+- **Backpressure** is decided on the application's thread, with the engine's own share rule. The first version applied only the per-peer and total limits, so eight dead peers could take the whole budget.
+- **Receipts and leases.** The engine thread dequeues with deferred receipts. The application's dequeue checks the lease and queues the receipt, or gives the message back for renewal. This covers replies too.
+- **A stopped reader.** At 4,096 messages or 16 MiB, the engines pause delivery. Outcomes and replies still flow.
+- **Tags** carry a serial number above the slot index, because a cancellation forwarded between engines can arrive after its slot is reused.
+
+## Rate
+
+Wall-clock, in thousands of calls a second, from `tframe rate --device ring --peers 1 --depth 1024 --size 32 --duration-ms 500 --interface ...`. Each row is a separate session of alternating runs; all three runs are shown. The machine was heavily shared, and core pairs differ about twofold in the cost of a cache miss, so only the slowest and middle runs compare well.
+
+| Change | Blocking, before | After | tokio, before | After | Poll |
+|---|---|---|---|---|---|
+| 1. The application distributes outcomes | 938, 1266, 2471 | 829, 952, 1004 | 411, 526, 2200 | 449, 656, 1474 | 2821 |
+| 2. Pace by open sends, alone | 925, 1980, 2286 | 1032, 1208, 1234 | 564, 1081, 1750 | 483, 506, 660 | 2812 |
+| 1 and 2 | the same | 997, 1061, 2309 | the same | 384, 546, 701 | 2812 |
+| 1 and 3. Pace by backlog | 835, 2233, 2944 | 1084, 1320, 2052 | 835, 896, 1608 | 1071, 1143, 2155 | 2811 |
+| 4. The engine drops the identity | 1432, 1563, 1617 | 1488, 1754, 2569 | 1056, 1286, 2035 | 1243, 1319, 2061 | 3778 |
+| 5. Claim cache lines ahead | 1488, 1754, 2569 | 2203, 2416, 2774 | 1243, 1319, 2061 | 1454, 1857, 2028 | 3778 |
+| 6. Load replies in batches | 1833, 2210, 2343 | 1721, 2172, 2453 | 1351, 1695, 1833 | 1908, 1966, 2116 | 2822 |
+
+1. The first guess was that tokio's remote wake-ups were the cost. Letting the application thread store outcomes and wake its own tasks gained nothing by itself, because batches were too small to be delegated: an idle engine took every three calls as they came.
+2. A profile showed the application stalled on the lines that each exchange takes away. An interval of up to 8 µs, derived from the number of open sends, was too short to leave that state, and it would have delayed a healthy application that has a dead peer. Removed.
+3. The interval now follows the application's backlog, up to 32 µs, and is zero while it keeps up. Packets per message fell from 0.2 to 0.02, and the slowest runs improved by about 30%.
+4. A reply's `Arc<PeerIdentity>` was incremented on one core and decremented on the other. It now returns with the receipt.
+5. Each unlock waited for the write to a command buffer line that the engine had read. Writing 4 KiB ahead overlaps those misses. This was the largest single gain.
+6. Reading each line of 64 replies together overlaps the misses on payloads. The same for received messages raised a blocking server at 700 bytes from 919, 1489, 1576 to 1452, 1812, 2011 (`cargo bench -p tframe --bench server_interfaces`), and changed nothing measurable for tower.
+
+The cost of 1: beyond the first four outcomes of a batch, a waiter is woken by the next application thread that uses the endpoint, or by the engine thread after `DISTRIBUTION_TIMEOUT_NS`.
+
+## What remains
+
+With one outstanding call the rate is the inverse of the latency: 3.0 µs for poll, 6.6 µs for a blocking handle, which spins for 50 µs, and 31 µs for tokio, whose thread parks at once. Half the poll API's rate is out of reach there without running the engine on the caller's thread, which is what `Poller` is for. Both handles use two cores where the poll API uses one.
