@@ -34,7 +34,7 @@ Wall-clock, in thousands of calls a second, from `tframe rate --device ring --pe
 5. Each unlock waited for the write to a command buffer line that the engine had read. Writing 4 KiB ahead overlaps those misses. This was the largest single gain.
 6. Reading each line of 64 replies together overlaps the misses on payloads. The same for received messages raised a blocking server at 700 bytes from 919, 1489, 1576 to 1452, 1812, 2011 (`cargo bench -p tframe --bench server_interfaces`), and changed nothing measurable for tower.
 
-The cost of 1: beyond the first four outcomes of a batch, a waiter is woken by the next application thread that uses the endpoint, or by the engine thread after `DISTRIBUTION_TIMEOUT_NS`.
+The cost of 1: beyond the first four outcomes of a batch, a waiter is woken by the next application thread that uses the endpoint, or by the engine thread after 50 µs. With 800 peers, 250 µs gave tokio 489, 682, 854 against 443, 478, 753, and blocking 496, 525, 747 against 532, 704, 1069. That is within the noise, so the shorter bound stays.
 
 ## What remains
 

@@ -6,6 +6,8 @@ All figures are wall-clock, on a shared 32-vCPU virtual machine.
 
 An engine must answer within microseconds under load and cost nothing when idle. `Poller::wait` polls for `spin_us` (200) after the last activity and then sleeps in `ppoll`.
 
+With 800 idle peers, over 30 s, a poller used 0.14% of a core and an `Endpoint` 0.24% (`tframe rate --device packet --idle-ms 30000`).
+
 - **What counts as activity.** By arithmetic, not by measurement: if every packet started a spin, keepalives alone would cost 200 µs each, which is 1% of a core at 50 packets a second. So only sends, events and packets that follow another within `spin_us` start one. Timers never do.
 - **`ppoll`, not one epoll set.** A permanent epoll registration costs a callback for each received packet, also while the engine spins. Only fallback streams are in an epoll set, and without streams it is read every 200 µs.
 - **Waking.** One atomic byte holds the wake-up flags and a sleeping bit, so a waker makes a system call only for a sleeping engine.
