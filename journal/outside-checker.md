@@ -44,7 +44,7 @@ failures were all in time or in path choice:
 | Long messages reached a restarted receiver | They had only been announced, so they passed to the successor. That is safe, but the promise is that they fail. | confirmed | failed |
 | Blind RST | Any RST within 4 MiB was accepted, which is 1 in 512. | fallback, 2 timeouts | no effect |
 | Peers that announce and never send | They kept their reassembly memory. | a correct peer's long messages timed out | none fails |
-| Five NAT rebindings, 1.5 s apart | Every flow younger than 2 s counted against framing. | 34% of messages on TCP | AFTER_F |
+| Five NAT rebindings, 1.5 s apart | Every flow younger than 2 s counted against framing. | 34% of messages on TCP | none |
 
 ## Where the checker was wrong
 
@@ -57,7 +57,8 @@ failures were all in time or in path choice:
   The quick run now checks order instead: the refusal precedes the answer to the next input line. The
   full run checks both.
 - **Memory sampled before the queue was full.** On two busy cores the overload took four seconds to fill
-  the queue, which looked like growth (15 to 23 MiB). Sampling now starts at the first refusal.
+  the queue, which looked like growth (15 to 23 MiB). Sampling now starts at the first refusal of a
+  long message.
 - **Running without root.** In a user namespace the kernel refuses nftables rules that rewrite headers,
   and 1 MiB pipes past the per-user limit. The checker requires root.
 - **Repeated holes on a busy machine.** A 150 ms hole plus scheduling delay can exceed the 200 ms stall
@@ -79,3 +80,10 @@ Short messages sent in the first half of a 150 ms hole in a 4 MiB message (wall-
 
 A second flow removes the wait, but doubles the firewall entries, which are the scarcer resource. One
 flow stays the default, and an application behind such a firewall can use a second endpoint.
+
+## Overload on an oversubscribed machine
+
+At 150% offered load on a 100 Mb/s link, both paths fill the link when the endpoints have free cores.
+With 2.5 runnable threads per core, framing fell to between 0.53 and 0.91 of the link while fallback
+stayed between 0.81 and 1.0. The likely cause is that grants need both processes to run, whereas kernel
+TCP moves buffered data without them. The full run's 90% check therefore needs free cores.
