@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Result, ensure};
+use tframe_io::lab::{Namespace, acquire_privileges};
 
 use super::{Bench, BenchOptions, count_cores};
 use crate::report::{Report, RunOptions};
@@ -53,7 +54,7 @@ pub fn run_demo(options: &DemoOptions, output: &mut impl Write) -> Result<()> {
         "Four hosts exchange requests and replies of 200-1,000 bytes, beside messages of up to 4 MiB.\n\
          Their {link_gbps} Gb/s links are 80% busy and cross a FIFO switch, a firewall and a NAT.\n"
     )?;
-    if let Err(error) = tframe_io::lab::acquire_privileges() {
+    if let Err(error) = acquire_privileges().and_then(|()| Namespace::create()) {
         writeln!(
             output,
             "Real processes need network namespaces: {error}\n\
