@@ -9,6 +9,9 @@ const MAX_LONG_BYTES_PER_CALL: usize = 192 << 10;
 /// A longer delay is a pause of the process, which says nothing about the next one.
 const MAX_LATENESS_NS: Nanos = 100 * crate::MICROSECOND;
 
+/// Choosing a burst compares at most this many peers. With more, a served peer goes to the back.
+const MAX_COMPARED_SENDERS: usize = 48;
+
 #[derive(Default)]
 pub(super) struct Scheduler {
     /// Peers that may have long data to send.
@@ -98,6 +101,9 @@ impl Engine {
             let mut best = None;
             let mut position = 0;
             senders.retain(|&index| {
+                if position == MAX_COMPARED_SENDERS {
+                    return true;
+                }
                 let Some(peer) = self.peers.get_mut(index) else {
                     return false;
                 };
@@ -136,6 +142,9 @@ impl Engine {
                 return;
             }
             let index = senders[position];
+            if senders.len() > MAX_COMPARED_SENDERS {
+                senders[position..].rotate_left(1);
+            }
             let Some(peer) = self.peers.get_mut(index) else {
                 return;
             };
