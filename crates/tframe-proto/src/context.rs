@@ -21,6 +21,9 @@ const COMPETITION_BURSTS: u64 = 5000;
 const FULL_TABLE_PEER_COUNT: usize = 3;
 const FULL_TABLE_NS: Nanos = 60 * crate::SECOND;
 
+/// Keeps the timeouts that precede a stall within a second.
+const MAX_ACK_WAIT_NS: Nanos = 64 * crate::MILLISECOND;
+
 pub struct Context {
     /// This engine's index in its group.
     pub index: usize,
@@ -52,6 +55,8 @@ pub struct Context {
     pub is_link_saturated: bool,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
+    /// Mean time that all flows wait for an acknowledgment.
+    ack_wait_ns: Nanos,
     burst_buffer: Vec<u8>,
 }
 
@@ -78,6 +83,7 @@ impl Context {
             is_link_saturated: false,
             is_forced_tcp: false,
             shutdown_deadline: None,
+            ack_wait_ns: 0,
             burst_buffer: Vec::new(),
             config,
         }
@@ -105,6 +111,17 @@ impl Context {
         } else {
             policy.get_fixed_delay()
         }
+    }
+
+    #[inline]
+    pub fn add_ack_wait(&mut self, wait: Nanos) {
+        self.ack_wait_ns = (63 * self.ack_wait_ns + wait.min(MAX_ACK_WAIT_NS)) / 64;
+    }
+
+    /// Returns a lower bound on every flow's retransmission timeout. When this engine's input is
+    /// backlogged, the flows that were answered tell the others, whose answers are still queued.
+    pub fn get_min_timeout(&self) -> Nanos {
+        2 * self.ack_wait_ns
     }
 
     /// Returns the payload bytes of one burst of long data.

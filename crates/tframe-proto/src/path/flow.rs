@@ -506,7 +506,7 @@ impl Flow {
             now,
             ack_position.min(next),
             sack_blocks.filter(|block| block.end <= next),
-            &mut context.records,
+            context,
         );
         if segment.has_flag(FIN) && position == floor {
             return Err(PathLoss::Finished);

@@ -363,12 +363,17 @@ impl Sender {
         now: Nanos,
         position: u64,
         sack_blocks: impl Iterator<Item = Range<u64>>,
-        records: &mut RecordStore,
+        context: &mut Context,
     ) {
         let orders = self.get_delivered_orders();
         let mut sample = None;
         let has_advanced = position > self.acknowledged_position;
         if has_advanced {
+            if let Some(span) = self.spans.front() {
+                context.add_ack_wait(
+                    now.saturating_sub(self.progress_at + span.ack_policy.get_fixed_delay()),
+                );
+            }
             if self.timeout_count > 0 {
                 self.retained_timeout_ns =
                     (2 * now.saturating_sub(self.progress_at)).min(MAX_RETAINED_TIMEOUT_NS);
@@ -377,10 +382,12 @@ impl Sender {
             self.progress_at = now;
             self.timeout_count = 0;
             self.attempt_count = 0;
-            sample = self.acknowledge_range(now, 0..position, records);
+            sample = self.acknowledge_range(now, 0..position, &mut context.records);
         }
         for block in sack_blocks {
-            sample = self.acknowledge_range(now, block, records).or(sample);
+            sample = self
+                .acknowledge_range(now, block, &mut context.records)
+                .or(sample);
         }
         if let Some(sample) = sample {
             self.rtt.add_sample(sample);
@@ -513,9 +520,16 @@ impl Sender {
 
     /// Runs the loss timers and returns whether the retransmission timeout fired. A timeout
     /// retransmits one segment per class; its acknowledgment reveals any further losses.
-    pub fn handle_timers(&mut self, now: Nanos) -> bool {
+    pub fn handle_timers(&mut self, now: Nanos, context: &Context) -> bool {
         if now >= self.loss_check_at {
             self.detect_losses(now);
+        }
+        if now >= self.timeout_at
+            && let Some(span) = self.spans.front()
+        {
+            self.timeout_at = self
+                .timeout_at
+                .max(span.sent_at + context.get_min_timeout());
         }
         if now < self.timeout_at {
             return false;

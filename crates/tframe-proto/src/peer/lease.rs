@@ -135,7 +135,7 @@ impl Peer {
                     },
                 );
             }
-            if flow.sender.handle_timers(now) {
+            if flow.sender.handle_timers(now, context) {
                 context.counters.retransmission_timeouts += 1;
                 // An answer to this token shows that only the tagged segments are being dropped.
                 if flow.sender.timeout_count > 2 && flow.sender.is_first_span_tagged() {

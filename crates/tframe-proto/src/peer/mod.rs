@@ -7,6 +7,7 @@ mod lease;
 mod long_receive;
 mod long_send;
 mod outbox;
+mod outcomes;
 mod query;
 mod session;
 mod window;

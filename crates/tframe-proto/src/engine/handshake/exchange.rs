@@ -1,0 +1,349 @@
+//! Processing what the other side of a handshake sends.
+
+use super::{Handshake, Remote, State};
+use crate::Engine;
+use crate::path::{Carrier, Cursor, Path, PathLoss};
+use crate::peer::{Binding, DialState};
+use crate::wire::frame::{Frame, Hello, Reader, Rejection};
+use crate::wire::packet::{ACK, RST, SYN, Segment};
+use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, tag};
+use crate::{LEASE_NS, Nanos};
+
+impl Engine {
+    /// Returns whether the segment must be dispatched again, to the flow's new owner.
+    pub(in crate::engine) fn handle_handshake_segment(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        segment: &Segment<'_>,
+        arrival_engine: usize,
+    ) -> bool {
+        let Some(handshake) = self.handshakes.mark_ready(index) else {
+            return false;
+        };
+        let Some(flow) = handshake.path.get_flow_mut() else {
+            return false;
+        };
+        flow.arrival_engine = arrival_engine;
+        let result = if let State::SynSent { .. } = handshake.state {
+            self.handle_syn_answer(now, index, segment).map(|()| false)
+        } else if !segment.has_flag(SYN) {
+            self.handle_handshake_payload(now, index, segment)
+        } else if segment.has_flag(ACK | RST) || handshake.dial.is_some() {
+            Ok(false)
+        } else if flow.is_own_syn(segment) {
+            handshake.is_syn_due = matches!(handshake.state, State::AwaitingHello);
+            Ok(false)
+        } else {
+            self.fail_handshake(now, index, PathLoss::ResetByPeer);
+            Ok(true)
+        };
+        result.unwrap_or_else(|loss| {
+            self.fail_handshake(now, index, loss);
+            false
+        })
+    }
+
+    fn handle_syn_answer(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        segment: &Segment<'_>,
+    ) -> Result<(), PathLoss> {
+        let Some(path) = self
+            .handshakes
+            .get_mut(index)
+            .map(|handshake| &mut handshake.path)
+        else {
+            return Ok(());
+        };
+        let opened_at = path.opened_at;
+        match path
+            .get_flow_mut()
+            .filter(|flow| flow.is_syn_acknowledged(segment))
+        {
+            Some(_) if segment.has_flag(RST) => return Err(PathLoss::Refused),
+            Some(_) if segment.has_flag(SYN) && !segment.has_syn_mark() => {
+                return Err(PathLoss::KernelAnswered);
+            }
+            Some(flow) if segment.has_flag(SYN) => {
+                flow.apply_syn(segment);
+                flow.set_initial_rtt(now - opened_at);
+                self.send_hello(now, index, 0);
+            }
+            _ => self.context.counters.dropped_stray += 1,
+        }
+        Ok(())
+    }
+
+    fn handle_handshake_payload(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        segment: &Segment<'_>,
+    ) -> Result<bool, PathLoss> {
+        let Some(flow) = self
+            .handshakes
+            .get_mut(index)
+            .and_then(|handshake| handshake.path.get_flow_mut())
+        else {
+            return Ok(false);
+        };
+        let Some(position) = flow.handle_header(now, segment, &mut self.context)? else {
+            return Ok(false);
+        };
+        if position == 0 && !segment.payload.is_empty() {
+            flow.receives_tags = segment.header.window == tag::RECORD_WINDOW;
+        }
+        let mut cursor = Cursor {
+            position,
+            bytes: segment.payload,
+        };
+        Ok(self.advance_handshake(now, index, &mut cursor)? && !cursor.bytes.is_empty())
+    }
+
+    /// Returns the records that follow the handshake.
+    pub(in crate::engine) fn handle_handshake_records<'a>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        records: &'a [u8],
+    ) -> &'a [u8] {
+        let Some(stream) = self
+            .handshakes
+            .mark_ready(index)
+            .and_then(|handshake| handshake.path.get_stream_mut())
+        else {
+            return &[];
+        };
+        let mut cursor = Cursor {
+            position: stream.read_position,
+            bytes: records,
+        };
+        match self.advance_handshake(now, index, &mut cursor) {
+            Ok(true) => return cursor.bytes,
+            Ok(false) => {}
+            Err(loss) => self.fail_handshake(now, index, loss),
+        }
+        &[]
+    }
+
+    /// Reads records until the path leaves this handshake, and returns whether it has.
+    fn advance_handshake(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        cursor: &mut Cursor<'_>,
+    ) -> Result<bool, PathLoss> {
+        loop {
+            let Some(handshake) = self.handshakes.get_mut(index) else {
+                return Ok(true);
+            };
+            if let State::Verifying(remote) = &handshake.state
+                && (!handshake.verifies_size
+                    || (handshake.path.is_flushed()
+                        && handshake.path.get_flow().is_none_or(|flow| {
+                            flow.receiver.received.get_floor() > remote.hello_end
+                        })))
+            {
+                self.complete_handshake(now, index);
+                return Ok(true);
+            }
+            let (position, length) = (cursor.position, cursor.bytes.len());
+            // Messages that overtake a lost Bind stay unacknowledged, and are retransmitted.
+            if let (State::AwaitingBind(_), Some(flow)) =
+                (&handshake.state, handshake.path.get_flow())
+                && position > flow.receiver.received.get_floor()
+                && length > 0
+            {
+                return Ok(false);
+            }
+            let Some(reader) = handshake.path.read_record(now, cursor, &mut self.context)? else {
+                return Ok(false);
+            };
+            if self.handle_handshake_record(now, index, reader, cursor.position)? {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Handles a record, which holds one frame and padding. Returns whether the path has left.
+    fn handle_handshake_record(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut reader: Reader<'_>,
+        end: u64,
+    ) -> Result<bool, PathLoss> {
+        let Some(handshake) = self.handshakes.get_mut(index) else {
+            return Ok(true);
+        };
+        match (&mut handshake.state, reader.read_frame()) {
+            (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
+                self.send_hello(now, index, 0)
+            }
+            (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}
+            (State::AwaitingHello, Some(Frame::Hello(hello))) => {
+                return self.handle_hello(now, index, hello, end);
+            }
+            (State::AwaitingBind(remote), Some(Frame::Bind { session, epoch })) if epoch > 0 => {
+                remote.hello.session = session;
+                remote.hello.epoch = epoch;
+                self.complete_handshake(now, index);
+                return Ok(true);
+            }
+            (_, Some(Frame::Reject(rejection))) => return Err(PathLoss::Rejected(rejection)),
+            _ => return Err(PathLoss::ProtocolError),
+        }
+        Ok(false)
+    }
+
+    pub(in crate::engine) fn build_hello(
+        &self,
+        path: &Path,
+        session: u64,
+        verify_size: bool,
+    ) -> Box<Hello> {
+        let config = &self.context.config;
+        Box::new(Hello {
+            versions: VERSION..VERSION + 1,
+            features: 0,
+            key: path.receive_key,
+            incarnation: config.incarnation,
+            session,
+            epoch: self.context.group.lock_directory().epoch,
+            segment_size: path.get_segment_size() as u64,
+            window_scale: path
+                .get_flow()
+                .and_then(|flow| flow.window_scale)
+                .unwrap_or(0)
+                .into(),
+            verify_size,
+            address: config.advertised_address.unwrap_or(config.address),
+            observed_ip: path.get_key().remote_ip,
+            name: config.name.clone(),
+        })
+    }
+
+    fn send_hello(&mut self, now: Nanos, index: u32, session: u64) {
+        let Some(mut handshake) = self.handshakes.entries[index as usize].take() else {
+            return;
+        };
+        handshake.path.receive_key = self.context.random.u64(..);
+        let hello = self.build_hello(&handshake.path, session, handshake.verifies_size);
+        handshake
+            .path
+            .push_handshake_frame(&Frame::Hello(hello), 0, &mut self.context.records);
+        handshake.hello_sent_at = now;
+        handshake.set_state(now, State::AwaitingHello);
+        self.handshakes.entries[index as usize] = Some(handshake);
+    }
+
+    /// Returns whether the path has left the handshake.
+    fn handle_hello(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        hello: Box<Hello>,
+        hello_end: u64,
+    ) -> Result<bool, PathLoss> {
+        let Some(handshake) = self.handshakes.get_mut(index) else {
+            return Ok(true);
+        };
+        let (path, dial) = (&mut handshake.path, handshake.dial);
+        path.send_key = hello.key;
+        let elapsed = now.saturating_sub(handshake.hello_sent_at);
+        match &mut path.carrier {
+            Carrier::Flow(flow) => {
+                flow.receive_segment_size =
+                    (hello.segment_size as usize).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+                flow.window_scale = flow
+                    .window_scale
+                    .map(|scale| u64::from(scale).min(hello.window_scale) as u8);
+                if dial.is_none() {
+                    flow.set_initial_rtt(elapsed);
+                    handshake.verifies_size = hello.verify_size;
+                }
+            }
+            Carrier::Stream(stream) => stream.rtt_ns = elapsed,
+        }
+        let is_flow = path.get_flow().is_some();
+        let (peer, local_session) =
+            match self.admit_hello(now, &hello, dial.map(|(peer, _)| peer), is_flow) {
+                Ok(admitted) => admitted,
+                Err(rejection) if dial.is_some() => return Err(PathLoss::Rejected(rejection)),
+                Err(rejection) => {
+                    self.context.counters.dropped_handshake +=
+                        u64::from(rejection == Rejection::Denied);
+                    if let Some(handshake) = self.remove_handshake(index) {
+                        self.begin_closing(now, handshake.path, Some(Frame::Reject(rejection)));
+                    }
+                    return Ok(true);
+                }
+            };
+        if dial.is_none() {
+            self.send_hello(now, index, local_session);
+        }
+        let Some(handshake) = self.handshakes.get_mut(index) else {
+            return Ok(true);
+        };
+        if handshake.verifies_size {
+            handshake.path.push_handshake_frame(
+                &Frame::Padding,
+                handshake.path.get_segment_size(),
+                &mut self.context.records,
+            );
+        }
+        let remote = Remote {
+            hello,
+            peer,
+            local_session,
+            hello_end,
+        };
+        handshake.set_state(
+            now,
+            if dial.is_some() {
+                State::Verifying(remote)
+            } else {
+                State::AwaitingBind(remote)
+            },
+        );
+        Ok(false)
+    }
+
+    fn complete_handshake(&mut self, now: Nanos, index: u32) {
+        let Some(handshake) = self.remove_handshake(index) else {
+            return;
+        };
+        let Handshake {
+            path,
+            state: State::Verifying(remote) | State::AwaitingBind(remote),
+            dial,
+            hello_sent_at,
+            ..
+        } = *handshake
+        else {
+            return;
+        };
+        if let Some(peer) = dial.and_then(|(peer, _)| self.peers.find(peer)) {
+            peer.dialer.state = DialState::Binding;
+        }
+        let Remote {
+            hello,
+            peer,
+            local_session,
+            ..
+        } = remote;
+        self.route_binding(
+            now,
+            Binding {
+                path,
+                peer,
+                local_session,
+                hello,
+                fresh_until: hello_sent_at + LEASE_NS,
+                dial,
+            },
+        );
+    }
+}
