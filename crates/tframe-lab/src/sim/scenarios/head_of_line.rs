@@ -120,6 +120,7 @@ fn create_in_order_case(
         "loss" => network.faults.loss = 0.001,
         _ => network.switch.kind = SwitchKind::Priority,
     }
+    let is_stalled_by_loss = cause == "loss" && queue_length > 0;
     let duration_ns = options.choose_scale(10, 200) * MILLISECOND;
     let [short_times, long_times] =
         [2000, 2_500_000].map(|gap_ns| (0..duration_ns).step_by(gap_ns));
@@ -127,8 +128,10 @@ fn create_in_order_case(
     Ok(Case::new(
         format!("queue-{queue_length}-{cause}-{flow_count}-flow"),
         simulation,
-        |report| {
+        move |report| {
             let mut figures = list_latency_figures(report);
+            // Each loss stops the flow until a timeout, so backpressure may refuse sends.
+            figures[0].max.take_if(|_| is_stalled_by_loss);
             figures.extend([
                 Figure::new(
                     "long slowdown p50",
