@@ -9,7 +9,7 @@ use tframe_fabric::{Change, FaultConfig, NetworkConfig};
 use tframe_proto::Limits;
 
 use super::{Case, Figure, ScenarioOptions, create_row};
-use crate::sim::{MILLISECOND, SECOND, Simulation};
+use crate::sim::{Device, MILLISECOND, SECOND, Simulation};
 use crate::workload::{MAX_MESSAGE_BYTES, TraceRow};
 
 const SEQUENCE_SPACE: f64 = (1_u64 << 32) as f64;
@@ -69,7 +69,9 @@ fn create_in_flight_case(options: &ScenarioOptions) -> Result<Case> {
         ..FaultConfig::default()
     };
     let min_wraps = options.choose_scale(0.0, 1.0);
-    let simulation = create_simulation(options, faults, rows)?;
+    let mut simulation = create_simulation(options, faults, rows)?;
+    // A sender that pays for each send cannot get 100,000 messages ahead of its link.
+    simulation.options.device = Device::Free;
     Ok(Case::new("in-flight", simulation, move |report| {
         let wraps = report.counters["bytes_sent"] as f64 / SEQUENCE_SPACE;
         vec![

@@ -12,7 +12,8 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
     use RssFields::{Addresses, AddressesAndPorts};
     use RssKey::{Microsoft, Symmetric};
     let peer_count: u32 = options.choose_scale(100, 1000);
-    let duration_ns = options.choose_scale(40, 200) * MILLISECOND;
+    // The engines compare their loads about every 20,000 calls, and the warm-up is half of the run.
+    let duration_ns = options.choose_scale(90, 200) * MILLISECOND;
     let cases = [
         ("microsoft-key", Microsoft, AddressesAndPorts, false, false),
         ("symmetric-key", Symmetric, AddressesAndPorts, false, false),
