@@ -62,13 +62,14 @@ def test_overload_is_refused_and_the_link_stays_full(lab: Lab, path: str) -> Non
     short_rate = 0.43 * link_bytes_per_second / get_link_bytes(600)
     long_rate = 1.07 * link_bytes_per_second / get_link_bytes(205_000)
     cluster.add_load(Load(pair.client, [pair.to_server], short_rate, timeouts_ms=timeouts_ms))
-    cluster.add_load(
+    long_load = cluster.add_load(
         Load(
             pair.client, [pair.to_server], long_rate, lambda each: each.randint(10_000, 400_000), timeouts_ms
         )
     )
-    # Memory grows until the queue is full, which takes longer when the checker lacks CPU time.
-    cluster.wait_until(lambda: cluster.record.outcome_counts[REFUSED], 60, "refusal")
+    # Memory grows until the long-message budget is full, which takes longer on a busy machine.
+    outcomes = cluster.record.outcomes
+    cluster.wait_until(lambda: any(outcomes[index] == REFUSED for index in long_load.indices), 60, "refusal")
     monitors = {"sender": ResourceMonitor(pair.client), "receiver": ResourceMonitor(pair.server)}
     start = time.monotonic()
     cluster.run_for(50 if lab.is_full else 5)
@@ -136,8 +137,9 @@ def test_full_long_budget_refuses_no_short_message(lab: Lab, path: str) -> None:
     network.limit_rate(network.hosts[0], LINK_MEGABITS)
     pair = lab.start_pair(network, f"link_gbps = {LINK_MEGABITS / 1000}\n{SMALL_LIMITS}")
     lab.connect_pair(pair, expected)
-    cluster.add_load(Load(pair.client, [pair.to_server], 80, lambda _: 500_000, (20_000,)))
+    # Loads fill the sender's input in order, so the long messages must come second.
     short_load = cluster.add_load(Load(pair.client, [pair.to_server], 500, timeouts_ms=(20_000,)))
+    cluster.add_load(Load(pair.client, [pair.to_server], 80, lambda _: 500_000, (20_000,)))
     cluster.wait_until(lambda: cluster.record.outcome_counts[REFUSED], 10, "refusal")
     start = time.monotonic()
     cluster.run_for(1.5)

@@ -39,15 +39,15 @@ def test_syn_flood_costs_bounded_memory(lab: Lab, is_framed: bool) -> None:
     cluster.run_for(0.2)
     initial_bytes, monitor = pair.server.get_resident_bytes(), ResourceMonitor(pair.server)
     # The sources are in a subnet that the router discards, and conntrack ignores them.
-    network.router.run_ip("route add blackhole 10.78.0.0/16")
-    network.set_rules("untracked_in", "ip daddr 10.78.0.0/16 notrack", hook="prerouting priority -300")
-    network.set_rules("untracked_out", "ip saddr 10.78.0.0/16 notrack", hook="output priority -300")
+    network.router.run_ip("route add blackhole 10.89.0.0/16")
+    network.set_rules("untracked_in", "ip daddr 10.89.0.0/16 notrack", hook="prerouting priority -300")
+    network.set_rules("untracked_out", "ip saddr 10.89.0.0/16 notrack", hook="output priority -300")
     generator, address = random.Random(cluster.seed), pair.server.host.address
     flags, window = (SYN | PSH, FRAMED_SYN_WINDOW) if is_framed else (SYN, 64240)
     syn_count = 1_000_000 if lab.is_full else 60_000
     with network.router.enter(), socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
         for number in range(syn_count):
-            source, source_port = bytes([10, 78]) + generator.randbytes(2), generator.randrange(1024, 65536)
+            source, source_port = bytes([10, 89]) + generator.randbytes(2), generator.randrange(1024, 65536)
             sequence = generator.getrandbits(32)
             syn = Segment(
                 b"",

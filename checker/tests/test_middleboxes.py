@@ -24,7 +24,7 @@ REWRITES = {
     "lower_window": f"{FRAMED} counter name hits tcp window set 0x4000",
     "clear_dscp": "ip dscp != 0 counter name hits ip dscp set 0",
 }
-VIRTUAL_ADDRESS = "10.77.100.1"
+VIRTUAL_ADDRESS = "10.88.100.1"
 
 
 def exchange_messages(lab: Lab, pair: Pair) -> None:
@@ -151,7 +151,7 @@ def test_path_mtu_below_the_mss_does_not_hang(lab: Lab, sends_icmp: bool) -> Non
     network = lab.create_network()
     for host in network.hosts:
         network.router.run_ip(
-            f"route replace 10.77.{host.index}.0/24 dev {host.router_interface} mtu lock 1300"
+            f"route replace 10.88.{host.index}.0/24 dev {host.router_interface} mtu lock 1300"
         )
     if not sends_icmp:
         network.set_rules("black_hole", "ip protocol icmp drop", hook="output priority 0")

@@ -40,7 +40,7 @@ def test_stranger_cannot_take_a_live_peers_name(lab: Lab, path: str, is_idle: bo
 @pytest.mark.parametrize("config", ["", "tcp_only = true"], ids=["framed", "tcp_only"])
 def test_peer_outside_allowed_subnets_is_refused(lab: Lab, config: str) -> None:
     network, cluster = lab.create_network(3), lab.cluster
-    server = cluster.start_process("server", network.hosts[0], config='allowed_subnets = ["10.77.1.0/24"]')
+    server = cluster.start_process("server", network.hosts[0], config='allowed_subnets = ["10.88.1.0/24"]')
     inside, outside = cluster.start_processes(network.hosts[1:], config)
     assert cluster.send_and_wait(inside, by_address(server)).event == "confirmed"
     for sender, receiver in ((outside, server), (server, outside)):
@@ -51,13 +51,13 @@ def test_peer_outside_allowed_subnets_is_refused(lab: Lab, config: str) -> None:
 
 def test_endpoint_listens_only_on_its_address(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
-    network.hosts[1].namespace.run_ip("address add 10.77.1.3/24 dev host0")
+    network.hosts[1].namespace.run_ip("address add 10.88.1.3/24 dev host0")
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
-    other_address = pair.to_server._replace(to=f"10.77.1.3:{PORT}")
+    other_address = pair.to_server._replace(to=f"10.88.1.3:{PORT}")
     assert cluster.send_and_wait(pair.client, other_address, timeout_ms=1000).delivery == "no"
     listeners = network.hosts[1].namespace.run_command("ss --no-header --listening --tcp --numeric")
-    assert {line.split()[3].rpartition(":")[0] for line in listeners.splitlines()} == {"10.77.1.2"}
+    assert {line.split()[3].rpartition(":")[0] for line in listeners.splitlines()} == {"10.88.1.2"}
     cluster.check_promises(allow_failures=True)
 
 
@@ -111,14 +111,14 @@ def test_messages_too_short_for_an_index_and_too_long_for_the_limit(lab: Lab, bi
     network = lab.create_network()
     texts = ["", "AA==", "/w==", "AAA=", "AAAA", "A" * (4 * ((4 << 20) // 3 + 1))]
     lines = [
-        json.dumps({"id": index, "to": f"10.77.1.2:{PORT}", "data": text}) for index, text in enumerate(texts)
+        json.dumps({"id": index, "to": f"10.88.1.2:{PORT}", "data": text}) for index, text in enumerate(texts)
     ]
-    command = [str(binary), "pipe", "--keep-open", "--bind", f"10.77.1.2:{PORT}"]
+    command = [str(binary), "pipe", "--keep-open", "--bind", f"10.88.1.2:{PORT}"]
     lab.start_program(network.hosts[1].namespace, command, "receiver.log")
     log_path = lab.output_directory / "receiver.log"
     lab.cluster.wait_until(lambda: "ready" in log_path.read_text(), 10, "ready line")
     with network.hosts[0].namespace.enter():
-        command = [str(binary), "pipe", "--bind", f"10.77.0.2:{PORT}"]
+        command = [str(binary), "pipe", "--bind", f"10.88.0.2:{PORT}"]
         sender = subprocess.run(command, input="\n".join(lines), capture_output=True, text=True, timeout=20)
     events = [json.loads(line) for line in sender.stdout.splitlines()]
     outcomes = {event["id"]: event.get("reason", event["event"]) for event in events if "id" in event}

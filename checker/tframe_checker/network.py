@@ -28,11 +28,11 @@ class Host:
 
     @property
     def address(self) -> str:
-        return f"10.77.{self.index}.2"
+        return f"10.88.{self.index}.2"
 
     @property
     def gateway(self) -> str:
-        return f"10.77.{self.index}.1"
+        return f"10.88.{self.index}.1"
 
     @property
     def router_interface(self) -> str:
