@@ -62,7 +62,7 @@ impl Engine {
         };
         let mut counts = self.context.group.lock_directory().peer_counts.clone();
         counts[self.context.index] -= 1;
-        let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len()) + 2;
+        let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len());
         let emptiest = (0..counts.len())
             .min_by_key(|&engine| counts[engine])
             .unwrap_or(0);
@@ -96,25 +96,35 @@ impl Engine {
             .map(|(total, initial)| total - initial)
             .collect();
         let mean = loads.iter().sum::<u64>() / loads.len() as u64;
-        if mean < MIN_MEAN_WORK && now < self.balancer.started_at + MAX_MEASUREMENT_NS {
+        let own_load = loads[self.context.index];
+        let is_busiest = loads.iter().all(|&load| load <= own_load);
+        // A gross imbalance stands out from the noise of a shorter measurement.
+        let is_measured = mean >= MIN_MEAN_WORK
+            || (is_busiest && mean >= MIN_MEAN_WORK / 10 && own_load > mean + mean / 2);
+        if !is_measured && now < self.balancer.started_at + MAX_MEASUREMENT_NS {
             return;
         }
-        let own_load = loads[self.context.index];
-        if mean >= MIN_MEAN_WORK && own_load > mean + mean / 10 {
+        if is_measured && own_load > mean + mean / 10 {
             let target = (0..loads.len())
                 .min_by_key(|&engine| loads[engine])
                 .unwrap_or(0);
             // Other engines may choose the same target, so only part of the difference moves.
-            self.give_away_peers(target, (own_load - loads[target]) / 3);
+            let difference = own_load - loads[target];
+            let unmoved_work = self.give_away_peers(target, difference / 3, MAX_MOVES_PER_CHECK);
+            // If the peers are too large for that, moving one still lowers the maximum.
+            if is_busiest && unmoved_work > difference / 4 {
+                self.give_away_peers(target, difference * 3 / 4, 1);
+            }
         }
         self.balancer.initial_totals = totals;
         self.balancer.started_at = now;
         self.balancer.peer_work.fill(0);
     }
 
-    /// Moves peers with at most `work` in total. Peers whose packets arrive at the target go first,
-    /// and those whose packets arrive here go last; busier peers go before idler ones.
-    fn give_away_peers(&mut self, target: usize, mut work: u64) {
+    /// Moves peers with at most `work` in total, and returns what is left of it. Peers whose packets
+    /// arrive at the target go first, and those whose packets arrive here go last; busier peers go
+    /// before idler ones.
+    fn give_away_peers(&mut self, target: usize, mut work: u64, max_moves: usize) -> u64 {
         let mut candidates = Vec::new();
         for (index, &peer_work) in (0..)
             .zip(&self.balancer.peer_work)
@@ -135,7 +145,7 @@ impl Engine {
         }
         candidates.sort_unstable();
         let mut move_count = 0;
-        while move_count < MAX_MOVES_PER_CHECK
+        while move_count < max_moves
             && let Some((_, _, peer_work, index)) = candidates.pop()
         {
             if let Some(remaining_work) = work.checked_sub(peer_work) {
@@ -144,6 +154,7 @@ impl Engine {
                 self.move_peer(index, target);
             }
         }
+        work
     }
 
     fn move_peer(&mut self, index: u32, engine: usize) {
