@@ -87,3 +87,8 @@ At 150% offered load on a 100 Mb/s link, both paths fill the link when the endpo
 With 2.5 runnable threads per core, framing fell to between 0.53 and 0.91 of the link while fallback
 stayed between 0.81 and 1.0. The likely cause is that grants need both processes to run, whereas kernel
 TCP moves buffered data without them. The full run's 90% check therefore needs free cores.
+
+With about eight runnable threads per core, a 4 MiB message on an otherwise idle 200 Mb/s link moved at 10
+to 40 segments a second for eight seconds, and missed a 10 s timeout in 17 of 20 runs of
+`test_short_messages_pass_a_hole`. Scheduling delay probably reads as queueing and shrinks the grant window
+below one segment. The test was left unchanged.
