@@ -11,12 +11,15 @@ use tframe_io::ring::RingQueue;
 
 use super::staging::LocalPayload;
 
+/// Kernel TCP sends this option unless a middlebox strips it. Framed packets never have it.
+const TIMESTAMP_OPTION: u8 = 8;
+
 /// Which of a host's receivers gets a packet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Receiver {
     Ring,
     Kernel,
-    /// A SYN. The one that answers it owns the flow.
+    /// The listener's filter and the engine each ignore the other's packets.
     Both,
 }
 
@@ -26,7 +29,8 @@ pub(super) struct RingPort {
     pub empty_ns: u64,
     /// One for each of the host's queues.
     coalescers: Vec<Coalescer<LocalPayload>>,
-    /// The local port and the remote address of the flows whose last SYN came from the kernel.
+    /// The local port and the remote address of the flows on which the kernel has sent since
+    /// the ring's last SYN.
     kernel_flows: FxHashSet<(u16, SocketAddrV4)>,
 }
 
@@ -40,7 +44,7 @@ impl RingPort {
         }
     }
 
-    /// Records who sent a SYN or SYN-ACK of the host. Fallback reuses a framed flow's addresses.
+    /// Records a packet from the kernel or a SYN from the ring. Fallback reuses a framed flow's addresses.
     pub fn assign_flow(&mut self, header: &Header, is_from_kernel: bool) {
         let flow = (header.source.port(), header.destination);
         if is_from_kernel {
@@ -57,14 +61,19 @@ impl RingPort {
         self.queue.steer_packet(&buffer[..header_len], shard);
     }
 
+    /// Divides packets as a packet socket does, but spares the kernel the flows that it has no part in.
     #[inline]
     pub fn select_receiver(&self, header: &Header) -> Receiver {
-        if header.flags & (flags::SYN | flags::ACK) == flags::SYN {
-            Receiver::Both
-        } else if header.protocol != Protocol::Tcp
+        let has_timestamps = header
+            .options
+            .iter()
+            .any(|(kind, _)| kind == TIMESTAMP_OPTION);
+        if has_timestamps || header.protocol != Protocol::Tcp {
+            Receiver::Kernel
+        } else if header.has_flag(flags::SYN)
             || (self.kernel_flows).contains(&(header.destination.port(), header.source))
         {
-            Receiver::Kernel
+            Receiver::Both
         } else {
             Receiver::Ring
         }

@@ -78,7 +78,7 @@ impl Shard {
 
     /// Takes a packet that another thread has read. It is from a ring only until its flow is steered.
     pub fn transmit(&mut self, time_ns: u64, host: usize, sent: Transmission, is_kernel: bool) {
-        if sent.packet.header.has_flag(flags::SYN)
+        if (is_kernel || sent.packet.header.has_flag(flags::SYN))
             && let Some(ring) = self.rings.get_mut(host)
         {
             ring.assign_flow(&sent.packet.header, is_kernel);

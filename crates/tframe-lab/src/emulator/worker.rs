@@ -10,7 +10,7 @@ use rtrb::Consumer;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll};
 use rustix::fd::OwnedFd;
 use rustix::io::retry_on_intr;
-use tframe_fabric::{Delivery, DropReason};
+use tframe_fabric::{Delivery, DropReason, flags};
 use tframe_io::ring::{RingLink, RingQueue, Side};
 
 use super::channel::{self, Message, Senders};
@@ -211,6 +211,11 @@ impl Worker {
                         is_from_kernel,
                     } => {
                         let shard = shard.as_mut().expect("the thread is a shard");
+                        // Fallback resets a flow through the ring and then dials the same addresses
+                        // through the kernel. A NIC would send the two in that order.
+                        if is_from_kernel && transmission.packet.header.has_flag(flags::SYN) {
+                            shard.read_rings(time_ns, &mut self.senders, &mut self.result);
+                        }
                         shard.transmit(time_ns, host, transmission, is_from_kernel);
                     }
                     Message::Deliver(delivery) => {
