@@ -69,7 +69,8 @@ impl Config {
     }
 }
 
-/// Bounds on queues and tables. Totals apply to each engine unless stated otherwise.
+/// Bounds on queues and tables. Totals apply to each engine unless stated otherwise. A reply is
+/// accepted up to twice the send limits.
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// Largest message sent or received.

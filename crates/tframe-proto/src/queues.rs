@@ -88,11 +88,14 @@ fn get_event_length(event: &Event) -> usize {
 }
 
 impl Queues {
+    /// A reply has twice the limits. Otherwise two endpoints whose budgets are full of calls to each
+    /// other would refuse every reply, and stay full until the calls time out.
     #[inline(always)]
     pub fn reserve_send(
         &mut self,
         peer_index: u32,
         length: usize,
+        is_reply: bool,
         limits: &Limits,
     ) -> Option<Charge> {
         if self.sent_by_peer.len() <= peer_index as usize {
@@ -100,21 +103,22 @@ impl Queues {
                 .resize(peer_index as usize + 1, Usage::default());
         }
         let peer = &mut self.sent_by_peer[peer_index as usize];
+        let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
         let has_room = if length <= SHORT_MESSAGE_BYTES {
             is_within_share(
                 1,
                 peer.short_messages,
-                limits.short_messages_per_peer,
+                scale(limits.short_messages_per_peer),
                 self.sent.short_messages,
-                limits.short_messages,
+                scale(limits.short_messages),
             )
         } else {
             is_within_share(
                 length,
                 peer.long_bytes,
-                limits.long_bytes_per_peer,
+                scale(limits.long_bytes_per_peer),
                 self.sent.long_bytes,
-                limits.long_bytes,
+                scale(limits.long_bytes),
             )
         };
         has_room.then(|| {

@@ -118,10 +118,12 @@ impl Engine {
                     .ok_or(SendError::Unreachable)?,
             ),
         }
-        let Some(charge) = context
-            .queues
-            .reserve_send(id.index, length, &context.config.limits)
-        else {
+        let Some(charge) = context.queues.reserve_send(
+            id.index,
+            length,
+            matches!(role, Role::Reply { .. }),
+            &context.config.limits,
+        ) else {
             context.counters.messages_refused += 1;
             return Err(SendError::Backpressure);
         };

@@ -317,6 +317,14 @@ impl Dialer {
                 self.uses_push_mark = false;
                 if !has_path {
                     self.step = DialStep::Tcp;
+                    if matches!(
+                        failure,
+                        DialFailure::Lost(PathLoss::Forgotten | PathLoss::ResetByPeer)
+                    ) {
+                        // More resets may be in flight, and would close the 4-tuple's new firewall entry.
+                        let delay = MILLISECOND + 2 * self.last_rtt_ns.unwrap_or(MILLISECOND);
+                        self.state = DialState::Scheduled(now + delay);
+                    }
                     return None;
                 }
             }

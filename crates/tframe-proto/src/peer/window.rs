@@ -21,6 +21,10 @@ const RATE_EXPONENT: f64 = 0.7;
 /// The slack grows with the fourth root of this length over the remaining bytes, up to this factor.
 const REFERENCE_MESSAGE_BYTES: f64 = 1e6;
 const MAX_SIZE_WEIGHT: f64 = 2.0;
+/// On a long path the target delay is this fraction of the round trip, so that a window grows by a
+/// fixed factor per round trip, and by at least a segment.
+const LONG_PATH_DELAY_DIVISOR: u64 = 16;
+const MIN_GROWTH_BYTES: f64 = 3000.0;
 const STREAM_SLACK_BYTES: usize = 1 << 20;
 
 /// One peer's delay counts as ambient only at this multiple of the threshold for all peers.
@@ -85,8 +89,13 @@ impl GrantWindow {
             .pop_front_if(|grant| grant.end <= self.arrived_bytes)
         {
             self.latency_ns = now.saturating_sub(grant.granted_at).max(1);
-            let sample =
+            let mut sample =
                 grant.outstanding_bytes as f64 * self.target_rtt_ns as f64 / self.latency_ns as f64;
+            if self.latency_ns < self.target_rtt_ns
+                && self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR > context.parameters.target_delay_ns
+            {
+                sample = sample.max(grant.outstanding_bytes as f64 + MIN_GROWTH_BYTES);
+            }
             self.transit_bytes += (sample - self.transit_bytes) * SAMPLE_GAIN;
             if context.is_link_saturated {
                 self.ambient_delay.decay();
@@ -159,7 +168,9 @@ impl GrantWindow {
         self.target_rtt_ns = match path.get_flow() {
             Some(_) if parameters.is_paced() => {
                 self.base_rtt_ns
-                    + parameters.target_delay_ns
+                    + parameters
+                        .target_delay_ns
+                        .max(self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR)
                     + self
                         .ambient_delay
                         .delay_ns

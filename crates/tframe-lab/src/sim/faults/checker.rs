@@ -7,7 +7,7 @@ use tframe_proto::{Delivery, FailureReason, Nanos, PathKind, SHORT_MESSAGE_BYTES
 use super::SeedResult;
 use super::plan::{FaultKind, Plan};
 use super::program::{Observation, Outcome, Record};
-use super::workload::{Expectation, Operation, PlannedMessage, Route};
+use super::workload::{Expectation, LONG_TIMEOUT_NS, Operation, PlannedMessage, Route};
 use crate::sim::endpoint::Control;
 use crate::sim::{MILLISECOND, SECOND};
 use crate::workload::Role;
@@ -283,6 +283,13 @@ impl<'a> Checker<'a> {
             Ok(()) => self.check_outcome(message, sent, &trail),
             Err(_) if trail.delivered.is_some() => Some(Promise::FailureIsTrue),
             Err(SendError::Unreachable) if message.route == Route::Name => None,
+            // A call whose reply was refused holds its part of a tiny budget until its timeout.
+            Err(SendError::Backpressure)
+                if self.plan.has_fault(FaultKind::SmallLimits)
+                    && sent.time < self.plan.heal_time + LONG_TIMEOUT_NS =>
+            {
+                None
+            }
             Err(_) => self.check_failure(message),
         };
         if let Some(promise) = broken {
