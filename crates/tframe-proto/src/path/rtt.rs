@@ -5,7 +5,7 @@ use crate::Nanos;
 #[derive(Clone, Copy)]
 pub struct RttEstimator {
     pub smoothed: Nanos,
-    variation: Nanos,
+    pub variation: Nanos,
     pub minimum: Nanos,
 }
 

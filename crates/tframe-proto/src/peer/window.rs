@@ -12,6 +12,8 @@ use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// Weight of a new sample of the delivery rate.
 const SAMPLE_GAIN: f64 = 0.5;
+/// A window grows by at most this factor in a round trip.
+const MAX_GROWTH: f64 = 2.0;
 /// A peer that had nothing to send for this many round trips restarts from this share of the link.
 const IDLE_ROUND_TRIPS: u64 = 64;
 const INITIAL_SHARE: f64 = 0.25;
@@ -36,6 +38,10 @@ const STALE_ROUND_TRIPS: u64 = 4;
 
 /// A window below one segment becomes a pause of at most this many round trips between grants.
 const MAX_PAUSE_ROUND_TRIPS: f64 = 16.0;
+
+/// A longer grant latency comes from a descheduled process or a slow path, not from peers that
+/// share an uplink. It does not shrink the slack, and no pause is longer.
+const MAX_CONGESTION_LATENCY_NS: Nanos = MILLISECOND / 2;
 
 /// A grant whose last byte has not arrived.
 struct PendingGrant {
@@ -89,8 +95,8 @@ impl GrantWindow {
             .pop_front_if(|grant| grant.end <= self.arrived_bytes)
         {
             self.latency_ns = now.saturating_sub(grant.granted_at).max(1);
-            let mut sample =
-                grant.outstanding_bytes as f64 * self.target_rtt_ns as f64 / self.latency_ns as f64;
+            let mut sample = grant.outstanding_bytes as f64
+                * (self.target_rtt_ns as f64 / self.latency_ns as f64).min(MAX_GROWTH);
             if self.latency_ns < self.target_rtt_ns
                 && self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR > context.parameters.target_delay_ns
             {
@@ -166,7 +172,14 @@ impl GrantWindow {
             .get_flow()
             .map_or(path.get_rtt(), |flow| flow.sender.rtt.minimum);
         self.target_rtt_ns = match path.get_flow() {
-            Some(_) if parameters.is_paced() => {
+            Some(flow) if parameters.is_paced() => {
+                let rtt = flow.sender.rtt;
+                // Scheduling delay varies from one round trip to the next, and a standing queue does not.
+                let is_descheduled = rtt.smoothed
+                    > MAX_CONGESTION_LATENCY_NS.max(4 * parameters.ambient_threshold_ns)
+                    && !context.is_link_saturated;
+                let jitter = if is_descheduled { 4 * rtt.variation } else { 0 };
+
                 self.base_rtt_ns
                     + parameters
                         .target_delay_ns
@@ -175,6 +188,7 @@ impl GrantWindow {
                         .ambient_delay
                         .delay_ns
                         .max(context.ambient_delay.delay_ns)
+                        .max(jitter)
             }
             Some(_) => 2 * self.base_rtt_ns + parameters.target_delay_ns,
             None => {
@@ -192,7 +206,7 @@ impl GrantWindow {
         let window = match (context.config.tuning.congestion_control, paced_flow) {
             (CongestionControl::GrantsOnly, Some(_)) => link_bytes + slack,
             (CongestionControl::Homa, _) => 200_000.0,
-            (_, Some(flow)) => {
+            (_, Some(flow)) if self.latency_ns < MAX_CONGESTION_LATENCY_NS => {
                 // A low rate means that many peers share the bottleneck, so each queues less there.
                 // A shorter message queues more, which gives it a larger share.
                 slack *= (self.transit_bytes / (FULL_SLACK_SHARE * link_bytes))
@@ -205,10 +219,14 @@ impl GrantWindow {
                 let window = self.transit_bytes + slack;
                 let pause = (flow.receive_segment_size as f64 / window - 1.0)
                     .clamp(0.0, MAX_PAUSE_ROUND_TRIPS);
-                self.resume_at = self.active_at + (pause * self.latency_ns as f64) as Nanos;
+                self.resume_at = self.active_at
+                    + ((pause * self.latency_ns as f64) as Nanos).min(MAX_CONGESTION_LATENCY_NS);
                 window
             }
-            (_, None) => self.transit_bytes + slack,
+            _ => {
+                self.resume_at = 0;
+                self.transit_bytes + slack
+            }
         };
         (now >= self.resume_at).then(|| Allowance {
             room_bytes: (window as usize).saturating_sub(self.outstanding_bytes),
