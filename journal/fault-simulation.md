@@ -45,6 +45,13 @@ The scenarios found two more:
 | Keepalives held every entry of a full firewall table | It never recovered | After three new peers fail to answer, paths without messages for 10 s close. Later rounds send one SYN: 6.6 per pair instead of 20 |
 | Calls and replies shared one budget | After a rack restart both sides were full of calls and refused every reply until the 5 s timeout: 609,000 timeouts | Replies have twice the limit |
 
+## Open
+
+Of seeds 0 to 99,999, two still fail, both on time and neither on a delivery promise. Which seeds fail changes when the engine or the costs change.
+
+- A receiver whose queue holds 4 short messages gets a backlog of thousands (seed 35775). At each query the sender repeats the whole backlog and nearly all of it is dropped again, so a probe times out 5 s after the faults. Resends need pacing by the receiver's free room.
+- A firewall that queues 3 segments, a priority switch and a 1 ms round trip delay a short message by 1.025 s (seed 98054). See below.
+
 ## Checks that were wrong
 
 - An early timeout by a few microseconds was the skew between simulated cores. The check allows 1 ms.

@@ -1,6 +1,6 @@
 //! Seeded fault schedules on a few hosts, checked against every promise.
 //!
-//! A seed determines a [`Plan`]: the network, the endpoints' settings, their messages and the
+//! A seed determines the network, the endpoints' settings, their messages and the
 //! faults. After the faults end, probes check that the system recovers.
 
 mod checker;
