@@ -1,6 +1,7 @@
 //! Containers that do not allocate in steady state.
 
 mod arena;
+mod message_buffer;
 mod number_table;
 mod prefetch;
 mod range_set;
@@ -8,6 +9,7 @@ mod record_store;
 mod timer_heap;
 
 pub use arena::Arena;
+pub use message_buffer::{allocate_buffer, freeze_buffer};
 pub use number_table::NumberTable;
 pub use prefetch::{prefetch_bytes, prefetch_value};
 pub use range_set::RangeSet;

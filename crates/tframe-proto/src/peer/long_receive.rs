@@ -7,7 +7,7 @@ use super::Peer;
 use super::long_send::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES, compute_priority};
 use super::window::GrantWindow;
 use crate::Nanos;
-use crate::collections::RangeSet;
+use crate::collections::{RangeSet, allocate_buffer, freeze_buffer};
 use crate::context::Context;
 use crate::path::{Cursor, PathLoss};
 use crate::wire::checksum::Digest;
@@ -55,7 +55,7 @@ impl Incoming {
     }
 
     fn reserve_memory(&mut self, reserved_bytes: &mut usize, context: &mut Context) {
-        self.buffer.reserve_exact(self.length);
+        self.buffer = allocate_buffer(self.length);
         *reserved_bytes += self.length;
         context.queues.received.add_message(self.length);
     }
@@ -528,7 +528,7 @@ impl Peer {
                 message.announced_at,
                 number,
                 message.role,
-                message.buffer.into(),
+                freeze_buffer(message.buffer),
                 context,
             );
         }

@@ -1,0 +1,97 @@
+//! Reassembly buffers that are reused across long messages.
+//!
+//! The allocator returns large blocks to the kernel. That stalls the thread that drops a message for
+//! about a millisecond, and the next message pays a page fault per 4 KiB. See
+//! `journal/reassembly-buffers.md`.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+
+/// The allocator itself reuses shorter buffers.
+const MIN_POOLED_BYTES: usize = 64 << 10;
+/// Limit of the idle buffers of the whole process.
+const MAX_IDLE_BYTES: usize = 64 << 20;
+/// Buffer sizes per doubling, which bounds a buffer's unused part at a fifth.
+const SIZES_PER_DOUBLING: usize = 4;
+
+/// Idle buffers, most recently used last. Messages are dropped on any thread.
+static IDLE_BUFFERS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+
+fn lock_idle_buffers() -> MutexGuard<'static, Vec<Vec<u8>>> {
+    IDLE_BUFFERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Returns an empty buffer with room for `length` bytes.
+pub fn allocate_buffer(length: usize) -> Vec<u8> {
+    if length < MIN_POOLED_BYTES {
+        return Vec::with_capacity(length);
+    }
+    let capacity = length.next_multiple_of((1 << length.ilog2()) / SIZES_PER_DOUBLING);
+    let mut idle = lock_idle_buffers();
+    let position = idle
+        .iter()
+        .rposition(|buffer| buffer.capacity() == capacity);
+    let reused = position.map(|position| idle.remove(position));
+    drop(idle);
+    reused.unwrap_or_else(|| Vec::with_capacity(capacity))
+}
+
+/// Returns the contents of `buffer`, which becomes idle when the last clone is dropped.
+pub fn freeze_buffer(buffer: Vec<u8>) -> Bytes {
+    if (MIN_POOLED_BYTES..=MAX_IDLE_BYTES).contains(&buffer.capacity()) {
+        Bytes::from_owner(PooledBuffer(buffer))
+    } else {
+        buffer.into()
+    }
+}
+
+struct PooledBuffer(Vec<u8>);
+
+impl AsRef<[u8]> for PooledBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for PooledBuffer {
+    fn drop(&mut self) {
+        self.0.clear();
+        let mut idle = lock_idle_buffers();
+        idle.push(std::mem::take(&mut self.0));
+        let mut kept_bytes = 0;
+        let last_excess = idle.iter().rposition(|buffer| {
+            kept_bytes += buffer.capacity();
+            kept_bytes > MAX_IDLE_BYTES
+        });
+        let evicted: Vec<_> = idle
+            .drain(..last_excess.map_or(0, |index| index + 1))
+            .collect();
+        // Freeing is slow, so it happens outside the lock.
+        drop(idle);
+        drop(evicted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reused_buffers_are_empty_and_bounded() {
+        let create_message = |length| {
+            let mut buffer = allocate_buffer(length);
+            assert!(buffer.is_empty() && buffer.capacity() >= length);
+            buffer.resize(length, 7);
+            freeze_buffer(buffer)
+        };
+        for _ in 0..2 {
+            let messages: Vec<_> = (1..=40)
+                .map(|index| create_message(index * 100_000))
+                .collect();
+            assert_eq!(messages[39].len(), 4_000_000);
+        }
+        let idle_bytes: usize = lock_idle_buffers().iter().map(Vec::capacity).sum();
+        assert!((1..=MAX_IDLE_BYTES).contains(&idle_bytes));
+    }
+}

@@ -1,0 +1,31 @@
+# Reusing reassembly buffers
+
+## Problem
+
+In `tframe bench` the framed hosts began one send in a thousand about 1 ms late, whatever the link
+rate, and short p99.9 was 1.3–2.2 ms against 0.3 ms in the simulator. Each long message had a fresh
+allocation. The suspect was the allocator returning it to the kernel when the application drops it, on
+the thread that serves short messages. The fix confirmed it; the stall itself was not traced.
+
+## Options
+
+- Tuning glibc's trim threshold works only in programs that we start, not in a user's. Not tried.
+- A pool per engine would hold its limit 4,000 times in a simulation, and messages are dropped on any
+  thread. Not built.
+- One pool per process (kept): buffers of 64 KiB or more, four sizes per doubling, 64 MiB at most. It
+  costs two uncontended locks per message of that size, and an idle process keeps up to 64 MiB.
+
+## Gain
+
+Wall-clock, 4 hosts, `lanmark` at 80%, alternating runs, in µs:
+
+| Case | Figure | Fresh allocations | Pool |
+|---|---|---|---|
+| 1 Gb/s, TAP | Short p99 | 365, 610, 297 | 295, 281, 283 |
+| | Short p99.9 | 1,507, 3,080, 1,483 | 983, 340, 336 |
+| | Send lateness p99.9 | 975, 942, 954 | 255, 76, 98 |
+| 5 Gb/s, ring | Short p99 | 444, 991, 348 | 959, 108, 98 |
+| | Short p99.9 | 2,179, 2,392, 1,778 | 5,177, 459, 330 |
+
+In the first ring run with the pool, a host overflowed its ring and long messages did not keep up.
+The machine was shared; the cause was not found.
