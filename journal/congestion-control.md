@@ -53,6 +53,18 @@ stranded at a busy sender took the whole slack. On 24 hosts:
 | A burst for waiting peers every 8 burst times | 0.778 | 28.0 | 13.3 | |
 | Smaller initial window, no size weight | 0.795 | 9.7 | 13.9 | Slowdown p50 up by about 10% |
 
+Bursty short traffic also slowed long messages, because it delays grants and data alike. On 64
+hosts for 40 ms, in which 0.79 is offered and the backlog is still building:
+
+| Change | `fan-out`: delivered, short p99 | `lanmark`: delivered, short p99, slowdown p50 | Core: short p99 |
+| --- | --- | --- | --- |
+| None | 0.709, 33.8 | 0.755, 18.6, 3.94 | 23.6 |
+| **Peer slack 2.5 bursts** | 0.742, 35.3 | 0.770, 19.5, 3.44 | 32.5 |
+| Target delay 3 bursts | 0.731, 37.1 | 0.765, 22.1, 3.95 | 27.6 |
+| Peer slack 2.5, link slack 3 | 0.742, 35.8 | 0.771, 21.0, 3.52 | 33.0 |
+
+`key-value` and `fan-out` therefore count as tuned to.
+
 ## The wrong rate estimate (core)
 
 The first window was "bytes that arrived in the last target round trip, plus slack". It needs no
@@ -84,6 +96,11 @@ A delay window shrinks under any delay. With rings at 10 Gb/s on a busy machine,
 | **Lower quartile, less 4 bursts, decaying while the link is full** | No effect in either simulated setup (p99 16.3 and 22.7 with and without) |
 
 Windows 20 times larger reached only 0.48 in that run, so most of its shortfall was CPU.
+
+With 15 processes on 2 cores, a 4 MiB message moved at 10 to 40 segments a second: each scheduling
+delay shrank the window below a segment, and the pause multiplied the delay by 16. The slack now
+shrinks only at latencies under 500 µs, and a high, varying round trip adds its variation to the
+target. The test that found this went from 3 passes in 20 to 2 in 5 at that contention.
 
 Grants of a silent peer stop counting after four round trips, so that a crash does not block the
 link. In a wall-clock incast this ran away (4.4 MB of queue): bytes waiting in the queue looked

@@ -87,7 +87,7 @@ impl Parameters {
             short_backlog_ns: 16 * burst_ns,
             fair_share_ns: 40 * burst_ns,
             unscheduled_bytes: 4096,
-            window_slack_bytes: burst_bytes * 3 / 2,
+            window_slack_bytes: burst_bytes * 5 / 2,
             budget_slack_bytes: burst_bytes * 5 / 2,
             target_delay_ns: burst_ns,
             ambient_threshold_ns: 4 * burst_ns,
