@@ -18,7 +18,7 @@ use super::kernel::{Kernel, StreamEvent};
 use super::queueing::Queueing;
 use super::tcp::{TIMESTAMP, find_option};
 
-pub(super) const MAX_ENGINES: usize = 4;
+pub(super) const MAX_ENGINES: usize = 24;
 const DIAL_PORT_COUNT: usize = 4;
 const EPHEMERAL_PORTS: Range<u16> = 32768..60992;
 

@@ -16,6 +16,9 @@ use super::{CostTable, Device, MILLISECOND, SECOND, START_NS, SimReport};
 use crate::report::{RunOptions, Window};
 use crate::workload::{Workload, derive_seed};
 
+/// Transport cores of a host in the reference network.
+const REFERENCE_CORE_COUNT: usize = 4;
+
 /// The default duration times the host count at 25 Gb/s: about 4 million messages of `lanmark`.
 const DEFAULT_HOST_MS: f64 = 2000.0;
 /// A thread with less host link rate than this to simulate spends its time waiting for the others.
@@ -143,7 +146,7 @@ impl Simulation {
     }
 
     pub(super) fn get_engine_count(&self) -> usize {
-        let default = (MAX_ENGINES / self.options.endpoints_per_host as usize).max(1);
+        let default = (REFERENCE_CORE_COUNT / self.options.endpoints_per_host as usize).max(1);
         self.options.engines.map_or(default, usize::from)
     }
 
