@@ -88,6 +88,8 @@ pub struct Reassembly {
     messages: BTreeMap<u64, Box<Incoming>>,
     /// Messages without a grant, by priority.
     waiting: BTreeSet<(u64, u64)>,
+    /// Those among them that answer a call of this endpoint.
+    waiting_replies: BTreeSet<(u64, u64)>,
     /// Messages that are granted in part.
     started: Vec<u64>,
     slots: [Slot; SLOT_COUNT],
@@ -153,19 +155,27 @@ impl Reassembly {
             .min()
     }
 
+    /// Returns whether a reply may exceed the receive budget. The reader of other messages may be
+    /// waiting for it, and one per peer bounds the excess.
+    fn can_exempt_reply(&self) -> bool {
+        self.reserved_bytes == 0
+    }
+
     /// Returns the best message that has memory or can reserve it.
     fn find_grantable(&self, context: &Context) -> Option<u64> {
         let waiting = self.waiting.first().copied().filter(|(_, number)| {
-            let message = &self.messages[number];
-            // Replies do not wait for a reader of other messages; this endpoint's calls bound them.
-            let has_memory = matches!(message.role, Role::Reply { .. }) && self.reserved_bytes == 0;
             self.started.len() < SLOT_COUNT
-                && (has_memory
-                    || context.queues.can_receive(
-                        message.length,
-                        self.reserved_bytes,
-                        &context.config.limits,
-                    ))
+                && context.queues.can_receive(
+                    self.messages[number].length,
+                    self.reserved_bytes,
+                    &context.config.limits,
+                )
+        });
+        let waiting = waiting.or_else(|| {
+            self.waiting_replies
+                .first()
+                .copied()
+                .filter(|_| self.can_exempt_reply())
         });
         self.find_best_started(context)
             .into_iter()
@@ -201,8 +211,9 @@ impl Reassembly {
     ) -> Option<Box<Incoming>> {
         let message = self.messages.remove(&number)?;
         if message.granted_bytes == 0 {
-            self.waiting
-                .remove(&(message.get_priority(context), number));
+            let key = (message.get_priority(context), number);
+            self.waiting.remove(&key);
+            self.waiting_replies.remove(&key);
             return Some(message);
         }
         self.started.retain(|&started| started != number);
@@ -258,14 +269,17 @@ impl Peer {
         }
         let Some(path) = &self.path else { return };
         let length = length as usize;
+        let is_awaited_reply = matches!(role, Role::Reply { request }
+            if self.outbox.messages.get_mut(request).is_some_and(|call| call.submission.is_call()));
         let reassembly = self.reassembly.get_or_insert_default();
         let has_room = if is_unscheduled {
             length <= MAX_UNSCHEDULED_BYTES
-                && context.queues.can_receive(
-                    length,
-                    reassembly.reserved_bytes,
-                    &context.config.limits,
-                )
+                && ((is_awaited_reply && reassembly.can_exempt_reply())
+                    || context.queues.can_receive(
+                        length,
+                        reassembly.reserved_bytes,
+                        &context.config.limits,
+                    ))
         } else {
             reassembly.waiting.len() < MAX_ANNOUNCEMENTS
         };
@@ -293,9 +307,11 @@ impl Peer {
             message.granted_bytes = length;
             message.reserve_memory(&mut reassembly.reserved_bytes, context);
         } else {
-            reassembly
-                .waiting
-                .insert((message.get_priority(context), number));
+            let key = (message.get_priority(context), number);
+            reassembly.waiting.insert(key);
+            if is_awaited_reply {
+                reassembly.waiting_replies.insert(key);
+            }
             context.grant_updates.push(self.id.index);
         }
         reassembly.messages.insert(number, message);
@@ -351,9 +367,9 @@ impl Peer {
             room - room % unit
         };
         if is_first {
-            reassembly
-                .waiting
-                .remove(&(message.get_priority(context), number));
+            let key = (message.get_priority(context), number);
+            reassembly.waiting.remove(&key);
+            reassembly.waiting_replies.remove(&key);
             reassembly.started.push(number);
             message.reserve_memory(&mut reassembly.reserved_bytes, context);
         }

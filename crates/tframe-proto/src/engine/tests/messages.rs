@@ -2,7 +2,8 @@ use super::{Pair, create_engine, create_payload, get_address};
 use crate::wire::packet::Segment;
 use crate::wire::tag;
 use crate::{
-    Delivery, Destination, Event, FailureReason, MILLISECOND, SECOND, SendError, SendOptions,
+    Delivery, Destination, Event, FailureReason, MILLISECOND, MessageKind, SECOND, SendError,
+    SendOptions,
 };
 
 #[test]
@@ -121,4 +122,43 @@ fn a_full_long_budget_refuses_no_short_message() {
     assert_eq!((0..100).filter(|_| send(4 << 20).is_ok()).count(), 32);
     assert_eq!(send(1025), Err(SendError::Backpressure));
     assert_eq!(send(1024), Ok(()));
+}
+
+#[test]
+fn a_reply_of_any_length_passes_a_full_receive_budget() {
+    for length in [100, 5000, 1 << 20] {
+        let mut pair = Pair::new();
+        let mut config = (*pair.engines[0].context.config).clone();
+        config.limits.receive_long_bytes = 4 << 20;
+        pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
+        pair.engines[0].set_delivery_paused(true);
+        let options = SendOptions::default();
+        let [caller, server] = [0, 1].map(|side| Destination::Address(get_address(side)));
+        pair.engines[0]
+            .call(pair.now, server, b""[..].into(), options)
+            .unwrap();
+        // The first message fills the budget, and the second waits ahead of a scheduled reply.
+        for filler_length in [4 << 20, 20_000] {
+            pair.run(100 * MILLISECOND);
+            let filler = create_payload(0, filler_length);
+            pair.engines[1]
+                .send(pair.now, caller, filler[..].into(), options)
+                .unwrap();
+        }
+        let request = pair.events[1].iter().find_map(|event| match event {
+            Event::Message(message) => Some(message.id),
+            _ => None,
+        });
+        let reply = create_payload(1, length);
+        pair.engines[1]
+            .reply(pair.now, request.unwrap(), reply[..].into(), options)
+            .unwrap();
+        pair.run(SECOND);
+        let is_reply = |event: &Event| matches!(event, Event::Message(message) if message.kind == MessageKind::Reply { tag: 0 });
+        assert!(
+            pair.events[0].iter().any(is_reply),
+            "no reply of {length} bytes"
+        );
+        assert!(pair.list_payloads(0) == [reply]);
+    }
 }
