@@ -81,29 +81,36 @@ impl Budget {
         }
     }
 
-    /// Returns the refusal that a message of `length` bytes to `target` would get.
-    pub(super) fn check(&self, target: &Target, length: usize) -> Result<(), SendError> {
+    /// Returns the refusal that a message of `length` bytes to `target` would get. As in the engine, a
+    /// reply has twice the limits.
+    pub(super) fn check(
+        &self,
+        target: &Target,
+        length: usize,
+        is_reply: bool,
+    ) -> Result<(), SendError> {
         let limit = self.limits.max_message_bytes;
         if length > limit {
             return Err(SendError::TooLarge { length, limit });
         }
         let usage = self.targets.get(target).copied().unwrap_or_default();
         let (total, limits) = (self.total, &self.limits);
+        let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
         let has_capacity = if length <= SHORT_MESSAGE_BYTES {
             is_within_share(
                 1,
                 usage.short_messages,
-                limits.short_messages_per_peer,
+                scale(limits.short_messages_per_peer),
                 total.short_messages,
-                limits.short_messages,
+                scale(limits.short_messages),
             )
         } else {
             is_within_share(
                 length,
                 usage.long_bytes,
-                limits.long_bytes_per_peer,
+                scale(limits.long_bytes_per_peer),
                 total.long_bytes,
-                limits.long_bytes,
+                scale(limits.long_bytes),
             )
         };
         has_capacity.then_some(()).ok_or(SendError::Backpressure)

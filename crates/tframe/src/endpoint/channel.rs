@@ -397,7 +397,8 @@ impl State {
     fn check(&self, operation: Operation, target: &Target, length: usize) -> Result<(), SendError> {
         match (self.phase, operation) {
             (Phase::Open, _) | (Phase::Draining, Operation::Reply(_)) => {
-                self.budget.check(target, length)
+                self.budget
+                    .check(target, length, matches!(operation, Operation::Reply(_)))
             }
             _ => Err(SendError::Closed),
         }

@@ -183,3 +183,28 @@ async fn serve_drops_cancelled_handlers_and_reports_oversized_responses() {
     let (result, ()) = tokio::join!(server.serve(service, 1), make_calls);
     assert!(matches!(result, Err(SendError::TooLarge { .. })));
 }
+
+#[test]
+fn calls_that_fill_the_send_budget_leave_room_for_replies() {
+    let config = Config {
+        limits: Limits {
+            short_messages_per_peer: 1,
+            ..Limits::default()
+        },
+        ..Config::default()
+    };
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &config);
+    let call = client.call(address, b"ping").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let _reverse_call = server.call(request.get_peer(), b"").unwrap();
+    assert_eq!(
+        server.call(request.get_peer(), b"").unwrap_err(),
+        SendError::Backpressure
+    );
+    server.reply(&request, b"pong").unwrap();
+    assert_eq!(call.wait().unwrap(), "pong");
+}
