@@ -162,3 +162,47 @@ fn a_reply_of_any_length_passes_a_full_receive_budget() {
         assert!(pair.list_payloads(0) == [reply]);
     }
 }
+
+#[test]
+fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
+    let mut pair = Pair::new();
+    for round in 0..3 {
+        let mut dropped_count = 0;
+        let mut drop_tagged = |packet: Vec<u8>| {
+            let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
+                !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
+            });
+            dropped_count += usize::from(is_tagged);
+            if is_tagged { Vec::new() } else { vec![packet] }
+        };
+        let options = SendOptions {
+            tag: u64::MAX,
+            timeout_ns: 40 * MILLISECOND,
+        };
+        let long = create_payload(round, 4 << 20);
+        let destination = Destination::Address(get_address(1));
+        pair.engines[0]
+            .send(pair.now, destination, long[..].into(), options)
+            .unwrap();
+        // The hole lasts 150 ms, which is past the timeout and below the stall timer.
+        for tag in 150 * round..150 * (round + 1) {
+            pair.send_to(1, tag, 500);
+            pair.run_with(MILLISECOND, &mut drop_tagged);
+            assert_eq!(pair.list_confirmed_tags().last(), Some(&tag));
+        }
+        assert!(dropped_count > 0, "round {round} had no hole");
+        pair.run(300 * MILLISECOND);
+    }
+    let is_timeout = |event: &&Event| {
+        matches!(
+            event,
+            Event::Failed {
+                reason: FailureReason::Timeout,
+                delivery: Delivery::No,
+                ..
+            }
+        )
+    };
+    assert_eq!(pair.events[0].iter().filter(is_timeout).count(), 3);
+    assert_eq!(pair.list_payloads(1).len(), 450);
+}
