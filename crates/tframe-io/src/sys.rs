@@ -162,6 +162,32 @@ impl Mapping {
         Ok(Self { start, length })
     }
 
+    /// Maps `length` bytes of a memory file, in huge pages if the kernel can provide them.
+    pub(crate) fn map_huge_pages(file: impl AsFd, length: usize) -> io::Result<Self> {
+        const HUGE_PAGE_BYTES: usize = 2 << 20;
+        /// `libc` defines it for glibc only.
+        const MADV_COLLAPSE: c_int = 25;
+        let length = length.next_multiple_of(rustix::param::page_size());
+        // A huge page must be aligned in both the file and the address space.
+        let reservation = Self::map_anonymous(length + HUGE_PAGE_BYTES)?;
+        let head_length = reservation.start.align_offset(HUGE_PAGE_BYTES);
+        let start = reservation.get_pointer(head_length, length);
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::SHARED | MapFlags::POPULATE | MapFlags::FIXED;
+        // SAFETY: All ranges are inside `reservation`, which has no other user. It is forgotten
+        // once its head and tail are unmapped, and the result owns the rest.
+        unsafe {
+            rustix::mm::mmap(start.cast(), length, protection, flags, file, 0)?;
+            let _ = rustix::mm::munmap(reservation.start.as_ptr().cast(), head_length);
+            let _ = rustix::mm::munmap(start.add(length).cast(), HUGE_PAGE_BYTES - head_length);
+            // After a failure the mapping keeps its small pages.
+            libc::madvise(start.cast(), length, MADV_COLLAPSE);
+        }
+        std::mem::forget(reservation);
+        let start = NonNull::new(start).expect("mmap does not return address 0");
+        Ok(Self { start, length })
+    }
+
     /// Maps `length` zeroed bytes.
     pub(crate) fn map_anonymous(length: usize) -> io::Result<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;

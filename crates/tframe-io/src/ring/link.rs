@@ -127,7 +127,7 @@ impl LinkMemory {
             .iter()
             .map(|descriptor| open(&path.with_file_name(descriptor.to_string())))
             .collect::<io::Result<_>>()?;
-        let mapping = Arc::new(Mapping::map_shared(&file, 0, get_file_size(queue_counts))?);
+        let mapping = Arc::new(Mapping::map_huge_pages(&file, get_file_size(queue_counts))?);
         Ok(Self {
             mapping,
             queue_counts,
