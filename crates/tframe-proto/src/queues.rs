@@ -2,7 +2,13 @@
 
 use std::collections::VecDeque;
 
-use crate::{Event, Limits, SHORT_MESSAGE_BYTES};
+use crate::{Event, Limits, MessageId, Nanos, PathKind, SHORT_MESSAGE_BYTES};
+
+/// The initial value of a queue entry, which is overwritten at once. It owns no memory.
+const PLACEHOLDER: Event = Event::Confirmed {
+    tag: 0,
+    path: PathKind::Framed,
+};
 
 /// What one accepted send takes from the budget of the engine that accepted it.
 #[derive(Clone, Copy, Debug)]
@@ -156,17 +162,54 @@ impl Queues {
 
     #[inline(always)]
     pub fn push_outcome(&mut self, event: Event, charge: Option<Charge>) {
-        self.outcomes.push_back((event, charge));
+        // `push_back` is not inlined, so its argument is written to the stack field by field and
+        // copied with wide loads, which defeats store forwarding. The assignment writes in place.
+        let entry = self.outcomes.push_back_mut(const { (PLACEHOLDER, None) });
+        std::mem::forget(std::mem::replace(entry, (event, charge)));
     }
 
     #[inline(always)]
     pub fn push_inbound(&mut self, event: Event) {
         self.received.add_message(get_event_length(&event));
-        self.inbound.push_back(event);
+        let entry = self.inbound.push_back_mut(PLACEHOLDER);
+        std::mem::forget(std::mem::replace(entry, event));
     }
 
     pub fn has_events(&self) -> bool {
         !self.outcomes.is_empty() || (!self.is_delivery_paused && !self.inbound.is_empty())
+    }
+
+    /// Moves the next event to `events` if it is a message whose lease is valid at `now`, and
+    /// releases its budget. The event is copied once, from queue to vector.
+    #[inline(always)]
+    pub fn move_valid_message(&mut self, now: Nanos, events: &mut Vec<Event>) -> Option<MessageId> {
+        let (event, charge) = match self.outcomes.front_mut() {
+            Some((event, charge)) => (event, Some(*charge)),
+            None if self.is_delivery_paused => return None,
+            None => (self.inbound.front_mut()?, None),
+        };
+        let (id, length) = match event {
+            Event::Message(message) if now < message.valid_until => {
+                (message.id, message.data.len())
+            }
+            _ => return None,
+        };
+        events.extend(std::iter::once_with(|| {
+            std::mem::replace(event, PLACEHOLDER)
+        }));
+        match charge {
+            Some(charge) => {
+                std::mem::forget(self.outcomes.pop_front());
+                if let Some(charge) = charge {
+                    self.release_send(charge);
+                }
+            }
+            None => {
+                std::mem::forget(self.inbound.pop_front());
+                self.received.remove_message(length);
+            }
+        }
+        Some(id)
     }
 
     #[inline(always)]

@@ -38,7 +38,8 @@ impl<T> NumberTable<T> {
     /// Adds a value whose number exceeds all present ones.
     #[inline(always)]
     pub fn push(&mut self, number: u64, value: T) {
-        self.entries.push_back((number, Some(value)));
+        // `push_back` is not inlined; see `Queues::push_outcome`.
+        *self.entries.push_back_mut(const { (0, None) }) = (number, Some(value));
         self.live_count += 1;
     }
 

@@ -105,8 +105,22 @@ impl Engine {
         {
             return Err(SendError::Closed);
         }
-        let target = self.convert_destination(destination)?;
-        let id = self.resolve_target(now, target)?;
+        // A separate arm keeps an IPv4 address in registers. A `SocketAddr` is copied in unaligned
+        // parts, which defeats store forwarding.
+        let (id, address_hash) = match destination {
+            Destination::Address(SocketAddr::V4(address)) => (
+                self.resolve_ipv4_address(now, address)?,
+                hash_address(address.into()),
+            ),
+            Destination::Address(address) => (
+                self.resolve_target(now, Target::Address(address))?,
+                hash_address(address),
+            ),
+            _ => (
+                self.resolve_target(now, self.convert_destination(destination)?)?,
+                0,
+            ),
+        };
         let context = &mut self.context;
         let peer = self.peers.find(id);
         match &peer {
@@ -136,10 +150,7 @@ impl Engine {
             },
             role,
             session,
-            address_hash: match target {
-                Target::Address(address) => hash_address(address),
-                Target::Peer(_) => 0,
-            },
+            address_hash,
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
         };
@@ -150,6 +161,10 @@ impl Engine {
                     context.arena.copy_bytes(bytes)
                 } else {
                     payload.to_bytes()
+                };
+                let target = match destination {
+                    Destination::Address(address) => Target::Address(address),
+                    _ => Target::Peer(id),
                 };
                 self.route_command(now, target, Command::Submit(submission, data));
             }
@@ -181,6 +196,20 @@ impl Engine {
             self.confirm(now, message.id);
         }
         event
+    }
+
+    /// Appends the results of at most `limit` calls of [`poll_event`](Self::poll_event) to `events`.
+    pub fn poll_events(&mut self, now: Nanos, events: &mut Vec<Event>, limit: usize) {
+        for _ in 0..limit {
+            if let Some(id) = self.context.queues.move_valid_message(now, events) {
+                self.context.counters.messages_delivered += 1;
+                self.confirm(now, id);
+            } else if let Some(event) = self.poll_event(now) {
+                events.push(event);
+            } else {
+                break;
+            }
+        }
     }
 
     /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).

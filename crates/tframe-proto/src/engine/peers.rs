@@ -1,6 +1,6 @@
 //! The peers that an engine owns: creating, finding and forgetting them.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use super::Engine;
 use crate::group::{Directory, Target};
@@ -104,6 +104,19 @@ impl Engine {
                 .group
                 .find_address(address)
                 .map_or_else(|| self.create_addressed_peer(now, address), Ok),
+        }
+    }
+
+    /// Like `resolve_target`, for an IPv4 address.
+    #[inline(always)]
+    pub(super) fn resolve_ipv4_address(
+        &mut self,
+        now: Nanos,
+        address: SocketAddrV4,
+    ) -> Result<PeerId, SendError> {
+        match self.context.group.find_ipv4_address(address) {
+            Some(id) => Ok(id),
+            None => self.create_addressed_peer(now, address.into()),
         }
     }
 

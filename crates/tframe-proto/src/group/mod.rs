@@ -2,7 +2,7 @@
 
 mod directory;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -147,15 +147,22 @@ impl Group {
 
     #[inline(always)]
     pub fn find_address(&mut self, address: SocketAddr) -> Option<PeerId> {
-        self.refresh_caches();
-        let find = || lock(&self.shared.directory).find_address(address);
-        match address {
-            SocketAddr::V4(address) => {
-                let key = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
-                find_cached(&mut self.ipv4_cache, key, find)
-            }
-            SocketAddr::V6(_) => find_cached(&mut self.address_cache, address, find),
+        if let SocketAddr::V4(address) = address {
+            return self.find_ipv4_address(address);
         }
+        self.refresh_caches();
+        find_cached(&mut self.address_cache, address, || {
+            lock(&self.shared.directory).find_address(address)
+        })
+    }
+
+    #[inline(always)]
+    pub fn find_ipv4_address(&mut self, address: SocketAddrV4) -> Option<PeerId> {
+        self.refresh_caches();
+        let key = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
+        find_cached(&mut self.ipv4_cache, key, || {
+            lock(&self.shared.directory).find_address(address.into())
+        })
     }
 
     pub fn find_peer_owner(&mut self, peer: PeerId) -> Option<usize> {

@@ -36,7 +36,7 @@ pub struct Submission {
 }
 
 /// Returns the value of `Submission::address_hash` for `address`.
-#[inline]
+#[inline(always)]
 pub fn hash_address(address: SocketAddr) -> u32 {
     (FxBuildHasher.hash_one(address) as u32).max(1)
 }

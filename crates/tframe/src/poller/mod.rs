@@ -250,7 +250,7 @@ impl Poller {
         let start_length = events.len();
         if limit > 0 {
             self.dequeue_event(|engine, now| {
-                events.extend(std::iter::from_fn(|| engine.poll_event(now)).take(limit));
+                engine.poll_events(now, events, limit);
                 (events.len() > start_length).then_some(())
             });
         }
