@@ -18,6 +18,9 @@ const TIMER_SCAN_NS: Nanos = 200_000;
 /// While batches are this large, timers wait, so that retransmissions do not displace the input.
 const BACKLOG_PACKETS: usize = 32;
 const BACKLOG_DELAY_NS: Nanos = 20_000_000;
+/// Replies between two transmissions. Otherwise one peer answers a whole window of requests before
+/// it sends, and it and the host alternate instead of running in parallel.
+const TRANSMIT_INTERVAL: u64 = 256;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
 
@@ -153,6 +156,10 @@ impl PeerGroup for EnginePeers {
                     result =
                         result.and(engine.reply(now, request.id, (&request.data).into(), options));
                     request_count += 1;
+                    if request_count % TRANSMIT_INTERVAL == 0 {
+                        engine.transmit(now, &mut self.output);
+                        self.output.0.flush();
+                    }
                 }
             }
             engine.transmit(now, &mut self.output);
