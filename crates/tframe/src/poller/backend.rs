@@ -28,6 +28,8 @@ pub(crate) struct Backend {
     /// `None` on a memory network.
     pub(super) streams: Option<Streams>,
     has_written: bool,
+    /// How many more packets the current `transmit` call may send.
+    packet_budget: usize,
 }
 
 impl Backend {
@@ -45,11 +47,12 @@ impl Backend {
             descriptors,
             streams,
             has_written: false,
+            packet_budget: 0,
         })
     }
 
-    /// Gives a bounded batch of input to `engine` and returns whether there was any.
-    pub(super) fn receive(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+    /// Gives a bounded batch of input to `engine` and returns the number of packets and streams.
+    pub(super) fn receive(&mut self, now: Nanos, engine: &mut Engine) -> usize {
         let handler = |packet: &[u8], is_verified| engine.queue_packet(now, packet, is_verified);
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,
@@ -67,11 +70,17 @@ impl Backend {
                 streams.serve_ready(now, engine, ready_index);
             }
         }
-        packet_count + ready_count > 0
+        packet_count + ready_count
     }
 
-    /// Writes what is due and returns whether there was anything.
-    pub(super) fn transmit(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+    /// Writes what is due, up to about `packet_limit` packets, and returns whether there was anything.
+    pub(super) fn transmit(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        packet_limit: usize,
+    ) -> bool {
+        self.packet_budget = packet_limit;
         engine.transmit(now, self);
         if let PacketDevice::Real(device) = &mut self.device {
             device.flush();
@@ -178,6 +187,7 @@ impl Output for Backend {
     #[inline]
     fn has_capacity(&mut self) -> bool {
         match &mut self.device {
+            _ if self.packet_budget == 0 => false,
             PacketDevice::Real(device) => device.has_capacity(),
             _ => true,
         }
@@ -186,6 +196,7 @@ impl Output for Backend {
     #[inline]
     fn send_packet(&mut self, packet: Packet<'_>) {
         self.has_written = true;
+        self.packet_budget = self.packet_budget.saturating_sub(1);
         match &mut self.device {
             PacketDevice::Absent => {}
             PacketDevice::Real(device) => device.send_packet(packet),

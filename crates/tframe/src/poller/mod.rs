@@ -27,6 +27,12 @@ pub(crate) const RENEWAL_TIMEOUT_NS: Nanos = 50_000_000;
 const RARE_POLL_NS: Nanos = LEASE_NS / 6;
 /// How many batches of input are read after such an interval, before timers run.
 const BACKLOG_BATCH_LIMIT: usize = 256;
+/// A batch of at least this many packets may have left more in the device's queue.
+const FULL_BATCH_PACKETS: usize = 32;
+/// How long input has priority after a retransmission has coincided with a full batch.
+const BACKLOG_DURATION_NS: Nanos = 200_000_000;
+/// Packets sent between two reads during that time.
+const BACKLOG_TRANSMIT_PACKETS: usize = 128;
 /// After spinning for this long, an engine offers its core to other threads between polls.
 const YIELD_AFTER_NS: Nanos = 20_000;
 
@@ -76,6 +82,10 @@ pub struct Poller {
     last_input_time: Nanos,
     /// Until then, `poll_event` waits for messages that are held for a lease renewal.
     renewal_deadline: Nanos,
+    /// Until then, each poll reads all input before it runs timers.
+    backlog_deadline: Nanos,
+    /// Retransmission timeouts and duplicate segments, as of the last read.
+    retransmission_count: u64,
     /// Whether there has been work since `last_poll_time`.
     is_busy: bool,
     busy_ns: Nanos,
@@ -112,6 +122,8 @@ impl Poller {
             last_poll_time: read_clock(),
             last_input_time: 0,
             renewal_deadline: 0,
+            backlog_deadline: 0,
+            retransmission_count: 0,
             is_busy: false,
             busy_ns: 0,
         };
@@ -124,7 +136,7 @@ impl Poller {
     pub fn poll(&mut self) -> bool {
         let mut now = self.clock.read_precisely();
         let is_rare = now - self.last_poll_time > RARE_POLL_NS;
-        if self.backend.transmit(now, &mut self.engine) {
+        if self.transmit_output(now) {
             self.is_busy = true;
             now = read_clock();
         }
@@ -138,11 +150,11 @@ impl Poller {
         {
             streams.adopt_streams(now, &mut self.engine);
         }
-        let has_input = self.backend.receive(now, &mut self.engine);
+        let has_input = self.receive_input(now);
         if is_rare {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
             // Acknowledgments that arrived in time must not lose to expired timers.
-            (0..BACKLOG_BATCH_LIMIT).all(|_| self.backend.receive(now, &mut self.engine));
+            (0..BACKLOG_BATCH_LIMIT).all(|_| self.backend.receive(now, &mut self.engine) > 0);
         }
         let is_due = self.engine.get_next_deadline() <= now;
         self.engine.handle_timers(now);
@@ -161,10 +173,43 @@ impl Poller {
         self.is_busy
     }
 
-    /// Transmits queued sends, replies and receipts now.
+    /// Reads a batch of input and returns whether there was any.
+    ///
+    /// Input that waits longer than a retransmission timeout causes retransmissions, which lengthen
+    /// the wait. So after a retransmission the whole backlog is read. Its answers then wait in the
+    /// engine, where they are merged per peer and their timers have not started.
+    #[inline]
+    fn receive_input(&mut self, now: Nanos) -> bool {
+        let input_count = self.backend.receive(now, &mut self.engine);
+        let counters = self.engine.get_counters();
+        let count = counters.retransmission_timeouts + counters.dropped_duplicate_segment;
+        let has_retransmission = std::mem::replace(&mut self.retransmission_count, count) != count;
+        if input_count >= FULL_BATCH_PACKETS {
+            if has_retransmission {
+                self.backlog_deadline = now + BACKLOG_DURATION_NS;
+            }
+            if now < self.backlog_deadline {
+                (0..BACKLOG_BATCH_LIMIT)
+                    .all(|_| self.backend.receive(now, &mut self.engine) >= FULL_BATCH_PACKETS);
+            }
+        }
+        input_count > 0
+    }
+
+    #[inline]
+    fn transmit_output(&mut self, now: Nanos) -> bool {
+        let packet_limit = if now < self.backlog_deadline {
+            BACKLOG_TRANSMIT_PACKETS
+        } else {
+            usize::MAX
+        };
+        self.backend.transmit(now, &mut self.engine, packet_limit)
+    }
+
+    /// Transmits queued sends, replies and receipts now. Under overload some wait for the next call.
     pub fn flush(&mut self) {
         let now = self.clock.read_precisely();
-        self.is_busy |= self.backend.transmit(now, &mut self.engine);
+        self.is_busy |= self.transmit_output(now);
         self.backend.run_actions(now, &mut self.engine);
     }
 
@@ -452,6 +497,7 @@ impl Poller {
 impl Drop for Poller {
     fn drop(&mut self) {
         if !std::thread::panicking() {
+            self.backlog_deadline = 0;
             self.flush();
             self.publish_snapshot(true);
         }
