@@ -24,6 +24,11 @@ const FULL_TABLE_NS: Nanos = 60 * crate::SECOND;
 /// Keeps the timeouts that precede a stall within a second.
 const MAX_ACK_WAIT_NS: Nanos = 64 * crate::MILLISECOND;
 
+/// A longer wait for a peer, or for this process to run, indicates overload.
+const OVERLOAD_DELAY_NS: Nanos = 50 * crate::MILLISECOND;
+/// How long the timeouts that end a path stay doubled after such a wait.
+const OVERLOAD_DURATION_NS: Nanos = 10 * crate::SECOND;
+
 pub struct Context {
     /// This engine's index in its group.
     pub index: usize,
@@ -57,6 +62,7 @@ pub struct Context {
     pub shutdown_deadline: Option<Nanos>,
     /// Mean time that all flows wait for an acknowledgment.
     ack_wait_ns: Nanos,
+    overloaded_until: Nanos,
     burst_buffer: Vec<u8>,
 }
 
@@ -84,6 +90,7 @@ impl Context {
             is_forced_tcp: false,
             shutdown_deadline: None,
             ack_wait_ns: 0,
+            overloaded_until: 0,
             burst_buffer: Vec::new(),
             config,
         }
@@ -114,8 +121,27 @@ impl Context {
     }
 
     #[inline]
-    pub fn add_ack_wait(&mut self, wait: Nanos) {
+    pub fn add_ack_wait(&mut self, now: Nanos, wait: Nanos) {
+        self.record_delay(now, wait);
         self.ack_wait_ns = (63 * self.ack_wait_ns + wait.min(MAX_ACK_WAIT_NS)) / 64;
+    }
+
+    /// Records a wait that has ended, and so was not caused by a blocked path.
+    #[inline]
+    pub fn record_delay(&mut self, now: Nanos, delay: Nanos) {
+        if delay > OVERLOAD_DELAY_NS {
+            self.record_overload(now);
+        }
+    }
+
+    pub fn record_overload(&mut self, now: Nanos) {
+        self.overloaded_until = now + OVERLOAD_DURATION_NS;
+    }
+
+    /// Doubles a timeout that ends a path if there was overload recently. A larger factor would
+    /// delay fallback beyond one second. See `journal/slow-peers.md`.
+    pub fn scale_timeout(&self, now: Nanos, timeout: Nanos) -> Nanos {
+        timeout << u32::from(now < self.overloaded_until)
     }
 
     /// Returns a lower bound on every flow's retransmission timeout. When this engine's input is

@@ -143,6 +143,10 @@ impl Engine {
             if segment.has_syn_mark() {
                 self.accept_syn(now, key, segment);
             }
+        } else if segment.has_flag(SYN) && segment.has_syn_mark() && !is_listening_port {
+            // The answer to a SYN whose handshake step has timed out.
+            context.counters.dropped_stray += 1;
+            context.record_overload(now);
         } else if !context.group.lock_directory().streams.contains_key(&key) {
             context.counters.dropped_stray += 1;
             let is_marked = if segment.payload.is_empty() {

@@ -33,6 +33,7 @@ impl Engine {
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
         if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
             let context = &mut self.context;
+            context.record_delay(now, lateness);
             context.lateness_ns = (15 * context.lateness_ns + lateness.min(MAX_LATENESS_NS)) / 16;
         }
         self.context.link.begin_transmit(now);

@@ -9,7 +9,7 @@ mod stream;
 use std::collections::VecDeque;
 
 pub use flow::{Envelope, Flow, FlowKey, Wire};
-pub use sender::Class;
+pub use sender::{Class, STALL_NS};
 use smallvec::SmallVec;
 pub use stream::Stream;
 

@@ -12,11 +12,11 @@ use crate::wire::record::AckPolicy;
 use crate::{MILLISECOND, Nanos};
 
 /// Time without cumulative progress after which a flow is replaced.
-const STALL_NS: Nanos = 200 * MILLISECOND;
+pub const STALL_NS: Nanos = 200 * MILLISECOND;
 /// Timeouts back off to this value, so that a stall has seen several retransmissions.
 const MAX_BACKOFF_NS: Nanos = 32 * MILLISECOND;
 /// Bounds a retained timeout, so that a stall is still detected in time.
-const MAX_RETAINED_TIMEOUT_NS: Nanos = 64 * MILLISECOND;
+const MAX_RETAINED_TIMEOUT_NS: Nanos = 120 * MILLISECOND;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 
 /// A switch priority class. Short packets may overtake long ones, but not the reverse.
@@ -116,6 +116,8 @@ pub struct Sender {
     /// than the timeout would cause a retransmission of every one of them.
     retained_timeout_ns: Nanos,
     progress_at: Nanos,
+    /// `STALL_NS`, scaled for overload at the last retransmission timeout.
+    stall_timeout_ns: Nanos,
     /// Timeouts since the cumulative position last advanced.
     pub timeout_count: u32,
     /// Timeouts, and retransmissions of the first span, since then.
@@ -140,6 +142,7 @@ impl Sender {
             min_timeout_ns: base_timeout + context.random.u64(..base_timeout * 3 / 4),
             retained_timeout_ns: 0,
             progress_at: 0,
+            stall_timeout_ns: STALL_NS,
             timeout_count: 0,
             attempt_count: 0,
             retransmitted_bytes: 0,
@@ -371,6 +374,7 @@ impl Sender {
         if has_advanced {
             if let Some(span) = self.spans.front() {
                 context.add_ack_wait(
+                    now,
                     now.saturating_sub(self.progress_at + span.ack_policy.get_fixed_delay()),
                 );
             }
@@ -505,7 +509,7 @@ impl Sender {
         if self.attempt_count < 4 {
             return Nanos::MAX;
         }
-        self.progress_at + STALL_NS.max(4 * self.rtt.get_upper_bound())
+        self.progress_at + self.stall_timeout_ns.max(4 * self.rtt.get_upper_bound())
     }
 
     #[inline]
@@ -545,6 +549,7 @@ impl Sender {
                 self.mark_for_repair(index, State::TimedOut);
             }
         }
+        self.stall_timeout_ns = context.scale_timeout(now, STALL_NS);
         self.timeout_count += 1;
         self.attempt_count += 1;
         let ack_policy = self

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::context::Context;
-use crate::path::{Path, PathLoss};
+use crate::path::{Path, PathLoss, STALL_NS};
 use crate::wire::frame::Rejection;
 use crate::{FailureReason, MILLISECOND, Nanos, PathKind, PeerId, SECOND};
 
@@ -13,6 +13,7 @@ pub const REDUCED_SEGMENT_SIZES: [usize; 2] = [1200, 536];
 /// A peer that lost its path waits this long for the path's initiator to redial, because the
 /// initiator can reuse the firewall entry.
 const RESPONDER_DELAY_NS: Nanos = 350 * MILLISECOND;
+const STEP_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
 /// A flow that ends sooner than this counts against framing.
 const HEALTHY_FLOW_NS: Nanos = 700 * MILLISECOND;
 const TAG_PENALTY_NS: Nanos = 60 * SECOND;
@@ -145,12 +146,12 @@ impl Dialer {
 
     /// Returns how long one step of a handshake may take. For a peer that was never reached it
     /// grows with each round, so that a slow path is found eventually.
-    pub fn get_step_timeout(&self) -> Nanos {
-        let base = 100 * MILLISECOND;
+    pub fn get_step_timeout(&self, now: Nanos, context: &Context) -> Nanos {
         self.last_rtt_ns
-            .map_or(base << self.round_count.min(4), |rtt| {
-                (8 * rtt).clamp(base, SECOND)
+            .map_or(STEP_TIMEOUT_NS << self.round_count.min(4), |rtt| {
+                (8 * rtt).min(SECOND)
             })
+            .max(context.scale_timeout(now, STEP_TIMEOUT_NS))
     }
 
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
@@ -257,12 +258,11 @@ impl Dialer {
                     context,
                 );
             }
-            PathLoss::Stalled
-            | PathLoss::TagsFailed
-            | PathLoss::ResetByPeer
-            | PathLoss::ProtocolError
-                if !path.is_initiator =>
-            {
+            // A longer stall timeout has used part of the time until fallback.
+            PathLoss::Stalled | PathLoss::TagsFailed if !path.is_initiator => {
+                RESPONDER_DELAY_NS + STALL_NS - context.scale_timeout(now, STALL_NS)
+            }
+            PathLoss::ResetByPeer | PathLoss::ProtocolError if !path.is_initiator => {
                 RESPONDER_DELAY_NS
             }
             // One path may end at once in a simultaneous open. More must not cause a tight loop.

@@ -180,6 +180,8 @@ impl Engine {
         };
         match (&mut handshake.state, reader.read_frame()) {
             (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
+                self.context
+                    .record_delay(now, now.saturating_sub(handshake.path.opened_at));
                 self.send_hello(now, index, 0)
             }
             (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}

@@ -179,7 +179,7 @@ impl Engine {
                     now,
                     path,
                     State::SynSent { retry_at: now },
-                    dialer.get_step_timeout(),
+                    dialer.get_step_timeout(now, &self.context),
                 )
             },
             Carrier::Stream(_) => Handshake::new(
@@ -188,7 +188,7 @@ impl Engine {
                 State::AwaitingGreeting {
                     padding_at: now + GREETING_DELAY_NS,
                 },
-                2 * dialer.get_step_timeout(),
+                2 * dialer.get_step_timeout(now, &self.context),
             ),
         };
         handshake.dial = Some((peer, address));

@@ -2,6 +2,7 @@
 
 mod fuzz;
 mod messages;
+mod overload;
 
 use std::net::SocketAddr;
 
