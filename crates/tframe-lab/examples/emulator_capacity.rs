@@ -138,6 +138,7 @@ fn main() -> Result<()> {
         layout: ThreadLayout::new(&network, Attachment::Ring, counts, true),
         network: network.clone(),
         seed: 1,
+        cpus: Vec::new(),
         capture: None,
     })?;
 

@@ -26,8 +26,8 @@ pub(super) struct HostConfig {
     pub ring: Option<PathBuf>,
     /// Each kind of traffic has its own transport, port and threads.
     pub traffic: Vec<Traffic>,
-    /// The CPUs of each kind of traffic.
-    pub cpus: [Vec<usize>; 2],
+    /// The CPU of each load loop of the traffic under test. Empty if they are not pinned.
+    pub cpus: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -10,7 +10,6 @@ use tframe_fabric::Network;
 
 use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
 use super::load::{LoadLoop, LoopResponse, LoopResult};
-use super::plan::run_on_cpus;
 
 struct LoopHandle {
     traffic_index: usize,
@@ -52,14 +51,17 @@ fn spawn_load_loops(config: &HostConfig) -> Result<Vec<LoopHandle>> {
             let (commands, command_receiver) = mpsc::channel();
             let (response_sender, responses) = mpsc::channel();
             let name = format!("host-{}.{}", config.host, handles.len());
+            let cpu = config.cpus.get(handles.len()).copied();
             let run = move || {
-                if let Err(error) = load_loop.run(&command_receiver, &response_sender) {
+                let result = (cpu
+                    .map_or(Ok(()), tframe_io::pin_thread)
+                    .map_err(Into::into))
+                .and_then(|()| load_loop.run(&command_receiver, &response_sender));
+                if let Err(error) = result {
                     let _ = response_sender.send(Err(error));
                 }
             };
-            run_on_cpus(&config.cpus[traffic_index], || {
-                Ok(thread::Builder::new().name(name).spawn(run)?)
-            })?;
+            thread::Builder::new().name(name).spawn(run)?;
             handles.push(LoopHandle {
                 traffic_index,
                 commands,

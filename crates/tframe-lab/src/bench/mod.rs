@@ -1,6 +1,7 @@
 //! Wall-clock measurements: one process per host, with the [emulator](crate::emulator) between them.
 
 mod control;
+mod cpus;
 mod demo;
 mod host;
 mod load;
@@ -22,9 +23,9 @@ use crate::emulator::{Attachment, Emulator, EmulatorConfig, ThreadLayout};
 use crate::report::RunOptions;
 use crate::transport::TransportKind;
 use control::{Command, HostConfig, HostProcesses, Progress};
+use cpus::{CpuAssignment, list_cpus_by_idle_time, run_on_cpus};
 pub use demo::{DemoOptions, run_demo};
 pub use host::run_host;
-use plan::{CpuSets, run_on_cpus};
 pub use report::{BenchReport, BulkSummary, EmulatorSummary, Quantiles};
 use traffic::Traffic;
 
@@ -148,20 +149,22 @@ impl Bench {
 
         bar.set_message("measuring the noise floor");
         let noise_duration = (duration / 10).clamp(NOISE_DURATIONS.0, NOISE_DURATIONS.1);
-        let cpus = CpuSets::new(&self.layout, main.busy_poll, self.traffic.len() > 1)?;
-        let noise =
-            noise::measure_noise_floor(&self.layout, &cpus, main.busy_poll, noise_duration)?;
+        let cpus = CpuAssignment::new(&list_cpus_by_idle_time()?, &self.layout, main.busy_poll);
+        let noise = run_on_cpus(&cpus.shared, || {
+            noise::measure_noise_floor(&self.layout, &cpus, main.busy_poll, noise_duration)
+        })?;
 
         bar.set_message("starting the hosts");
         let config = EmulatorConfig {
             network: self.network.clone(),
             seed: self.options.run.seed,
             layout: self.layout.clone(),
+            cpus: cpus.emulator.clone(),
             capture: (self.options.pcap.clone())
                 .map(|path| (path, self.options.pcap_host as usize)),
         };
-        let emulator = run_on_cpus(&cpus.emulator, || Emulator::start(config))?;
-        let mut hosts = run_on_cpus(&cpus.hosts, || self.start_hosts(&emulator, &cpus))?;
+        let emulator = run_on_cpus(&cpus.shared, || Emulator::start(config))?;
+        let mut hosts = run_on_cpus(&cpus.shared, || self.start_hosts(&emulator, &cpus))?;
         if !self.options.run.cold {
             bar.set_message("opening flows");
             open_flows(&mut hosts)?;
@@ -189,7 +192,7 @@ impl Bench {
         report::create_report(self, results, &emulator.stop()?, interface, &noise)
     }
 
-    fn start_hosts(&self, emulator: &Emulator, cpus: &CpuSets) -> Result<HostProcesses> {
+    fn start_hosts(&self, emulator: &Emulator, cpus: &CpuAssignment) -> Result<HostProcesses> {
         let mut hosts = HostProcesses::default();
         let mut config = HostConfig {
             host: 0,
@@ -197,10 +200,11 @@ impl Bench {
             network: self.network.get_config().clone(),
             ring: None,
             traffic: self.traffic.clone(),
-            cpus: [cpus.hosts.clone(), cpus.bulk.clone()],
+            cpus: Vec::new(),
         };
         for host in 0..self.layout.host_count {
             config.host = host as u32;
+            config.cpus = cpus.get_host_cpus(host).into();
             config.ring = emulator.get_ring_path(host);
             hosts.spawn(emulator.get_namespace(host), &config)?;
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tframe_io::get_time;
 
-use super::plan::{CpuSets, run_on_cpus};
+use super::cpus::CpuAssignment;
 use crate::emulator::ThreadLayout;
 use crate::report::Distribution;
 
@@ -42,7 +42,7 @@ struct Chain<'a> {
 /// Returns the one-way latencies of timestamps scheduled during `duration`.
 pub(super) fn measure_noise_floor(
     layout: &ThreadLayout,
-    cpus: &CpuSets,
+    cpus: &CpuAssignment,
     hosts_poll: bool,
     duration: Duration,
 ) -> Result<Distribution> {
@@ -61,12 +61,14 @@ pub(super) fn measure_noise_floor(
     thread::scope(|scope| {
         let threads: Vec<_> = (receivers.into_iter().enumerate())
             .map(|(index, inbox)| {
-                let cpus = if index < layout.thread_count {
-                    &cpus.emulator
-                } else {
-                    &cpus.hosts
+                let cpu = match index.checked_sub(layout.thread_count) {
+                    None => cpus.emulator.get(index),
+                    Some(core) => cpus.hosts.get(core),
                 };
-                let run = move || run_on_cpus(cpus, || chain.run_thread(index, &inbox));
+                let run = move || {
+                    cpu.map_or(Ok(()), |&cpu| tframe_io::pin_thread(cpu))?;
+                    chain.run_thread(index, &inbox)
+                };
                 thread::Builder::new().spawn_scoped(scope, run)
             })
             .collect::<Result<_, _>>()?;

@@ -1,7 +1,6 @@
 //! The division of the machine's cores among hosts and emulator.
 
 use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tframe_fabric::Network;
 
 use super::BenchOptions;
@@ -25,7 +24,7 @@ pub(super) struct Plan {
 }
 
 /// The loops of the bulk traffic sleep, and leave the receive path to the emulator's writers.
-fn get_bulk_core_count(host_count: usize) -> usize {
+pub(super) fn get_bulk_core_count(host_count: usize) -> usize {
     host_count.div_ceil(4)
 }
 
@@ -87,45 +86,4 @@ pub(super) fn plan_threads(
         },
         busy_poll: threads <= spare_cores,
     })
-}
-
-/// The CPUs of each kind of thread.
-///
-/// The scheduler wakes a sleeping thread on the CPU of the polling thread that woke it, so threads
-/// that sleep get CPUs of their own. Within a set, the scheduler finds the idle CPUs.
-pub(super) struct CpuSets {
-    pub emulator: Vec<usize>,
-    pub hosts: Vec<usize>,
-    pub bulk: Vec<usize>,
-}
-
-impl CpuSets {
-    pub fn new(layout: &ThreadLayout, hosts_poll: bool, has_bulk: bool) -> Result<Self> {
-        let cpus = tframe_io::list_allowed_cpus()?;
-        let sleeping_count = match hosts_poll {
-            true if has_bulk => get_bulk_core_count(layout.host_count),
-            false if layout.busy_poll => cpus.len().saturating_sub(layout.thread_count),
-            _ => 0,
-        };
-        let (sleeping, polling) = match sleeping_count {
-            0 => (&cpus[..], &cpus[..]),
-            _ => cpus.split_at(sleeping_count),
-        };
-        Ok(Self {
-            emulator: polling.into(),
-            hosts: if hosts_poll { polling } else { sleeping }.into(),
-            bulk: sleeping.into(),
-        })
-    }
-}
-
-/// Calls `function` on `cpus`. The threads and processes that it starts stay there.
-pub(super) fn run_on_cpus<T>(cpus: &[usize], function: impl FnOnce() -> Result<T>) -> Result<T> {
-    let previous = sched_getaffinity(None)?;
-    let mut set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| set.set(cpu));
-    sched_setaffinity(None, &set)?;
-    let result = function();
-    sched_setaffinity(None, &previous)?;
-    result
 }

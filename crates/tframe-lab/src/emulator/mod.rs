@@ -57,6 +57,8 @@ pub struct EmulatorConfig {
     pub seed: u64,
     /// The threads and the attachment.
     pub layout: ThreadLayout,
+    /// The CPU of each thread. Threads without an entry are not pinned.
+    pub cpus: Vec<usize>,
     /// A pcap file, and the host whose packets are written to it.
     pub capture: Option<(PathBuf, usize)>,
 }
@@ -173,8 +175,10 @@ impl Emulator {
         for (index, (worker, queues)) in workers.into_iter().enumerate() {
             let builder = thread::Builder::new().name(format!("emulator-{index}"));
             let shared = emulator.shared.clone();
+            let cpu = config.cpus.get(index).copied();
             // A shard is not `Send`, so its thread creates it.
             emulator.threads.push(builder.spawn(move || {
+                cpu.map_or(Ok(()), tframe_io::pin_thread)?;
                 let is_shard = index < shared.layout.shard_count;
                 worker.run(is_shard.then(|| Shard::new(index, shared, config.seed, queues)))
             })?);
