@@ -68,6 +68,15 @@ failures were all in time or in path choice:
   accepted. An endless lease makes the receiver refuse the successor, so the mutant must skip only the
   check at delivery.
 
+## Review of those changes
+
+| Change | Finding | Result |
+|---|---|---|
+| Measured scheduling delay | Weaker for long timeouts: the wait of the whole interval was credited, so at 50% run-queue wait a 20 s timeout could be 20 s late. | Only the wait just after the send and after the timeout counts. |
+| No refusal delay in the quick run | Weaker: a slow refusal that keeps its order would pass. | The 50 ms bound is back, net of the measured wait. |
+| One hole, and no timeout case, in the quick run | CI lost both cases. | An engine test makes three holes in messages that time out, in virtual time. |
+| Memory sampled from the first long refusal; short load first | As strict: the bounds and the measured duration are unchanged. | Kept. |
+
 ## A firewall that queues out-of-order segments
 
 Short messages sent in the first half of a 150 ms hole in a 4 MiB message (wall-clock, ten holes):

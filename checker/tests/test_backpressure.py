@@ -28,15 +28,17 @@ receive_long_bytes = 8388608
 def check_refusals(lab: Lab) -> None:
     """Checks that sends were refused, and without waiting in a queue."""
     record = lab.cluster.record
-    delays = [
-        record.outcome_times[index] - record.submit_times[index]
-        for index in range(len(record))
-        if record.outcomes[index] == REFUSED
-    ]
+    refused = [index for index in range(len(record)) if record.outcomes[index] == REFUSED]
+    delays = [record.outcome_times[index] - record.submit_times[index] for index in refused]
     assert delays, f"no send was refused: {lab.cluster.summarize()}"
     lab.figures.update(refused=len(delays), refusal_p50_ms=1000 * get_percentile(delays, 0.5))
-    # The delay includes the wait for a free core. test_refusal_precedes_the_next_line needs no clock.
-    assert get_percentile(delays, 0.5) < 0.05 or not lab.is_full
+    if not lab.is_full:
+        # The quick run shares its cores, so the measured wait for one is subtracted.
+        delays = [
+            delay - record.get_unscheduled_seconds(index, record.outcome_times[index])
+            for index, delay in zip(refused, delays, strict=True)
+        ]
+    assert get_percentile(delays, 0.5) < 0.05
 
 
 def check_flat_memory(lab: Lab, monitors: dict[str, ResourceMonitor]) -> None:

@@ -78,6 +78,17 @@ def test_late_outcome_is_excused_only_by_a_delay_after_the_send(
     assert history.list_broken_promises() == expected
 
 
+@pytest.mark.parametrize(("delay_end", "expected"), [(1.6, []), (6.0, ["outcome by timeout"]), (9.6, [])])
+def test_scheduling_delay_in_the_middle_of_a_timeout_excuses_nothing(
+    delay_end: float, expected: list[str]
+) -> None:
+    history = History()
+    history.record.timeouts_ms[0] = 8000
+    history.deliver().resolve(now=9.7)
+    history.sender.scheduling_delays.add_delay(delay_end - 0.5, delay_end, 0.5)
+    assert history.list_broken_promises() == expected
+
+
 def write_fleet_file(directory: Path, endpoint: int, epoch: int, records: list[int]) -> Path:
     header = {"format": fleet.FORMAT, "endpoint": endpoint, "epoch": epoch, "ready_ms": 5 * epoch}
     path = directory / f"e{endpoint}-{epoch}.tfr"

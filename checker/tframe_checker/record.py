@@ -144,10 +144,22 @@ class Record:
             self.add_violation("identity", f"from {name!r} {identifier}: {self.describe_message(index)}")
 
     def get_unscheduled_seconds(self, index: int, end: float) -> float:
-        """Returns for how long, from the send until end, the sender or the checker was kept from running."""
+        """Returns the time in which the sender or the checker could not run, of an outcome read at end.
+
+        Only two intervals can make an outcome late: before the sender accepts the line, which is no
+        longer than the lateness, and after the timeout. Scheduling delay between them does not count.
+        """
         sender, start = self.senders[index], self.submit_times[index]
-        logs = (sender.scheduling_delays, self.checker_delays)
-        return sender.get_paused_seconds(start, end) + sum(log.get_delay_seconds(start, end) for log in logs)
+        deadline = start + self.timeouts_ms[index] / 1000
+        latest_acceptance = start + end - deadline
+        intervals = [(start, end)]
+        if start < latest_acceptance < deadline:
+            intervals = [(start, latest_acceptance), (deadline, end)]
+        return sender.get_paused_seconds(start, end) + sum(
+            log.get_delay_seconds(*interval)
+            for log in (sender.scheduling_delays, self.checker_delays)
+            for interval in intervals
+        )
 
     def add_violation(self, promise: str, description: str) -> None:
         self.line_violations.append(Violation(promise, description))
