@@ -1,5 +1,6 @@
 //! The framed phase, in which every call, delivery and outcome is recorded.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -104,6 +105,16 @@ impl FramedPhase {
                 .copied()
                 .unwrap_or(MILLISECOND),
         )
+    }
+
+    /// Returns the engine's nonzero counters and the median round trip as a JSON object.
+    pub(super) fn format_counters(&self) -> serde_json::Result<String> {
+        let counters: BTreeMap<_, _> = (self.poller.get_counters().iter())
+            .map(|(name, _, value)| (name, value))
+            .filter(|&(_, value)| value > 0)
+            .chain([("rtt_us", self.get_round_trip().as_micros() as u64)])
+            .collect();
+        serde_json::to_string(&counters)
     }
 
     fn handle_event(&mut self, worker: &mut Worker<'_>, event: Event) -> anyhow::Result<()> {

@@ -132,6 +132,7 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
     };
     let mut framed = FramedPhase::new(poller);
     worker.run_phase(&mut framed)?;
+    eprintln!("endpoint {endpoint}: {}", framed.format_counters()?);
     if plan.workload.no_baseline || plan.stop.is_set() {
         return Ok(());
     }
