@@ -45,12 +45,13 @@ The scenarios found two more:
 | Keepalives held every entry of a full firewall table | It never recovered | After three new peers fail to answer, paths without messages for 10 s close. Later rounds send one SYN: 6.6 per pair instead of 20 |
 | Calls and replies shared one budget | After a rack restart both sides were full of calls and refused every reply until the 5 s timeout: 609,000 timeouts | Replies have twice the limit |
 
-## Open
+## Resends into a full queue
 
-Of seeds 0 to 99,999, two still fail, both on time and neither on a delivery promise. Which seeds fail changes when the engine or the costs change.
+The last failing seeds (35775, and 18535 after other changes) had a receiver whose queue holds 4 short messages and a backlog of thousands. At each query the sender repeated the whole backlog: 301,104 drops for 2,323 deliveries, and a probe timed out 5 s after the faults. With default limits, 800 senders would do the same to a stalled reader's link.
 
-- A receiver whose queue holds 4 short messages gets a backlog of thousands (seed 35775). At each query the sender repeats the whole backlog and nearly all of it is dropped again, so a probe times out 5 s after the faults. Resends need pacing by the receiver's free room.
-- A firewall that queues 3 segments, a priority switch and a 1 ms round trip delay a short message by 1.025 s (seed 98054). See below.
+Stating the free room in `Missing` was rejected on paper: all peers share that room, so each would claim it. A round now resends 64 messages or twice what the previous one resolved, and rounds are 2 ms apart while they make progress. Seeds 0 to 99,999 then pass.
+
+One earlier seed (98054: a firewall that queues 3 segments, a priority switch and a 1 ms round trip) delayed a short message by 1.025 s. It passes now, but no change was aimed at it, so that combination remains near the bound.
 
 ## Checks that were wrong
 

@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::Peer;
 use super::long_send::LongMessage;
-use super::query::MIN_QUERY_INTERVAL_NS;
+use super::query::{MIN_QUERY_INTERVAL_NS, ResendBudget};
 use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
 use crate::context::Context;
 use crate::path::{Class, MAX_SHORT_RECORD_BYTES, Path, RecordBatch};
@@ -141,6 +141,7 @@ pub struct Outbox {
     pub expiry_at: Nanos,
     pub query_at: Nanos,
     pub query_interval_ns: Nanos,
+    pub resend_budget: ResendBudget,
     /// The highest failed message that no `Floor` frame has covered.
     pub uncovered_failure: Option<u64>,
     /// Long messages with granted bytes to send, by priority.
@@ -158,6 +159,7 @@ impl Outbox {
             expiry_at: Nanos::MAX,
             query_at: Nanos::MAX,
             query_interval_ns: MIN_QUERY_INTERVAL_NS,
+            resend_budget: ResendBudget::default(),
             uncovered_failure: None,
             sendable: BinaryHeap::new(),
             granted_at: 0,

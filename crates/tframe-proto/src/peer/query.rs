@@ -12,6 +12,32 @@ use crate::{MILLISECOND, Nanos};
 
 pub const MIN_QUERY_INTERVAL_NS: Nanos = 20 * MILLISECOND;
 const MAX_QUERY_INTERVAL_NS: Nanos = 160 * MILLISECOND;
+/// The interval while resent messages are accepted and more are missing.
+const RESEND_INTERVAL_NS: Nanos = 2 * MILLISECOND;
+const MIN_RESENDS_PER_ROUND: u32 = 64;
+
+/// Limits the resends after one round of queries to twice the messages resolved since the previous
+/// round. A receiver with a full queue would otherwise get the whole backlog in every round.
+#[derive(Default)]
+pub struct ResendBudget {
+    remaining_count: u32,
+    /// Whether a missing message was left for the next round.
+    is_exceeded: bool,
+    /// The session's resolved messages at the start of the round.
+    resolved_total: u64,
+}
+
+impl ResendBudget {
+    /// Starts a round. Returns whether the previous one made progress and was limited by the budget.
+    fn start_round(&mut self, resolved_total: u64) -> bool {
+        let resolved_count = resolved_total
+            .saturating_sub(std::mem::replace(&mut self.resolved_total, resolved_total));
+        self.remaining_count = u32::try_from(2 * resolved_count)
+            .unwrap_or(u32::MAX)
+            .max(MIN_RESENDS_PER_ROUND);
+        std::mem::take(&mut self.is_exceeded) && resolved_count > 0
+    }
+}
 
 impl Peer {
     pub(super) fn query_messages(&mut self, now: Nanos, context: &mut Context) {
@@ -21,13 +47,15 @@ impl Peer {
         }
         let cutoff = now.saturating_sub(self.outbox.query_interval_ns.max(4 * path.get_rtt()));
         let is_silent = path.received_at + MAX_QUERY_INTERVAL_NS <= now;
-        let mut is_overdue = false;
+        let (mut is_overdue, mut is_resending) = (false, false);
         // While older bytes are unacknowledged, TCP-level repair is still responsible.
         if !path.has_control()
             && path
                 .get_flow()
                 .is_none_or(|flow| flow.sender.is_acknowledged_until(cutoff))
         {
+            let resolved_total = self.outbox.next_number - self.outbox.messages.len() as u64;
+            is_resending = self.outbox.resend_budget.start_round(resolved_total);
             is_overdue = self.send_queries(cutoff, context)
                 | self.repeat_announcements(now, cutoff, context);
         }
@@ -43,7 +71,9 @@ impl Peer {
         }
         let has_work = self.has_unresolved_messages();
         let outbox = &mut self.outbox;
-        outbox.query_interval_ns = if is_overdue {
+        outbox.query_interval_ns = if is_resending {
+            RESEND_INTERVAL_NS
+        } else if is_overdue {
             (2 * outbox.query_interval_ns).min(MAX_QUERY_INTERVAL_NS)
         } else {
             MIN_QUERY_INTERVAL_NS
@@ -55,8 +85,14 @@ impl Peer {
         };
     }
 
+    /// Queries every sent message on a new path. All that the old path lost are resent at once.
+    pub(super) fn query_all_messages(&mut self, context: &mut Context) {
+        self.outbox.resend_budget.remaining_count = u32::MAX;
+        self.send_queries(Nanos::MAX, context);
+    }
+
     /// Queries the messages that were sent completely by `cutoff`, and returns whether there are any.
-    pub(super) fn send_queries(&mut self, cutoff: Nanos, context: &mut Context) -> bool {
+    fn send_queries(&mut self, cutoff: Nanos, context: &mut Context) -> bool {
         let numbers = self.outbox.select_numbers(|message| {
             message
                 .get_sent_time(&context.records)
@@ -143,6 +179,12 @@ impl Peer {
                 .get_mut(number)
                 .is_some_and(|message| message.get_sent_time(&context.records).is_some())
             {
+                let budget = &mut self.outbox.resend_budget;
+                if budget.remaining_count == 0 {
+                    budget.is_exceeded = true;
+                    return;
+                }
+                budget.remaining_count -= 1;
                 context.counters.messages_resent += 1;
                 self.requeue_outgoing(now, number, context);
             }

@@ -209,7 +209,7 @@ impl Peer {
         let record_capacity = path.get_short_capacity();
         self.path = Some(path);
         self.send_floor(context);
-        self.send_queries(Nanos::MAX, context);
+        self.query_all_messages(context);
         self.restart_outgoing(now, record_capacity, context);
         self.offer_held_messages(now, context);
         if context.shutdown_deadline.is_some() {

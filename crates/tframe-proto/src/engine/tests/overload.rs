@@ -36,3 +36,25 @@ fn blocked_framing_is_abandoned_in_time_during_overload() {
     let counters = pair.engines[0].get_counters();
     assert_eq!((counters.flows_stalled, counters.dials_unanswered), (1, 1));
 }
+
+#[test]
+fn a_stalled_reader_does_not_get_the_whole_backlog_at_every_query() {
+    const MESSAGE_COUNT: u64 = 8000;
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[1].context.config).clone();
+    config.limits.receive_short_messages = 1000;
+    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
+    pair.engines[1].set_delivery_paused(true);
+    (0..MESSAGE_COUNT).for_each(|tag| pair.send_to(1, tag, 600));
+    pair.run(2000 * MILLISECOND);
+    let resent_count = pair.engines[0].get_counters().messages_resent;
+    assert!(
+        (1..MESSAGE_COUNT / 4).contains(&resent_count),
+        "{resent_count} resends"
+    );
+
+    pair.engines[1].set_delivery_paused(false);
+    pair.run(600 * MILLISECOND);
+    assert_eq!(pair.list_payloads(1).len() as u64, MESSAGE_COUNT);
+    assert_eq!(pair.list_confirmed_tags().len() as u64, MESSAGE_COUNT);
+}
