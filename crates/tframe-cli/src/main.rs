@@ -4,6 +4,7 @@
 
 mod commands;
 mod endpoint;
+mod privileges;
 mod probe;
 mod text;
 

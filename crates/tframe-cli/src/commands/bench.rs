@@ -16,6 +16,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let is_json = args.options.run.json;
     let bench = Bench::new(args.options)?;
+    crate::privileges::drop_file_capabilities()?;
     tframe_io::lab::acquire_privileges()
         .context("bench needs network namespaces; `tframe sim` runs without them")?;
     let report = bench.run()?;

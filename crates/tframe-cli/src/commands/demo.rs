@@ -11,5 +11,6 @@ pub struct Args {
 
 /// Runs the comparison and prints it.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::privileges::drop_file_capabilities()?;
     run_demo(&args.options, &mut std::io::stdout())
 }

@@ -25,6 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(trial) = args.trial {
         return run_trial_process(&trial);
     }
+    crate::privileges::drop_file_capabilities()?;
     let report = measure_rate(&args.options, |subject| eprintln!("measuring {subject}"))?;
     if args.json {
         writeln!(std::io::stdout(), "{}", serde_json::to_string(&report)?)?;
