@@ -49,6 +49,7 @@ def test_payload_is_canonical_base64_of_the_length(length: int) -> None:
         (History().deliver(encode_payload(1, 100)).resolve(REFUSED), ["integrity"]),
         (History().deliver(name="c").resolve(), ["identity"]),
         (History().resolve(), ["confirmed means received"]),
+        (History().resolve(Outcome("failed", "timeout", "yes")), ["confirmed means received"]),
         (History().deliver().resolve(REFUSED), ["failure with delivery no means not received"]),
         (History().deliver().resolve().resolve(), ["one outcome"]),
         (History().deliver().resolve(now=3.1), ["outcome by timeout"]),

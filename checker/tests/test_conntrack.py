@@ -53,7 +53,7 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: 
         syns=syn_count,
     )
     assert network.get_hit_count("masquerading") > 0
-    assert invalid_count == 0
+    assert invalid_count == 0, network.describe_invalid_packets()
     assert syn_count == 1
     assert client_bytes > 2**32 or not lab.is_full
 
@@ -117,4 +117,4 @@ def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> No
     assert max(burst_lengths) > 8 * SEGMENT_BYTES
     for path in paths:
         assert read_capture(path, "_ws.malformed || _ws.expert.severity >= error", "frame.number") == []
-    assert network.get_hit_count("invalid") == 0
+    assert network.get_hit_count("invalid") == 0, network.describe_invalid_packets()

@@ -12,12 +12,14 @@ from tframe_checker.measurements import ResourceMonitor, get_worst_overdue
 from tframe_checker.record import CONFIRMED_TCP
 
 FAULTS = PROCESS_FAULTS + PARTITIONS
+# `pipe` uses a `Poller` and one-way messages. The others use an `Endpoint`, and make calls too.
+CONFIGS = {"pipe": "", "endpoint": "engines = 1", "three_engines": "engines = 3"}
 
 
-@pytest.mark.parametrize("engine_count", [1, 3])
-def test_nothing_fails_without_faults(lab: Lab, engine_count: int) -> None:
+@pytest.mark.parametrize("application", CONFIGS)
+def test_nothing_fails_without_faults(lab: Lab, application: str) -> None:
     network = lab.create_network(4)
-    nodes = lab.cluster.start_processes(network.hosts, f"engines = {engine_count}")
+    nodes = lab.cluster.start_processes(network.hosts, CONFIGS[application])
     message_count = 100_000 if lab.is_full else 4_000
     loads = []
     for node in nodes:
@@ -30,16 +32,17 @@ def test_nothing_fails_without_faults(lab: Lab, engine_count: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("path", "engine_count"), [("framed", 1), ("fallback", 1), ("flapping", 1), ("flapping", 3)]
+    ("path", "application"),
+    [("framed", "pipe"), ("fallback", "pipe"), *(("flapping", name) for name in CONFIGS)],
 )
-def test_promises_hold_under_faults(lab: Lab, path: str, engine_count: int) -> None:
-    """In the full run, the four cases add up to 10 million delivered messages and 2,000 faults."""
+def test_promises_hold_under_faults(lab: Lab, path: str, application: str) -> None:
+    """In the full run, each case has 2.5 million delivered messages and 500 faults."""
     cluster, network = lab.cluster, lab.create_network(6)
     if path == "fallback":
         lab.select_path(network, path)
     kinds = (*FAULTS, BLOCK_FRAMING, BLOCK_FRAMING) if path == "flapping" else FAULTS
     message_count, fault_count, rate = (2_500_000, 500, 18_000) if lab.is_full else (20_000, 30, 4_000)
-    schedule = FaultSchedule(cluster, network, rate, f"engines = {engine_count}")
+    schedule = FaultSchedule(cluster, network, rate, CONFIGS[application])
     deadline = time.monotonic() + (1200 if lab.is_full else 60)
 
     def is_done() -> bool:
@@ -56,16 +59,16 @@ def test_promises_hold_under_faults(lab: Lab, path: str, engine_count: int) -> N
     assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
 
 
-@pytest.mark.parametrize("engine_count", [1, 2])
+@pytest.mark.parametrize("application", ["pipe", "three_engines"])
 def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
-    lab: Lab, engine_count: int
+    lab: Lab, application: str
 ) -> None:
     """Five peers share a budget of four flows, receive queues overflow, and one link damages packets."""
     cluster, network = lab.cluster, lab.create_network(6)
     impairment = Impair(cluster.seed, loss=0.01, duplication=0.02, delay=0.02, corruption=0.001)
     lab.insert_middlebox(network, network.hosts[0], impairment)
     limits = "flow_budget = 4\nreceive_short_messages = 16\nreceive_long_bytes = 4194304"
-    schedule = FaultSchedule(cluster, network, 3_000, f"engines = {engine_count}\n[limits]\n{limits}")
+    schedule = FaultSchedule(cluster, network, 3_000, f"{CONFIGS[application]}\n[limits]\n{limits}")
     fault_count = 300 if lab.is_full else 15
     schedule.inject_faults(
         (*FAULTS, BLOCK_FRAMING), 0.3, lambda: schedule.fault_counts.total() >= fault_count

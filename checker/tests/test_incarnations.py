@@ -123,28 +123,34 @@ def test_old_process_resumes_at_another_address(lab: Lab, path: str) -> None:
 @PATHS
 @pytest.mark.parametrize("is_silent", [False, True], ids=["refusing", "silent"])
 @pytest.mark.parametrize("downtime_s", [0.0, pytest.param(3.0, marks=pytest.mark.full)])
+@pytest.mark.parametrize("restarted", ["server", "client"])
 def test_restarted_receiver_fails_unconfirmed_messages(
-    lab: Lab, path: str, downtime_s: float, is_silent: bool
+    lab: Lab, path: str, downtime_s: float, is_silent: bool, restarted: str
 ) -> None:
-    """A silent host sends no RST while it is down, as after a power loss."""
+    """A silent host sends no RST while it is down, as after a power loss.
+
+    The server sends to the client's name, as for a reply, and the client's successor does not dial it.
+    """
     network, cluster = lab.create_network(), lab.cluster
     expected = lab.select_path(network, path)
     pair = lab.start_pair(network)
     lab.connect_pair(pair, expected)
-    pair.server.stop()
-    indices = [cluster.send(pair.client, pair.to_server, length, 15_000) for length in (100, 100_000) * 10]
+    sender, destination = pair.directions[restarted == "client"]
+    receiver = pair.client if restarted == "client" else pair.server
+    receiver.stop()
+    indices = [cluster.send(sender, destination, length, 15_000) for length in (100, 100_000) * 10]
     cluster.run_for(0.05)
     network.set_rules("silence", "drop" if is_silent else "")
-    pair.server.kill()
+    receiver.kill()
     cluster.run_for(downtime_s)
-    successor = cluster.start_process(pair.server.name, pair.server.host)
+    successor = cluster.start_process(receiver.name, receiver.host)
     network.clear_rules("silence")
     outcomes = {cluster.wait_for_outcome(index) for index in indices}
     delay_s = max(cluster.record.outcome_times[index] for index in indices) - successor.incarnation.ready_time
     lab.figures.update(last_failure_after_ready_s=delay_s, outcomes=sorted(outcomes))
     assert {outcome.event for outcome in outcomes} == {"failed"}
     assert delay_s < 1
-    assert cluster.send_and_wait(pair.client, by_address(successor)).event == "confirmed"
+    assert cluster.send_and_wait(sender, by_address(successor)).event == "confirmed"
     check_undelivered(lab, indices)
 
 

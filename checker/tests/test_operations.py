@@ -1,9 +1,11 @@
 """Safe defaults, health checks, unprivileged use and rolling restarts."""
 
 import json
+import shutil
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
 
 PATHS = pytest.mark.parametrize("path", ["framed", "fallback"])
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs"]
+AS_NOBODY = "setpriv --reuid=nobody --regid=nogroup --clear-groups"
 
 
 @PATHS
@@ -97,6 +100,18 @@ def test_tcp_only_endpoint_needs_no_privileges(lab: Lab, dialer: str) -> None:
     cluster.check_promises()
 
 
+def test_executable_with_file_capabilities_works_for_an_unprivileged_user(lab: Lab, binary: Path) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    directory = lab.resources.enter_context(tempfile.TemporaryDirectory())
+    shutil.chown(directory, "nobody")
+    cluster.binary, cluster.default_wrapper = Path(shutil.copy(binary, directory)), AS_NOBODY.split()
+    network.router.run_command(f"setcap cap_net_raw,cap_net_admin+ep {cluster.binary}")
+    lab.connect_pair(lab.start_pair(network))
+    lab.check_all_framed()
+    for arguments in ("bench --hosts 2 --link-gbps 0.05", "rate --peers 2 --baselines"):
+        network.router.run_command(f"{AS_NOBODY} {cluster.binary} {arguments} --duration-ms 200")
+
+
 def test_endpoints_on_one_host_exchange_framed_messages(lab: Lab) -> None:
     host, cluster = lab.create_network(1).hosts[0], lab.cluster
     client, server = (cluster.start_process(f"node{offset}", host, port=PORT + offset) for offset in (0, 1))
@@ -128,10 +143,11 @@ def test_messages_too_short_for_an_index_and_too_long_for_the_limit(lab: Lab, bi
 
 
 @PATHS
-def test_rolling_restart_with_draining_gives_no_unknown_outcome(lab: Lab, path: str) -> None:
+@pytest.mark.parametrize("config", ["", "engines = 3"], ids=["pipe", "three_engines"])
+def test_rolling_restart_with_draining_gives_no_unknown_outcome(lab: Lab, path: str, config: str) -> None:
     network, cluster = lab.create_network(4), lab.cluster
     lab.select_path(network, path)
-    nodes = cluster.start_processes(network.hosts)
+    nodes = cluster.start_processes(network.hosts, config)
     loads = [
         cluster.add_load(
             Load(
@@ -149,7 +165,7 @@ def test_rolling_restart_with_draining_gives_no_unknown_outcome(lab: Lab, path: 
         node, start = loads[index].sender, time.monotonic()
         assert cluster.terminate_process(node) == 0
         drain_times_s.append(time.monotonic() - start)
-        loads[index].sender = cluster.start_process(node.name, node.host)
+        loads[index].sender = cluster.start_process(node.name, node.host, config=config)
         cluster.run_for(0.7)
     cluster.check_promises(allow_failures=True)
     lab.figures.update(

@@ -48,10 +48,16 @@ class Cluster:
     def spawn_process(
         self, name: str, host: Host, *, port: int = PORT, config: str = "", wrapper: Sequence[str] = ()
     ) -> PipeProcess:
-        """Starts `tframe pipe` with the TOML text config, as an argument of the command wrapper."""
+        """Starts `tframe pipe` with the TOML text config, as an argument of the command wrapper.
+
+        `pipe` always has one engine, so a config that sets `engines` starts the example `endpoint_pipe`.
+        """
         stem = self.output_directory / f"{len(self.processes)}-{name}"
         wrapper = wrapper or self.default_wrapper
-        command = [*wrapper, str(self.binary), "pipe", "--bind", f"{host.address}:{port}", "--name", name]
+        program = [str(self.binary), "pipe"]
+        if "engines" in config:
+            program = [str(self.binary.parent / "examples/endpoint_pipe")]
+        command = [*wrapper, *program, "--bind", f"{host.address}:{port}", "--name", name]
         if self.device != "auto" and not any(key in config for key in ("tcp_only", "device")):
             config = f'device = "{self.device}"\n{config}'
         if config:
@@ -269,8 +275,9 @@ class Cluster:
         fields = orjson.loads(line)
         event, record = fields["event"], self.record
         if event == "received":
+            delivery_time = fields.get("time", now)
             record.add_delivery(
-                process.incarnation, fields["from"], fields["incarnation"], fields["data"], now
+                process.incarnation, fields["from"], fields["incarnation"], fields["data"], delivery_time
             )
         elif event in ("confirmed", "failed"):
             if event == "confirmed":

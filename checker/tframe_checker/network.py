@@ -19,6 +19,7 @@ PORT = 7411
 # nftables matches. The top bit of the window field marks a framed segment; the next five are its slot.
 FRAMED = "tcp flags & syn == 0 tcp window >= 0x8000"
 TAGGED = "tcp flags & syn == 0 tcp window >= 0x8400"
+INVALID_PACKET_FIELDS = ("sport", "flags", "window", "sequence")
 
 
 @dataclass(frozen=True)
@@ -117,11 +118,27 @@ class Network:
 
     def enable_firewall(self, idle_timeout_s: int = 30) -> None:
         """Makes conntrack strict and drops INVALID packets, counted in the table `invalid`."""
-        self.set_rules("invalid", "ct state invalid counter name hits drop", hook="prerouting priority -150")
+        self.set_rules(
+            "invalid",
+            *(
+                f"ct state invalid add @tcp_{field} {{ tcp {field} counter }}"
+                for field in INVALID_PACKET_FIELDS
+            ),
+            "ct state invalid counter name hits drop",
+            hook="prerouting priority -150",
+            objects="\n".join(
+                f"set tcp_{field} {{ typeof tcp {field}; size 20; flags dynamic; timeout 1h; }}"
+                for field in INVALID_PACKET_FIELDS
+            ),
+        )
         self.router.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
         self.router.set_sysctl("net.netfilter.nf_conntrack_tcp_be_liberal", 0)
         for state in ("established", "unacknowledged", "max_retrans"):
             self.router.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", idle_timeout_s)
+
+    def describe_invalid_packets(self) -> str:
+        """Lists header fields of the first INVALID packets. Each expires one hour after its packet."""
+        return self.router.run_command("nft --numeric list table ip invalid")
 
     def enable_masquerading(self, host: Host) -> None:
         """Gives the connections of host the router's address and random source ports."""

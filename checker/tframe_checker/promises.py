@@ -23,7 +23,7 @@ def _check_message(record: Record, index: int, end_time: float) -> Iterator[str]
     submit_time = record.submit_times[index]
 
     if receiver is None:
-        if outcome.event == "confirmed":
+        if outcome.event == "confirmed" or outcome.delivery == "yes":
             yield "confirmed means received"
     else:
         if outcome.delivery == "no":
