@@ -65,6 +65,40 @@ hosts for 40 ms, in which 0.79 is offered and the backlog is still building:
 
 `key-value` and `fan-out` therefore count as tuned to.
 
+## What twelve new traces found
+
+Each trace has 32 hosts and 20 ms, with measured CPU costs. Eight needed no change, and two were
+limited by CPU: 4 million tiny messages a second, and all traffic within one pair. Two showed defects.
+
+**Replies of 3 KB from 31 hosts at once.** Messages up to 4 KiB were sent without a grant, so
+overlapping queries queued them ahead of short messages.
+
+| Unscheduled limit | 3 KB fan-out: short p99 (floor 6.5) | 4 KiB reads: short p99, busy cores | `lanmark`: short p99 |
+| --- | --- | --- | --- |
+| 4,096 bytes | 137 | 22.1, 2.04 | 16.8 |
+| **One segment** | 21.8 | 15.6, 2.59 | 16.6 |
+
+The cost is a round trip and two packets for messages of 1.5 to 4 KB. Homa's rule, in which a caller
+with many calls marks its requests, was not built: it does not cover one-way messages.
+
+**Reads of 64 KiB at 80% load** saturated at 0.71. Two peers with the full size weight took the
+whole budget, and both were often busy with other receivers.
+
+| Change | Delivered load of 0.80 | Short p99 | `lanmark`: slowdown p50 / p99 |
+| --- | --- | --- | --- |
+| None | 0.706 | 16.6 | 4.0 / 18 (80 ms), 3.8 / 17 (50 ms) |
+| Unused rate × 4; × 8 | 0.751; 0.784 | 22.4; 36.4 | |
+| Link slack 6 | 0.776 | 21.5 | |
+| Grants stale after 1.5 round trips | 0.757 | 25.3 | |
+| A burst for waiting peers every 4 burst times | 0.704 | 14.1 | |
+| Size weight at most 1 | 0.763 | 14.5 | 4.2 / 19 (50 ms) |
+| All slack × 2 / waiting peers | 0.784 | 13.4 | 4.3 / 46 (50 ms) |
+| Size weight at most 3 / waiting peers | 0.788 | 13.6 | 4.6 / 27 (80 ms) |
+| **Size weight at most 6 / waiting peers** | 0.786 | 14.1 | 4.2 / 18 (80 ms) |
+
+The first guess, more overcommitment, bought throughput with latency. Smaller windows for more peers
+improved both. With the kept change the second half of the run delivers what is offered (0.805).
+
 ## The wrong rate estimate (core)
 
 The first window was "bytes that arrived in the last target round trip, plus slack". It needs no

@@ -58,6 +58,8 @@ pub struct Context {
     pub ambient_delay: AmbientDelay<16>,
     /// Whether this transport's traffic fills the incoming link.
     pub is_link_saturated: bool,
+    /// Peers of all engines on the link that have bytes to grant.
+    pub waiting_peer_count: usize,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
     /// Mean time that all flows wait for an acknowledgment.
@@ -87,6 +89,7 @@ impl Context {
             lateness_ns: 0,
             ambient_delay: AmbientDelay::default(),
             is_link_saturated: false,
+            waiting_peer_count: 0,
             is_forced_tcp: false,
             shutdown_deadline: None,
             ack_wait_ns: 0,

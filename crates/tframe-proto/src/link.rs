@@ -21,6 +21,7 @@ struct MemberSlot {
     valid_until: AtomicU64,
     outstanding_bytes: AtomicU64,
     blocked_priority: AtomicU64,
+    waiting_peer_count: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -60,11 +61,13 @@ impl Link {
     }
 }
 
-/// The grants of the other engines on a link.
-pub(crate) struct OtherGrants {
+/// The grants of one or several engines on a link.
+pub(crate) struct GrantSummary {
     pub outstanding_bytes: u64,
     /// The best priority among their messages that wait for the budget; lower is better.
     pub blocked_priority: u64,
+    /// How many of their peers have bytes to grant.
+    pub waiting_peer_count: usize,
 }
 
 /// One engine's view of its link. Updates are batched, so that packets cost no atomic operation.
@@ -144,10 +147,11 @@ impl LinkMember {
         ]
     }
 
-    pub fn read_other_grants(&self, now: Nanos) -> OtherGrants {
-        let mut others = OtherGrants {
+    pub fn read_other_grants(&self, now: Nanos) -> GrantSummary {
+        let mut others = GrantSummary {
             outstanding_bytes: 0,
             blocked_priority: u64::MAX,
+            waiting_peer_count: 0,
         };
         for (slot, member) in self
             .shared
@@ -158,6 +162,7 @@ impl LinkMember {
         {
             if slot != self.slot && now < member.valid_until.load(Relaxed) {
                 others.outstanding_bytes += member.outstanding_bytes.load(Relaxed);
+                others.waiting_peer_count += member.waiting_peer_count.load(Relaxed);
                 others.blocked_priority = others
                     .blocked_priority
                     .min(member.blocked_priority.load(Relaxed));
@@ -166,10 +171,17 @@ impl LinkMember {
         others
     }
 
-    pub fn publish_grants(&self, now: Nanos, outstanding_bytes: u64, blocked_priority: u64) {
+    pub fn publish_grants(&self, now: Nanos, grants: &GrantSummary) {
         let member = &self.shared.members[self.slot];
-        member.outstanding_bytes.store(outstanding_bytes, Relaxed);
-        member.blocked_priority.store(blocked_priority, Relaxed);
+        member
+            .outstanding_bytes
+            .store(grants.outstanding_bytes, Relaxed);
+        member
+            .blocked_priority
+            .store(grants.blocked_priority, Relaxed);
+        member
+            .waiting_peer_count
+            .store(grants.waiting_peer_count, Relaxed);
         member.valid_until.store(now + MEMBER_TIMEOUT_NS, Relaxed);
     }
 }

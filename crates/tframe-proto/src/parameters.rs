@@ -86,7 +86,8 @@ impl Parameters {
             long_backlog_ns: burst_ns / 2,
             short_backlog_ns: 16 * burst_ns,
             fair_share_ns: 40 * burst_ns,
-            unscheduled_bytes: 4096,
+            // One segment. Any more lets a fan-out of small replies queue ahead of short messages.
+            unscheduled_bytes: 1460,
             window_slack_bytes: burst_bytes * 5 / 2,
             budget_slack_bytes: burst_bytes * 5 / 2,
             target_delay_ns: burst_ns,

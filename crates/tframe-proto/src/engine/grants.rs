@@ -5,6 +5,7 @@
 
 use super::Engine;
 
+use crate::link::GrantSummary;
 use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// How often peers that wait for reassembly memory are tried again.
@@ -172,6 +173,7 @@ impl Engine {
         self.grants.deadline = Nanos::MAX;
 
         let others = self.context.link.read_other_grants(now);
+        self.context.waiting_peer_count = others.waiting_peer_count + self.grants.waiting.len();
         let budget = self
             .compute_budget(now)
             .saturating_sub(others.outstanding_bytes as usize);
@@ -212,9 +214,14 @@ impl Engine {
                 }
             }
         }
-        self.context
-            .link
-            .publish_grants(now, outstanding_bytes as u64, blocked_priority);
+        self.context.link.publish_grants(
+            now,
+            &GrantSummary {
+                outstanding_bytes: outstanding_bytes as u64,
+                blocked_priority,
+                waiting_peer_count: self.grants.waiting.len(),
+            },
+        );
         let retry_ns = match blocked_priority {
             u64::MAX if self.grants.waiting.is_empty() && outstanding_bytes == 0 => return,
             u64::MAX => MEMORY_RETRY_NS,

@@ -23,6 +23,10 @@ const RATE_EXPONENT: f64 = 0.7;
 /// The slack grows with the fourth root of this length over the remaining bytes, up to this factor.
 const REFERENCE_MESSAGE_BYTES: f64 = 1e6;
 const MAX_SIZE_WEIGHT: f64 = 2.0;
+/// The waiting peers divide this factor, down to a minimum each. The link's budget is then spread
+/// over more of them, so that one busy sender does not leave the link idle.
+const TOTAL_SIZE_WEIGHT: f64 = 6.0;
+const MIN_SHARED_SIZE_WEIGHT: f64 = 0.6;
 /// On a long path the target delay is this fraction of the round trip, so that a window grows by a
 /// fixed factor per round trip, and by at least a segment.
 const LONG_PATH_DELAY_DIVISOR: u64 = 16;
@@ -212,10 +216,12 @@ impl GrantWindow {
                 slack *= (self.transit_bytes / (FULL_SLACK_SHARE * link_bytes))
                     .min(1.0)
                     .powf(RATE_EXPONENT);
+                let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
+                    .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
                 slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
                     .sqrt()
                     .sqrt()
-                    .min(MAX_SIZE_WEIGHT);
+                    .min(max_weight);
                 let window = self.transit_bytes + slack;
                 let pause = (flow.receive_segment_size as f64 / window - 1.0)
                     .clamp(0.0, MAX_PAUSE_ROUND_TRIPS);
