@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -206,6 +206,9 @@ fn wait_for_exit(hosts: &[i32]) {
 #[test]
 fn signal_to_the_coordinator_leaves_no_process() {
     let _cores = lock_cores();
+    // A shell's background job ignores SIGINT, and so do its children. A handler is not inherited.
+    signal_hook::flag::register_conditional_default(Signal::INT.as_raw(), Arc::new(true.into()))
+        .unwrap();
     for signal in [Signal::INT, Signal::KILL] {
         let (mut child, hosts) = start_hosts("demo");
         kill_process(Pid::from_child(&child), signal).unwrap();
