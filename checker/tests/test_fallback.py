@@ -1,5 +1,7 @@
 """Messages move again within a second when a middlebox blocks the framing, and framing resumes after."""
 
+import itertools
+import math
 import socket
 import time
 from collections.abc import Callable
@@ -8,8 +10,13 @@ import pytest
 
 from tframe_checker.filters import InjectResets, Resegment
 from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import Destination, Load, by_name, mix_lengths
-from tframe_checker.measurements import get_latencies, get_longest_stall, select_sent_between
+from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
+from tframe_checker.measurements import (
+    get_first_outcome_time,
+    get_latencies,
+    get_longest_stall,
+    select_sent_between,
+)
 from tframe_checker.network import FRAMED, PORT, TAGGED, Network
 from tframe_checker.payload import MAX_BYTES
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
@@ -87,6 +94,39 @@ def test_block_under_load(lab: Lab, kind: str, is_behind_nat: bool) -> None:
     blocked = select_sent_between(cluster.record, range(len(cluster.record)), start, end)
     lab.figures.update(stall_s=stall_s, worst_latency_s=max(get_latencies(cluster.record, blocked)))
     assert stall_s < FALLBACK_LIMIT_S
+
+
+@pytest.mark.parametrize("config", ["", "engines = 2"], ids=["pipe", "two_engines"])
+@pytest.mark.parametrize("pause_s", [0.0, 0.15], ids=["running", "after_a_pause"])
+def test_block_of_a_full_mesh(lab: Lab, config: str, pause_s: float) -> None:
+    """Each endpoint has nine sessions, so it probes one at a time. A pause lengthens its timeouts."""
+    network, cluster = lab.create_network(10), lab.cluster
+    nodes = cluster.start_processes(network.hosts, config)
+    loads = [
+        cluster.add_load(Load(sender, [by_address(receiver)], 10))
+        for sender, receiver in itertools.permutations(nodes, 2)
+    ]
+    cluster.run_for(0.5)
+    for node in nodes if pause_s else []:
+        node.stop()
+        cluster.run_for(pause_s)
+        node.resume()
+    start = time.monotonic()
+    network.set_rules("block", RULES["drop_both_directions"])
+    cluster.run_for(BLOCK_DURATION_S)
+    end = time.monotonic()
+    network.clear_rules("block")
+
+    def has_resumed(load: Load) -> bool:
+        return math.isfinite(get_first_outcome_time(cluster.record, load.indices, CONFIRMED_FRAMED, end))
+
+    cluster.wait_until(lambda: all(map(has_resumed, loads)), RECOVERY_LIMIT_S, "return to framing")
+    lab.figures["framing_resumed_s"] = time.monotonic() - end
+    cluster.check_promises()
+    indices = [index for load in loads for index in load.indices]
+    latencies = get_latencies(cluster.record, select_sent_between(cluster.record, indices, start, end))
+    lab.figures["worst_latency_s"] = max(latencies)
+    assert max(latencies) < FALLBACK_LIMIT_S
 
 
 def test_block_while_only_the_server_outside_the_nat_sends(lab: Lab) -> None:

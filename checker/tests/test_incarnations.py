@@ -69,7 +69,8 @@ def test_successor_with_earlier_monotonic_clock(lab: Lab) -> None:
 
 
 @PATHS
-def test_delayed_and_replayed_packets(lab: Lab, path: str) -> None:
+@pytest.mark.parametrize("silence_s", [0, 1], ids=["busy", "after_silence"])
+def test_delayed_and_replayed_packets(lab: Lab, path: str, silence_s: int) -> None:
     network, cluster = lab.create_network(), lab.cluster
     # The firewall would drop most replayed packets before the receiver had to.
     network.clear_rules("invalid")
@@ -80,6 +81,7 @@ def test_delayed_and_replayed_packets(lab: Lab, path: str) -> None:
     lab.connect_pair(pair, expected)
     for length in (100, 1000, 20_000):
         cluster.send_and_wait(pair.client, pair.to_server, length)
+    cluster.run_for(silence_s)
 
     replay.is_enabled.value = True
     indices = [cluster.send(pair.client, pair.to_server, length) for length in (100, 1000, 3000) * 5]

@@ -1,8 +1,8 @@
 //! The application through which the outside checker tests what `tframe pipe` does not use:
 //! [`Endpoint`], several engines, and calls.
 //!
-//! It reads and writes the send, `ready`, `received` and outcome lines of `tframe pipe`. A send with
-//! an odd `id` is a call, which the receiver echoes; its `confirmed` line has the path `reply`.
+//! It reads and writes the send, `ready`, `received` and outcome lines of `tframe pipe`. Half of the
+//! sends are calls, which the receiver echoes; their `confirmed` line has the path `reply`.
 //! SIGTERM drains the endpoint.
 
 use std::future::{Future, poll_fn};
@@ -112,7 +112,8 @@ async fn send_message(endpoint: &Endpoint, line: &SendLine) -> Result<&'static s
     let data = base64_simd::STANDARD.decode_to_vec(&line.data);
     let data = Bytes::from(data.expect("the checker writes base64"));
     let destination = (line.to.parse()).map_or(Destination::Name(&line.to), Destination::Address);
-    if line.id.is_multiple_of(2) {
+    // The lowest bit alone would be constant for each of an even number of loads.
+    if line.id.count_ones().is_multiple_of(2) {
         return Ok(endpoint.send(destination, &data)?.await?.as_str());
     }
     let reply = endpoint.call(destination, &data)?.await?;
