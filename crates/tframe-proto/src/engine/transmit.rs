@@ -8,6 +8,8 @@ use crate::{Nanos, Output};
 const MAX_LONG_BYTES_PER_CALL: usize = 192 << 10;
 /// A longer delay is a pause of the process, which says nothing about the next one.
 const MAX_LATENESS_NS: Nanos = 100 * crate::MICROSECOND;
+/// The limit rises to this while most calls are late, as on a core shared with busy processes.
+const MAX_REPEATED_LATENESS_NS: Nanos = 10 * crate::MILLISECOND;
 
 /// Choosing a burst compares at most this many peers. With more, a served peer goes to the back.
 const MAX_COMPARED_SENDERS: usize = 48;
@@ -34,7 +36,8 @@ impl Engine {
         if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
             let context = &mut self.context;
             context.record_delay(now, lateness);
-            context.lateness_ns = (15 * context.lateness_ns + lateness.min(MAX_LATENESS_NS)) / 16;
+            let limit = (8 * context.lateness_ns).clamp(MAX_LATENESS_NS, MAX_REPEATED_LATENESS_NS);
+            context.lateness_ns = (15 * context.lateness_ns + lateness.min(limit)) / 16;
         }
         self.context.link.begin_transmit(now);
         self.scheduler.short_resume_at = 0;

@@ -7,6 +7,8 @@ pub struct RttEstimator {
     pub smoothed: Nanos,
     pub variation: Nanos,
     pub minimum: Nanos,
+    /// The last sample for `minimum`, and the time at which it was taken.
+    previous_sample: (Nanos, Nanos),
 }
 
 impl RttEstimator {
@@ -15,6 +17,7 @@ impl RttEstimator {
             smoothed: sample,
             variation: sample / 2,
             minimum: sample,
+            previous_sample: (sample, 0),
         }
     }
 
@@ -23,8 +26,36 @@ impl RttEstimator {
         self.smoothed = (7 * self.smoothed + sample) / 8;
     }
 
+    /// Lowers `minimum` to the larger of this sample and the previous poll's. One sample can be too
+    /// low: a poll that is preempted after reading the clock sees acknowledgments from later.
+    #[inline]
+    pub fn lower_minimum(&mut self, now: Nanos, sample: Nanos) {
+        let (previous, sampled_at) = self.previous_sample;
+        if now != sampled_at {
+            self.minimum = self.minimum.min(sample.max(previous));
+            self.previous_sample = (sample, now);
+        }
+    }
+
     /// Returns the time after which an acknowledgment is late.
     pub fn get_upper_bound(&self) -> Nanos {
         self.smoothed + (4 * self.variation).max(self.smoothed / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_poll_cannot_lower_the_minimum() {
+        let mut rtt = RttEstimator::new(100);
+        for (now, sample) in [(1, 4), (1, 5), (2, 110)] {
+            rtt.lower_minimum(now, sample);
+        }
+        assert_eq!(rtt.minimum, 100);
+        rtt.lower_minimum(3, 80);
+        rtt.lower_minimum(4, 70);
+        assert_eq!(rtt.minimum, 80);
     }
 }

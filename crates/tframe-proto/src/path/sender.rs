@@ -339,7 +339,9 @@ impl Sender {
             }
             has_repair |= span.state != State::Sent;
             if span.state == State::Sent {
-                self.rtt.minimum = self.rtt.minimum.min(elapsed);
+                if span.get_end() == range.end {
+                    self.rtt.lower_minimum(now, elapsed);
+                }
                 self.retained_timeout_ns = 0;
                 // A delayed acknowledgment gives only a lower bound on the round trip.
                 let round_trip = elapsed.saturating_sub(span.ack_policy.get_fixed_delay());
