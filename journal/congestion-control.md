@@ -99,6 +99,31 @@ whole budget, and both were often busy with other receivers.
 The first guess, more overcommitment, bought throughput with latency. Smaller windows for more peers
 improved both. With the kept change the second half of the run delivers what is offered (0.805).
 
+## Overload
+
+With a peer slack equal to the link slack, one peer could take the whole budget. Four hosts at 150%
+load then delivered under 0.9 of the link. The size weight below is at most `max(m, K / waiting peers)`.
+
+| Peer slack; K, m; rate exponent | Overload, mean of 8 seeds | `lanmark`: p99, slowdown | `fan-out`: delivered | Core: p99 |
+| --- | --- | --- | --- | --- |
+| 2.5; 6, 0.6; 0.7 (the state above) | 0.892 | 17.0, 4.3 / 18 | 0.744 | 29.1 |
+| The same with link slack 4 | 0.925, with p99 up by 36% | | | |
+| 2.5 alone and 1.5 otherwise; 10, 0.9; 0.7 | 0.907 | 16.1, 4.5 / 22 | 0.721 | 23.2 |
+| The same with exponent 0.5 | 0.906 | 16.3, 4.5 / 19 | 0.742 | 27.6 |
+| **1.5; 10, 0.9; 0.5** | 0.920 | 16.1, 4.6 / 17 | 0.743 | 25.6 |
+
+So the larger peer slack had been the wrong fix for `fan-out`: its windows were too small only at low
+rates. These values replace those marked as kept in the other sections.
+
+In fallback at 150% load, kernel TCP gave each of seven connections a seventh of the link, and the
+busiest pair's short messages alone needed more. Eight hosts at 1 Gb/s:
+
+| Change | Short messages refused | Short p99 | Utilization |
+| --- | --- | --- | --- |
+| None | 1,808 | 430 ms | 0.92 |
+| The streams of a link share one grant window (3 seeds) | 0 to 1,577 | 250 to 398 ms | 0.92 to 0.94 |
+| **Also pace their writes like packets** (6 seeds) | 0 | 20 to 23 ms | 0.95 to 0.98 |
+
 ## The wrong rate estimate (core)
 
 The first window was "bytes that arrived in the last target round trip, plus slack". It needs no
@@ -110,7 +135,7 @@ per-grant state and was fine at the edge. In the core it failed:
 | Slack scaled by the square root of the rate | 148 |
 | Slack scaled by the rate | 73 |
 | **Delivery rate per grant**, square root, pauses below one segment (40 ms) | 30.0 |
-| The same with exponent 0.7 (kept) | 22.8 |
+| The same with exponent 0.7 | 22.8 |
 
 Scaling the slack was expected to be enough. It was not, because a window is evaluated just after
 a burst arrives, when "recent arrivals" is a whole burst whatever the rate. Each flow kept 7 KB

@@ -14,6 +14,8 @@ const MEMBER_TIMEOUT_NS: Nanos = 5 * MILLISECOND;
 
 /// Ethernet header, frame check sequence, preamble and inter-frame gap.
 pub(crate) const ETHERNET_OVERHEAD_BYTES: usize = 38;
+/// IPv4 and TCP with timestamps.
+const STREAM_HEADER_BYTES: usize = 52;
 
 #[derive(Debug, Default)]
 #[repr(align(64))]
@@ -112,6 +114,14 @@ impl LinkMember {
 
     pub fn add_sent_bytes(&mut self, wire_bytes: usize) {
         self.unpublished_sent_bytes += wire_bytes as u64;
+    }
+
+    /// Charges the link for one write to a kernel TCP connection.
+    pub fn add_stream_bytes(&mut self, length: usize, mtu: usize) {
+        let segment_count = length.div_ceil(mtu - STREAM_HEADER_BYTES);
+        self.add_sent_bytes(
+            length + segment_count * (STREAM_HEADER_BYTES + ETHERNET_OVERHEAD_BYTES),
+        );
     }
 
     pub fn end_transmit(&mut self, now: Nanos) {

@@ -88,7 +88,7 @@ impl Parameters {
             fair_share_ns: 40 * burst_ns,
             // One segment. Any more lets a fan-out of small replies queue ahead of short messages.
             unscheduled_bytes: 1460,
-            window_slack_bytes: burst_bytes * 5 / 2,
+            window_slack_bytes: burst_bytes * 3 / 2,
             budget_slack_bytes: burst_bytes * 5 / 2,
             target_delay_ns: burst_ns,
             ambient_threshold_ns: 4 * burst_ns,

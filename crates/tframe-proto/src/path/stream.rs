@@ -78,6 +78,9 @@ impl Stream {
             self.unwritten.clear();
         } else {
             let written_length = output.write_stream(self.id, &self.unwritten);
+            context
+                .link
+                .add_stream_bytes(written_length, context.config.mtu);
             self.unwritten.drain(..written_length);
             self.is_blocked = !self.unwritten.is_empty();
         }

@@ -17,16 +17,15 @@ const MAX_GROWTH: f64 = 2.0;
 /// A peer that had nothing to send for this many round trips restarts from this share of the link.
 const IDLE_ROUND_TRIPS: u64 = 64;
 const INITIAL_SHARE: f64 = 0.25;
-/// Below this share of the link, the slack falls with the rate to this power.
+/// Below this share of the link, the slack falls with the square root of the rate.
 const FULL_SLACK_SHARE: f64 = 0.3;
-const RATE_EXPONENT: f64 = 0.7;
 /// The slack grows with the fourth root of this length over the remaining bytes, up to this factor.
 const REFERENCE_MESSAGE_BYTES: f64 = 1e6;
 const MAX_SIZE_WEIGHT: f64 = 2.0;
 /// The waiting peers divide this factor, down to a minimum each. The link's budget is then spread
 /// over more of them, so that one busy sender does not leave the link idle.
-const TOTAL_SIZE_WEIGHT: f64 = 6.0;
-const MIN_SHARED_SIZE_WEIGHT: f64 = 0.6;
+const TOTAL_SIZE_WEIGHT: f64 = 10.0;
+const MIN_SHARED_SIZE_WEIGHT: f64 = 0.9;
 /// On a long path the target delay is this fraction of the round trip, so that a window grows by a
 /// fixed factor per round trip, and by at least a segment.
 const LONG_PATH_DELAY_DIVISOR: u64 = 16;
@@ -215,7 +214,7 @@ impl GrantWindow {
                 // A shorter message queues more, which gives it a larger share.
                 slack *= (self.transit_bytes / (FULL_SLACK_SHARE * link_bytes))
                     .min(1.0)
-                    .powf(RATE_EXPONENT);
+                    .sqrt();
                 let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
                     .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
                 slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
@@ -228,6 +227,12 @@ impl GrantWindow {
                 self.resume_at = self.active_at
                     + ((pause * self.latency_ns as f64) as Nanos).min(MAX_CONGESTION_LATENCY_NS);
                 window
+            }
+            // The streams on a link share one window. Larger ones fill the switch's buffer, and
+            // short messages then wait for kernel TCP's loss recovery.
+            (_, None) if parameters.is_paced() => {
+                self.resume_at = 0;
+                (link_bytes + slack) / context.waiting_peer_count.max(1) as f64
             }
             _ => {
                 self.resume_at = 0;
