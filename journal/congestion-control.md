@@ -161,6 +161,13 @@ delay shrank the window below a segment, and the pause multiplied the delay by 1
 shrinks only at latencies under 500 µs, and a high, varying round trip adds its variation to the
 target. The test that found this went from 3 passes in 20 to 2 in 5 at that contention.
 
+The rest was the sender's pacer, which sent one or two bursts per time slice. Letting its allowance
+for lateness grow while most calls are late gave 5 passes in 6. Also sleeping instead of yielding
+after a long yield gave 11 in 12, no established gain, and was not kept.
+
+A preempted poll once lowered a 10 µs path's minimum round trip to 0.4 µs for good. The minimum now
+needs two consecutive polls.
+
 Grants of a silent peer stop counting after four round trips, so that a crash does not block the
 link. In a wall-clock incast this ran away (4.4 MB of queue): bytes waiting in the queue looked
 silent, and more peers were granted. They now keep counting while the link is saturated.
