@@ -3,15 +3,21 @@
 //! A token is this endpoint's clock. An echo of it proves that the peer ran after that time, and a
 //! successor of the peer is silent for one lease after the peer stopped. So no successor is ready
 //! before the echoed time plus the lease.
+//!
+//! The peer adds the time for which it has held the token, so a message that follows a silence
+//! renews the lease without a round trip.
 
 use super::Peer;
 use crate::collections::StoredRecord;
 use crate::context::Context;
 use crate::path::{Path, PathLoss};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::wire::record::AckPolicy;
 use crate::{LEASE_NS, MILLISECOND, Nanos, SECOND};
 
 const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
+/// An echo omits this fraction of the holding time, which covers clock rates that differ by 2%.
+const CLOCK_RATE_DIVISOR: u64 = 50;
 /// A path that stays silent for this long after an urgent token is dead.
 const ECHO_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
 /// Well inside a firewall's 30 s idle timeout. The responder waits longer, so one side sends.
@@ -19,11 +25,29 @@ const KEEPALIVE_NS: Nanos = 10 * SECOND;
 /// Behind NAT only this side can redial, so it must notice a blocked path by itself.
 const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
 
+/// The peer's newest token on the current path.
+struct PeerToken {
+    value: u64,
+    held_since: Nanos,
+    /// Whether `held_since` was read after the token arrived. A driver reads the clock before the
+    /// packets, and a pause between the two must not count as holding time.
+    is_time_valid: bool,
+}
+
+impl PeerToken {
+    /// Returns a lower bound on the peer's clock at `now`, in milliseconds.
+    fn compute_echo(&self, now: Nanos) -> u64 {
+        let held_ns = now.saturating_sub(self.held_since) * u64::from(self.is_time_valid);
+        self.value + (held_ns - held_ns / CLOCK_RATE_DIVISOR) / MILLISECOND
+    }
+}
+
 #[derive(Default)]
 pub struct Lease {
     pub valid_until: Nanos,
     next_token_at: Nanos,
-    pending_echo: Option<u64>,
+    peer_token: Option<PeerToken>,
+    is_echo_due: bool,
     /// When the unanswered urgent token was queued.
     requested_at: Option<Nanos>,
     keepalive_ns: Nanos,
@@ -46,10 +70,30 @@ impl Lease {
         };
     }
 
+    /// Starts a new token's holding time, if `now` is a later clock reading than that of its arrival.
+    #[inline(always)]
+    pub fn start_holding_time(&mut self, now: Nanos) {
+        if let Some(token) = &mut self.peer_token
+            && !token.is_time_valid
+            && now > token.held_since
+        {
+            token.held_since = now;
+            token.is_time_valid = true;
+        }
+    }
+
+    /// Queues a record for a token and an echo if the peer's lease on this endpoint may end soon.
+    /// The records of an unscheduled long message carry neither.
+    pub fn queue_renewal(&self, now: Nanos, path: &mut Path, context: &mut Context) {
+        if now >= self.next_token_at + TOKEN_INTERVAL_NS {
+            path.open_control_record(AckPolicy::Background, &mut context.records);
+        }
+    }
+
     /// Adds a token and an echo to a record that is being sent anyway.
     #[inline(always)]
     pub fn append_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
-        if (now >= self.next_token_at || self.pending_echo.is_some())
+        if (now >= self.next_token_at || self.is_echo_due)
             && record.has_room(MAX_CONTROL_BYTES, capacity)
         {
             if now >= self.next_token_at {
@@ -60,8 +104,9 @@ impl Lease {
                 }
                 .encode(&mut record.bytes);
             }
-            if let Some(value) = self.pending_echo.take() {
-                Frame::Echo(value).encode(&mut record.bytes);
+            self.is_echo_due = false;
+            if let Some(token) = &self.peer_token {
+                Frame::Echo(token.compute_echo(now)).encode(&mut record.bytes);
             }
         }
     }
@@ -87,19 +132,34 @@ impl Peer {
         );
     }
 
-    pub(super) fn handle_token(&mut self, value: u64, urgent: bool, context: &mut Context) {
+    pub(super) fn handle_token(
+        &mut self,
+        now: Nanos,
+        value: u64,
+        urgent: bool,
+        context: &mut Context,
+    ) {
+        let lease = &mut self.lease;
+        if (lease.peer_token.as_ref()).is_none_or(|token| value > token.value) {
+            lease.peer_token = Some(PeerToken {
+                // Keeps the echo within the range of a variable-length integer.
+                value: value.min(Nanos::MAX / MILLISECOND),
+                held_since: now,
+                is_time_valid: false,
+            });
+            lease.is_echo_due = !urgent;
+        }
         if urgent {
             self.push_control(&Frame::Echo(value), context);
-        } else {
-            self.lease.pending_echo = self.lease.pending_echo.max(Some(value));
         }
     }
 
     pub(super) fn handle_echo(&mut self, now: Nanos, value: u64, context: &mut Context) {
-        self.lease.valid_until = self
-            .lease
-            .valid_until
-            .max(value.saturating_mul(MILLISECOND).min(now) + LEASE_NS);
+        // An echo from the future shows that one of the two clocks stopped or jumped.
+        let time = value.saturating_mul(MILLISECOND);
+        if time <= now {
+            self.lease.valid_until = self.lease.valid_until.max(time + LEASE_NS);
+        }
         self.lease.requested_at = None;
         if !self.inbox.held.is_empty() {
             self.offer_held_messages(now, context);

@@ -165,6 +165,7 @@ impl Peer {
                 MAX_UNSCHEDULED_BYTES
             };
         if message.is_unscheduled {
+            self.lease.queue_renewal(now, path, context);
             message.granted_bytes = length;
             self.outbox.sendable.push(Reverse((
                 compute_priority(length, submission.accepted_at, context),

@@ -194,7 +194,9 @@ impl Peer {
                     self.handle_refusal(number, refusal, context)
                 }
                 Some(Frame::Floor(floor)) => self.handle_floor(floor, position, context),
-                Some(Frame::Token { value, urgent }) => self.handle_token(value, urgent, context),
+                Some(Frame::Token { value, urgent }) => {
+                    self.handle_token(now, value, urgent, context)
+                }
                 Some(Frame::Echo(value)) => self.handle_echo(now, value, context),
                 Some(Frame::Closing) => self.handle_closing(context),
                 Some(Frame::Drained) => self.session.is_peer_drained = true,
@@ -214,6 +216,7 @@ impl Peer {
     #[inline]
     pub fn transmit_short(&mut self, now: Nanos, context: &mut Context, output: &mut impl Output) {
         self.announce_drained(context);
+        self.lease.start_holding_time(now);
         let Some(path) = &mut self.path else { return };
         let capacity = path.get_short_capacity();
         let (inbox, lease) = (&mut self.inbox, &mut self.lease);

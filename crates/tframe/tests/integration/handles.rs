@@ -104,6 +104,8 @@ fn reply_that_outlived_its_lease_is_renewed_or_fails() {
 
     let call = call_and_reply(Duration::from_secs(2));
     network.set_connected(address.ip(), false);
+    // The server's queries renewed its lease until it was disconnected.
+    thread::sleep(LONGER_THAN_LEASE);
     assert_eq!(call.wait().unwrap_err().delivery, Delivery::Yes);
 }
 

@@ -1,0 +1,80 @@
+//! Echoes that include the time for which the token was held.
+
+use super::{Packets, Pair};
+use crate::{LEASE_NS, MILLISECOND, Nanos, SECOND};
+
+/// Returns a pair that has exchanged one message and then been silent for `silence`.
+fn create_silent_pair(silence: Nanos) -> Pair {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 100);
+    pair.run(silence);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+    pair
+}
+
+/// Transmits from `side` now, and gives the packets to the other side with the time `arrival`.
+fn forward_packets(pair: &mut Pair, side: usize, arrival: Nanos) {
+    let mut packets = Packets::default();
+    pair.engines[side].transmit(pair.now, &mut packets);
+    assert!(!packets.0.is_empty());
+    for packet in packets.0 {
+        pair.engines[1 - side].handle_packet(arrival, &packet, true);
+    }
+}
+
+/// Sends a message that takes `delay` to arrive. Returns whether it is delivered on arrival.
+fn send_with_delay(pair: &mut Pair, length: usize, delay: Nanos) -> bool {
+    pair.send_to(1, 1, length);
+    forward_packets(pair, 0, pair.now + delay);
+    pair.now += delay;
+    pair.engines[1].poll_event(pair.now).is_some()
+}
+
+#[test]
+fn message_after_silence_is_delivered_without_a_round_trip() {
+    for (silence_ms, length) in [
+        (400, 100),
+        (5000, 3000),
+        (9900, 100),
+        (19_900, 100),
+        (65_000, 100),
+    ] {
+        let mut pair = create_silent_pair(silence_ms * MILLISECOND);
+        assert!(
+            send_with_delay(&mut pair, length, 20 * MILLISECOND),
+            "silence_ms = {silence_ms}"
+        );
+    }
+}
+
+#[test]
+fn message_older_than_the_lease_is_held_even_if_the_receivers_clock_is_slow() {
+    // The receiver's clock has lost 2% of the silence.
+    let mut pair = create_silent_pair(5 * SECOND);
+    assert!(!send_with_delay(
+        &mut pair,
+        100,
+        LEASE_NS - 100 * MILLISECOND
+    ));
+}
+
+#[test]
+fn echo_from_the_future_does_not_renew_the_lease() {
+    let mut pair = create_silent_pair(SECOND);
+    let stopped_time = pair.now;
+    pair.now += SECOND;
+    pair.send_to(1, 1, 100);
+    forward_packets(&mut pair, 0, stopped_time);
+    assert!(pair.engines[1].poll_event(stopped_time).is_none());
+}
+
+#[test]
+fn pause_before_a_token_is_read_is_not_holding_time() {
+    let mut pair = create_silent_pair(SECOND);
+    // Side 0 reads its clock and pauses. Side 1 asks for an echo 2 s later.
+    let stale_time = pair.now;
+    assert!(!send_with_delay(&mut pair, 100, 2 * SECOND));
+    forward_packets(&mut pair, 1, stale_time);
+    pair.engines[0].transmit(stale_time, &mut Packets::default());
+    assert!(!send_with_delay(&mut pair, 100, 2 * SECOND));
+}
