@@ -1,6 +1,12 @@
 //! Round-trip time estimation, as in RFC 6298.
 
-use crate::Nanos;
+use crate::{MILLISECOND, Nanos};
+
+/// Round trips of milliseconds have a longer tail than their variation predicts, so a retransmission
+/// waits for this many of them, up to `MAX_TAIL_TIMEOUT_NS`. See `journal/fleet-runs.md`.
+const TAIL_ROUND_TRIPS: u64 = 8;
+/// Four retransmissions must fit in the stall timeout.
+const MAX_TAIL_TIMEOUT_NS: Nanos = 24 * MILLISECOND;
 
 #[derive(Clone, Copy)]
 pub struct RttEstimator {
@@ -35,6 +41,13 @@ impl RttEstimator {
             self.minimum = self.minimum.min(sample.max(previous));
             self.previous_sample = (sample, now);
         }
+    }
+
+    /// Returns the lowest retransmission timeout for this round trip.
+    #[inline]
+    pub fn get_timeout(&self) -> Nanos {
+        self.get_upper_bound()
+            .max((TAIL_ROUND_TRIPS * self.smoothed).min(MAX_TAIL_TIMEOUT_NS))
     }
 
     /// Returns the time after which an acknowledgment is late.

@@ -207,7 +207,7 @@ impl Sender {
     fn get_timeout(&self, ack_policy: AckPolicy) -> Nanos {
         let timeout = self
             .min_timeout_ns
-            .max(self.rtt.get_upper_bound())
+            .max(self.rtt.get_timeout())
             .max(self.retained_timeout_ns);
         (timeout << self.timeout_count.min(8)).min(MAX_BACKOFF_NS.max(2 * timeout))
             + ack_policy.get_fixed_delay() * 3 / 2
