@@ -101,9 +101,8 @@ impl Engine {
             .find(|(_, key)| {
                 !directory.flows.contains_key(key) && !directory.streams.contains_key(key)
             });
-        if peer.path.is_none() {
-            peer.dialer.port_index += free_port.map_or(0, |(offset, _)| offset);
-        }
+        // Otherwise a rotation from an occupied port would select the same free port again.
+        peer.dialer.port_index += free_port.map_or(0, |(offset, _)| offset);
         let carrier = match (peer.dialer.step, free_port) {
             (DialStep::Framed, None) => return,
             (DialStep::Framed, Some((_, key))) => {
