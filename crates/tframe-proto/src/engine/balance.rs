@@ -166,6 +166,7 @@ impl Engine {
         };
         let mut records = ExportedRecords::default();
         peer.visit_records(|id| self.context.records.export_record(*id, &mut records));
+        peer.discard_new_token();
         peer.account_received(false, &mut self.context);
         self.context
             .group

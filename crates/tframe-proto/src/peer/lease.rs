@@ -154,6 +154,12 @@ impl Peer {
         }
     }
 
+    /// Drops a token whose holding time has not started, before the peer moves to an engine whose
+    /// clock reading may precede the token's arrival.
+    pub fn discard_new_token(&mut self) {
+        self.lease.peer_token.take_if(|token| !token.is_time_valid);
+    }
+
     pub(super) fn handle_echo(&mut self, now: Nanos, value: u64, context: &mut Context) {
         // An echo from the future shows that one of the two clocks stopped or jumped.
         let time = value.saturating_mul(MILLISECOND);
