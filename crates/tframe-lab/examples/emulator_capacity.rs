@@ -127,11 +127,12 @@ fn main() -> Result<()> {
     };
     let network = Network::new(config, HOST_COUNT)?;
     let shards =
-        (parse_argument(1, 6.0)? as usize).clamp(1, ThreadLayout::get_max_shard_count(&network));
+        (parse_argument(1, 6.0)? as usize).clamp(1, ThreadLayout::get_max_shard_count(&network, 1));
     let counts = ThreadCounts {
         threads: shards,
         shards,
         queues: 1,
+        endpoints: 1,
     };
     tframe_io::lab::acquire_privileges()?;
     let emulator = Emulator::start(EmulatorConfig {
@@ -144,7 +145,7 @@ fn main() -> Result<()> {
 
     let (mut generators, mut listeners) = (Vec::new(), Vec::new());
     for host in 0..HOST_COUNT {
-        let path = emulator.get_ring_path(host).context("no ring")?;
+        let path = emulator.list_ring_paths(host).pop().context("no ring")?;
         let address = (network.get_host_address(host), SERVICE_PORT).into();
         listeners.push(
             emulator

@@ -1,7 +1,7 @@
 //! Creates the pollers of an endpoint: address, name, device and engines.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -203,7 +203,11 @@ fn attach_to_host(
     Ok(Attachment {
         mtu: info.mtu,
         max_burst_bytes: info.max_burst_bytes,
-        link: get_shared_link(&info, config.get_link_rate().or(info.link_bits_per_second)),
+        link: get_shared_link(
+            &info,
+            tcp_only.address.ip(),
+            config.get_link_rate().or(info.link_bits_per_second),
+        ),
         device_name: info.kind.to_string(),
         device_description: info.description,
         devices: devices
@@ -214,18 +218,26 @@ fn attach_to_host(
     })
 }
 
-/// Returns the link that this process's endpoints on the interface share.
-fn get_shared_link(device: &DeviceInfo, bits_per_second: Option<u64>) -> Arc<Link> {
+/// Returns the link that this process's endpoints on the interface share. A ring serves one
+/// endpoint, so the rings of one `address` count as queues of one interface.
+fn get_shared_link(
+    device: &DeviceInfo,
+    address: IpAddr,
+    bits_per_second: Option<u64>,
+) -> Arc<Link> {
     /// Network namespace, interface name and rate.
     type Key = (PathBuf, String, Option<u64>);
     static LINKS: Mutex<Vec<(Key, Weak<Link>)>> = Mutex::new(Vec::new());
 
     let new_link = Arc::new(Link::new(bits_per_second));
-    let namespace = std::fs::read_link("/proc/thread-self/ns/net");
-    let (Ok(namespace), false) = (namespace, device.kind == DeviceKind::Ring) else {
+    let Ok(namespace) = std::fs::read_link("/proc/thread-self/ns/net") else {
         return new_link;
     };
-    let key = (namespace, device.interface.clone(), bits_per_second);
+    let interface = match device.kind {
+        DeviceKind::Ring => address.to_string(),
+        _ => device.interface.clone(),
+    };
+    let key = (namespace, interface, bits_per_second);
     let mut links = LINKS.lock();
     links.retain(|(_, link)| link.strong_count() > 0);
     links

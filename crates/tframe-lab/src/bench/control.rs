@@ -23,7 +23,8 @@ pub(super) struct HostConfig {
     pub host: u32,
     pub host_count: u32,
     pub network: NetworkConfig,
-    pub ring: Option<PathBuf>,
+    /// The ring of each endpoint, if the host has rings.
+    pub rings: Vec<PathBuf>,
     /// Each kind of traffic has its own transport, port and threads.
     pub traffic: Vec<Traffic>,
     /// The CPU of each load loop of the traffic under test. Empty if they are not pinned.

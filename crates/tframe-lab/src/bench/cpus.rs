@@ -99,6 +99,7 @@ mod tests {
             threads: 2,
             shards: 1,
             queues: 2,
+            endpoints: 1,
         };
         let layout = ThreadLayout::new(&network, Attachment::Ring, counts, true);
         let cpus = [7, 6, 5, 4, 3, 2, 1];

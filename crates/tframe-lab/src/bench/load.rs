@@ -43,7 +43,8 @@ pub(super) struct LoadLoop {
     host: u32,
     core: usize,
     core_count: usize,
-    owners: Arc<OwnerSnapshots>,
+    /// `None` if each core has its own endpoint, so that the cores send in rotation.
+    owners: Option<Arc<OwnerSnapshots>>,
     transport: Box<dyn Transport>,
     /// The address of each host as this host reaches it.
     addresses: Vec<SocketAddr>,
@@ -59,48 +60,70 @@ pub(super) struct LoadLoop {
     send_lateness: Distribution,
 }
 
+fn create_transport_config(
+    host: u32,
+    endpoint: usize,
+    network: &Network,
+    traffic: &Traffic,
+    ring: Option<PathBuf>,
+) -> TransportConfig {
+    let (index, port) = (host as usize, traffic.port + endpoint as u16);
+    let last_host = traffic.host_count as usize - 1;
+    let address = SocketAddr::from((network.get_host_address(index), port));
+    let mut config = TransportConfig::new(traffic.transport, address);
+    config.host_index = host;
+    config.core_count = traffic.core_count / traffic.endpoint_count;
+    config.ring = ring;
+    config.advertised_address = network.get_forwarded_address(index, port).map(Into::into);
+    config.link_bits_per_second = Some((network.get_config().link_gbps * 1e9) as u64);
+    config.round_trip = (config.round_trip)
+        .max(2 * Duration::from_nanos(network.get_idle_time_ns(0, last_host, 1000)));
+    config.timeout = traffic.timeout;
+    // A loop that sleeps shares its core, which spinning would take from other hosts.
+    config.framed.spin_us = 0;
+    config
+}
+
 impl LoadLoop {
     /// Binds the host's transport and returns a loop for each of its cores.
     pub fn open_all(
         host: u32,
         network: &Network,
         traffic: &Traffic,
-        ring: Option<PathBuf>,
+        rings: &[PathBuf],
     ) -> Result<Vec<Self>> {
-        let (index, port) = (host as usize, traffic.port);
-        let last_host = traffic.host_count as usize - 1;
-        let address = SocketAddr::from((network.get_host_address(index), port));
-        let mut config = TransportConfig::new(traffic.transport, address);
-        config.host_index = host;
-        config.core_count = traffic.core_count;
-        config.ring = ring;
-        config.advertised_address = network.get_forwarded_address(index, port).map(Into::into);
-        config.link_bits_per_second = Some((network.get_config().link_gbps * 1e9) as u64);
-        config.round_trip = (config.round_trip)
-            .max(2 * Duration::from_nanos(network.get_idle_time_ns(0, last_host, 1000)));
-        config.timeout = traffic.timeout;
-        // A loop that sleeps shares its core, which spinning would take from other hosts.
-        config.framed.spin_us = 0;
+        let (core_count, endpoint_count) = (traffic.core_count, traffic.endpoint_count);
+        let cores_per_endpoint = core_count / endpoint_count;
+        // The endpoints wait for their start-up silence concurrently.
+        let endpoints = std::thread::scope(|scope| {
+            let spawn_thread = |endpoint| {
+                let ring = rings.get(endpoint).cloned();
+                let config = create_transport_config(host, endpoint, network, traffic, ring);
+                scope.spawn(move || open_transports(&config))
+            };
+            let threads: Vec<_> = (0..endpoint_count).map(spawn_thread).collect();
+            (threads.into_iter())
+                .map(|thread| thread.join().expect("binding does not panic"))
+                .collect::<Result<Vec<_>>>()
+        })?;
         let workload = traffic.create_workload()?;
-        let peers: Vec<_> = (0..traffic.host_count)
-            .filter(|&peer| workload.has_pair(host, peer))
-            .collect();
         let owners = Arc::new(OwnerSnapshots::new(traffic.window.end_ns));
-        let core_count = traffic.core_count;
         let create_loop = |(core, transport)| {
             let mut application = workload.create_application(host, traffic.window);
             application.set_thread(core as u32, core_count as u32);
+            let port = traffic.port + (core / cores_per_endpoint) as u16;
             Self {
                 host,
                 core,
                 core_count,
-                owners: owners.clone(),
+                owners: (cores_per_endpoint > 1).then(|| owners.clone()),
                 transport,
-                addresses: (0..=last_host)
-                    .map(|peer| network.get_peer_address(index, peer, port).into())
+                addresses: (0..traffic.host_count as usize)
+                    .map(|peer| network.get_peer_address(host as usize, peer, port).into())
                     .collect(),
-                peers: (peers.iter().copied())
-                    .filter(|&peer| peer as usize % core_count == core)
+                peers: (0..traffic.host_count)
+                    .filter(|&peer| peer as usize % cores_per_endpoint == core % cores_per_endpoint)
+                    .filter(|&peer| workload.has_pair(host, peer))
                     .collect(),
                 schedule: workload.create_schedule(host),
                 application,
@@ -111,7 +134,7 @@ impl LoadLoop {
                 send_lateness: Distribution::default(),
             }
         };
-        let transports = open_transports(&config)?.into_iter();
+        let transports = endpoints.into_iter().flatten();
         Ok(transports.enumerate().map(create_loop).collect())
     }
 
@@ -221,13 +244,16 @@ impl LoadLoop {
     }
 
     fn get_owner(&mut self, arrival: &Arrival) -> usize {
+        let Some(owners) = &self.owners else {
+            return arrival.index as usize % self.core_count;
+        };
         let list_owners = || {
             let get_owner = |(peer, &address)| {
                 (self.transport.get_owner(address)).unwrap_or(peer % self.core_count)
             };
             self.addresses.iter().enumerate().map(get_owner).collect()
         };
-        self.owners.get_owners(arrival.time_ns, list_owners)[arrival.destination as usize]
+        owners.get_owners(arrival.time_ns, list_owners)[arrival.destination as usize]
     }
 
     fn handle_events(&mut self, now_ns: u64) {

@@ -40,6 +40,15 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
 const MIN_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How the transport threads of a host divide its traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum EndpointMode {
+    /// One endpoint, whose threads divide the peers
+    PerHost,
+    /// One endpoint per thread, each with its own flow to every other host
+    PerCore,
+}
+
 /// Options of `tframe bench`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchOptions {
@@ -58,6 +67,10 @@ pub struct BenchOptions {
     /// Transport threads of each host [default: one per 10 Gb/s, as far as there are cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=8))]
     pub cores: Option<u16>,
+    /// How the threads of a host divide its traffic [default: per-core with rings, if one peer can
+    /// saturate a core]
+    #[arg(long, value_enum)]
+    pub endpoints: Option<EndpointMode>,
     /// Emulator threads [default: as many as are useful and have a core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_threads: Option<u16>,
@@ -87,6 +100,7 @@ impl BenchOptions {
             attach: Attachment::default(),
             tcp_share: None,
             cores: None,
+            endpoints: None,
             emulator_threads: None,
             emulator_shards: None,
             pcap: None,
@@ -127,6 +141,7 @@ impl Bench {
         let plan = plan::plan_threads(&options, &network, count_cores())?;
         traffic[0].busy_poll = plan.busy_poll;
         traffic[0].core_count = plan.counts.queues;
+        traffic[0].endpoint_count = plan.counts.endpoints;
         Ok(Self {
             layout: ThreadLayout::new(&network, plan.attachment, plan.counts, plan.busy_poll),
             options,
@@ -198,14 +213,14 @@ impl Bench {
             host: 0,
             host_count: self.options.run.hosts,
             network: self.network.get_config().clone(),
-            ring: None,
+            rings: Vec::new(),
             traffic: self.traffic.clone(),
             cpus: Vec::new(),
         };
         for host in 0..self.layout.host_count {
             config.host = host as u32;
             config.cpus = cpus.get_host_cpus(host).into();
-            config.ring = emulator.get_ring_path(host);
+            config.rings = emulator.list_ring_paths(host);
             hosts.spawn(emulator.get_namespace(host), &config)?;
         }
         hosts.read_progress()?;

@@ -136,7 +136,12 @@ impl Chain<'_> {
         let core = destination * self.layout.queue_count + queue;
         let mut route = [self.layout.thread_count + core; 4];
         let mut remaining_hops = 1;
-        for thread in self.layout.get_route(source, destination).into_iter().rev() {
+        for thread in self
+            .layout
+            .get_route(source, destination, queue)
+            .into_iter()
+            .rev()
+        {
             if thread != route[remaining_hops - 1] {
                 route[remaining_hops] = thread;
                 remaining_hops += 1;

@@ -3,12 +3,12 @@
 use anyhow::{Result, ensure};
 use tframe_fabric::Network;
 
-use super::BenchOptions;
+use super::{BenchOptions, EndpointMode};
 use crate::emulator::{Attachment, ThreadCounts, ThreadLayout};
 use crate::transport::TransportKind;
 
 /// Link rate that one transport core serves under `lanmark`.
-const GBPS_PER_HOST_CORE: f64 = 10.0;
+const GBPS_PER_HOST_CORE: f64 = 7.0;
 const MAX_DEFAULT_HOST_CORES: usize = 4;
 /// Sum of the ring-attached links' rates that one shard serves.
 const GBPS_PER_SHARD: f64 = 15.0;
@@ -39,13 +39,25 @@ pub(super) fn plan_threads(
         TransportKind::Framed => options.attach,
         _ => Attachment::Tap,
     };
+    // Under Zipf(1.0) the busiest peer has this share of the traffic, and one core serves a peer.
+    let peer_share = 1.0 / (1..host_count).map(|rank| 1.0 / rank as f64).sum::<f64>();
+    let is_per_core = options.endpoints.map_or(
+        attachment == Attachment::Ring && peer_share * link_gbps > GBPS_PER_HOST_CORE,
+        |mode| mode == EndpointMode::PerCore,
+    );
     // The hosts get at most two thirds of the cores, and no core without a peer to own.
+    let max_host_cores = if is_per_core {
+        MAX_DEFAULT_HOST_CORES
+    } else {
+        MAX_DEFAULT_HOST_CORES.min(host_count - 1)
+    };
     let default_host_cores = ((link_gbps / GBPS_PER_HOST_CORE).ceil() as usize)
         .min(2 * core_count / 3 / host_count)
-        .clamp(1, MAX_DEFAULT_HOST_CORES.min(host_count - 1));
+        .clamp(1, max_host_cores);
     let host_cores = options.cores.map_or(default_host_cores, usize::from);
+    let endpoints = if is_per_core { host_cores } else { 1 };
 
-    let max_shards = ThreadLayout::get_max_shard_count(network);
+    let max_shards = ThreadLayout::get_max_shard_count(network, endpoints);
     let useful_shards = match (options.emulator_shards, attachment) {
         (Some(shards), _) => shards.into(),
         (None, Attachment::Tap) => 1,
@@ -83,6 +95,7 @@ pub(super) fn plan_threads(
             threads,
             shards: useful_shards.min(threads),
             queues: host_cores,
+            endpoints,
         },
         busy_poll: threads <= spare_cores,
     })

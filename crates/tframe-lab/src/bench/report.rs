@@ -105,6 +105,8 @@ pub struct BenchReport {
     pub cores_per_host: usize,
     /// Whether each of them had a core and polled without sleeping.
     pub hosts_busy_poll: bool,
+    /// Endpoints of each host.
+    pub endpoints_per_host: usize,
     /// One-way latency through the same chain of threads, doing no work.
     pub noise_floor_us: Quantiles,
     /// Time from a message's scheduled time until its host sent it. It is part of the latency.
@@ -234,6 +236,7 @@ pub(super) fn create_report(
         link_gbps: bench.network.get_config().link_gbps,
         attach: bench.layout.attachment,
         cores_per_host: traffic.core_count,
+        endpoints_per_host: traffic.endpoint_count,
         hosts_busy_poll: traffic.busy_poll,
         noise_floor_us: noise.into(),
         send_lateness_us: (&main.send_lateness).into(),
@@ -281,6 +284,11 @@ impl fmt::Display for BenchReport {
                 bulk.long_slowdown.p99
             )?;
         }
+        writeln!(
+            out,
+            "each host        threads {}, endpoints {}",
+            self.cores_per_host, self.endpoints_per_host
+        )?;
         writeln!(out, "noise floor      {}", self.noise_floor_us)?;
         writeln!(out, "send lateness    {}", self.send_lateness_us)?;
         writeln!(

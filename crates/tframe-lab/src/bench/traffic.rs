@@ -15,6 +15,8 @@ use crate::workload::{
 
 /// Length of each message of the competing kernel TCP traffic.
 const BULK_MESSAGE_BYTES: u32 = 1 << 20;
+/// Above the ports of the traffic under test.
+const BULK_PORT: u16 = SERVICE_PORT + 8;
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub(super) struct Traffic {
     pub busy_poll: bool,
     /// Load loops of each host.
     pub core_count: usize,
+    /// Endpoints among which they are divided, on consecutive ports from `port`.
+    pub endpoint_count: usize,
     pub host_count: u32,
     link_gbps: f64,
     load: f64,
@@ -69,6 +73,7 @@ impl Traffic {
             timeout: BASE_TIMEOUT + 3 * source.get_backlog(run.hosts, link_gbps),
             busy_poll: false,
             core_count: 1,
+            endpoint_count: 1,
             host_count: run.hosts,
             link_gbps,
             load: run.load,
@@ -95,7 +100,7 @@ impl Traffic {
         }
         Self {
             transport: TransportKind::Tcp,
-            port: SERVICE_PORT + 1,
+            port: BULK_PORT,
             load,
             source: Source::Replayed(rows),
             ..*self

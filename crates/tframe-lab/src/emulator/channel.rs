@@ -14,7 +14,8 @@ pub(super) enum Message {
         time_ns: u64,
         host: usize,
         transmission: Transmission,
-        is_from_kernel: bool,
+        /// The index of the ring among those of `host`, or `None` for its kernel.
+        ring: Option<usize>,
     },
     /// A packet that is due, for the thread that owns the host's kernel port.
     Deliver(Delivery),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tframe_fabric::{Header, NAT_ADDRESS, Network};
+use tframe_fabric::{Header, NAT_ADDRESS, Network, SERVICE_PORT};
 
 use super::Attachment;
 
@@ -18,6 +18,8 @@ pub struct ThreadCounts {
     pub shards: usize,
     /// Receive queues of each host.
     pub queues: usize,
+    /// Endpoints of each host, on consecutive ports from `SERVICE_PORT`. It divides `queues`.
+    pub endpoints: usize,
 }
 
 /// Which thread runs the model for a flow, and which makes the system calls for a host.
@@ -34,26 +36,33 @@ pub struct ThreadLayout {
     pub shard_count: usize,
     /// Receive queues of each host.
     pub queue_count: usize,
+    /// Endpoints of each host. Each has its own ring.
+    pub endpoint_count: usize,
     /// Whether the threads poll without sleeping. Several threads always do.
     pub busy_poll: bool,
     /// How the hosts are attached.
     pub attachment: Attachment,
-    /// The shard of each ordered pair of hosts. Empty with one shard.
-    pair_shards: Vec<u8>,
+    /// The shard of each source, destination and endpoint. Empty with one shard.
+    flow_shards: Vec<u8>,
     readers: Range<usize>,
     writers: Range<usize>,
 }
 
-fn list_pairs(host_count: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..host_count).flat_map(|high| (0..high).map(move |low| (low, high)))
+/// Returns the pairs of hosts by cyclic distance. Generated workloads load equal distances equally.
+fn list_pairs(host_count: usize) -> Vec<(usize, usize)> {
+    let mut pairs: Vec<_> = (0..host_count)
+        .flat_map(|high| (0..high).map(move |low| (low, high)))
+        .collect();
+    pairs.sort_by_key(|(low, high)| (high - low).min(host_count + low - high));
+    pairs
 }
 
 impl ThreadLayout {
     /// Returns the most shards that `network` can be divided into.
-    pub fn get_max_shard_count(network: &Network) -> usize {
+    pub fn get_max_shard_count(network: &Network, endpoint_count: usize) -> usize {
         // Shards share only the hosts' own links, which are all the links of a single rack.
         match network.get_host_count() <= network.get_config().rack_size {
-            true => list_pairs(network.get_host_count()).count().min(MAX_SHARDS),
+            true => (list_pairs(network.get_host_count()).len() * endpoint_count).min(MAX_SHARDS),
             false => 1,
         }
     }
@@ -71,13 +80,18 @@ impl ThreadLayout {
             threads: thread_count,
             shards: shard_count,
             queues: queue_count,
+            endpoints: endpoint_count,
         } = counts;
-        let mut pair_shards = Vec::new();
+        let mut flow_shards = Vec::new();
         if shard_count > 1 {
-            pair_shards.resize(host_count * host_count, 0);
-            for (index, (low, high)) in list_pairs(host_count).enumerate() {
-                pair_shards[low * host_count + high] = (index % shard_count) as u8;
-                pair_shards[high * host_count + low] = (index % shard_count) as u8;
+            flow_shards.resize(host_count * host_count * endpoint_count, 0);
+            for (index, (low, high)) in list_pairs(host_count).into_iter().enumerate() {
+                for endpoint in 0..endpoint_count {
+                    let shard = ((index * endpoint_count + endpoint) % shard_count) as u8;
+                    for pair in [low * host_count + high, high * host_count + low] {
+                        flow_shards[pair * endpoint_count + endpoint] = shard;
+                    }
+                }
             }
         }
         // A write runs the host's receive path, so it costs about twice as much as a read.
@@ -99,13 +113,18 @@ impl ThreadLayout {
             queue_count,
             busy_poll: busy_poll || thread_count > 1,
             attachment,
-            pair_shards,
+            endpoint_count,
+            flow_shards,
         }
     }
 
-    /// Returns the threads that a message of the transport under test visits, in order.
-    pub fn get_route(&self, source: usize, destination: usize) -> [usize; 3] {
-        let shard = self.get_pair_shard(source, destination);
+    /// Returns the threads that a message to `queue` of `destination` visits, in order.
+    pub fn get_route(&self, source: usize, destination: usize, queue: usize) -> [usize; 3] {
+        let shard = self.get_flow_shard(
+            source,
+            destination,
+            queue * self.endpoint_count / self.queue_count,
+        );
         match self.attachment {
             Attachment::Ring => [shard; 3],
             Attachment::Tap => [self.get_reader(source), shard, self.get_writer(destination)],
@@ -120,8 +139,16 @@ impl ThreadLayout {
         self.writers.start + host % self.writers.len()
     }
 
-    fn get_pair_shard(&self, source: usize, destination: usize) -> usize {
-        let shard = self.pair_shards.get(source * self.host_count + destination);
+    /// Returns the index of the endpoint that listens on `port`.
+    #[inline]
+    fn find_endpoint(&self, port: u16) -> Option<usize> {
+        Some(usize::from(port.wrapping_sub(SERVICE_PORT)))
+            .filter(|&index| index < self.endpoint_count)
+    }
+
+    fn get_flow_shard(&self, source: usize, destination: usize, endpoint: usize) -> usize {
+        let pair = source * self.host_count + destination;
+        let shard = self.flow_shards.get(pair * self.endpoint_count + endpoint);
         shard.map_or(0, |&shard| shard.into())
     }
 
@@ -140,35 +167,59 @@ impl ThreadLayout {
             }
         }
         let destination = network.find_host(*address.ip()).unwrap_or(source);
-        self.get_pair_shard(source, destination)
+        let endpoint = self
+            .find_endpoint(address.port())
+            .max(self.find_endpoint(header.source.port()));
+        self.get_flow_shard(source, destination, endpoint.unwrap_or(0))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tframe_fabric::{NetworkConfig, SERVICE_PORT, flags};
+    use std::net::SocketAddrV4;
+
+    use tframe_fabric::{NetworkConfig, flags};
 
     use super::*;
 
     #[test]
     fn both_directions_of_a_flow_reach_one_shard() {
-        for (host_count, shards) in [(2, 1), (4, 3), (4, 6), (9, 5), (32, 7)] {
+        for (host_count, endpoints, shards) in [
+            (2, 1, 1),
+            (4, 1, 3),
+            (4, 1, 6),
+            (4, 4, 24),
+            (9, 2, 5),
+            (32, 1, 7),
+        ] {
             let network = Network::new(NetworkConfig::default(), host_count).unwrap();
             let counts = ThreadCounts {
                 threads: shards,
                 shards,
-                queues: 1,
+                queues: endpoints,
+                endpoints,
             };
             let layout = ThreadLayout::new(&network, Attachment::Ring, counts, true);
-            let get_shard = |from, to| {
-                let address = network.get_peer_address(from, to, SERVICE_PORT);
-                let header = Header::new_tcp(address, address, flags::SYN);
-                layout.get_shard(&network, from, &header)
+            let get_shard = |host, source, destination| {
+                layout.get_shard(
+                    &network,
+                    host,
+                    &Header::new_tcp(source, destination, flags::SYN),
+                )
             };
             let mut used_shards = vec![false; layout.shard_count];
-            for (low, high) in list_pairs(host_count) {
-                assert_eq!(get_shard(low, high), get_shard(high, low));
-                used_shards[get_shard(low, high)] = true;
+            for (server, client) in list_pairs(host_count) {
+                for port in (SERVICE_PORT..).take(endpoints) {
+                    let dialer = SocketAddrV4::new(network.get_host_address(client), 40_000);
+                    let listener = SocketAddrV4::new(network.get_host_address(server), port);
+                    let shard = get_shard(
+                        client,
+                        dialer,
+                        network.get_peer_address(client, server, port),
+                    );
+                    assert_eq!(get_shard(server, listener, dialer), shard);
+                    used_shards[shard] = true;
+                }
             }
             assert!(used_shards.into_iter().all(|is_used| is_used));
         }

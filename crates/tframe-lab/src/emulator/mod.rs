@@ -122,7 +122,8 @@ impl Shared {
 pub struct Emulator {
     shared: Arc<Shared>,
     namespaces: Vec<Namespace>,
-    rings: Vec<RingLink>,
+    /// Indexed by host and endpoint.
+    rings: Vec<Vec<RingLink>>,
     interface_kind: &'static str,
     threads: Vec<JoinHandle<Result<EmulatorResult>>>,
 }
@@ -147,7 +148,13 @@ impl Emulator {
             ports.push(port);
             namespaces.push(namespace);
             if layout.attachment == Attachment::Ring {
-                rings.push(RingLink::create(layout.queue_count, layout.shard_count)?);
+                let queue_count = layout.queue_count / layout.endpoint_count;
+                let create_ring = |_| RingLink::create(queue_count, layout.shard_count);
+                rings.push(
+                    (0..layout.endpoint_count)
+                        .map(create_ring)
+                        .collect::<Result<_, _>>()?,
+                );
             }
         }
         let epoch_ns = tframe_io::get_time();
@@ -191,9 +198,10 @@ impl Emulator {
         &self.namespaces[host]
     }
 
-    /// Returns the path of a host's ring, with [`Attachment::Ring`].
-    pub fn get_ring_path(&self, host: usize) -> Option<PathBuf> {
-        self.rings.get(host).map(RingLink::get_path)
+    /// Returns the path of the ring of each of a host's endpoints, with [`Attachment::Ring`].
+    pub fn list_ring_paths(&self, host: usize) -> Vec<PathBuf> {
+        let rings = self.rings.get(host).into_iter().flatten();
+        rings.map(RingLink::get_path).collect()
     }
 
     /// Returns `"tap"`, or `"veth"` if `/dev/net/tun` is not accessible.

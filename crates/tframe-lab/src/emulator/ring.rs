@@ -1,11 +1,11 @@
-//! One shard's end of a host's shared-memory ring.
+//! One shard's end of a host's shared-memory rings.
 
 use std::net::SocketAddrV4;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tframe_fabric::{
     Burst, Coalescer, Delivery, DropReason, Header, MAX_HEADER_LEN, Protocol, ReceiveOffload,
-    Stats, flags,
+    SERVICE_PORT, Stats, flags,
 };
 use tframe_io::ring::RingQueue;
 
@@ -23,42 +23,60 @@ pub(super) enum Receiver {
     Both,
 }
 
-pub(super) struct RingPort {
+/// The ring of one endpoint.
+pub(super) struct Ring {
     pub queue: RingQueue,
     /// When the ring was last found empty.
     pub empty_ns: u64,
-    /// One for each of the host's queues.
+    /// One for each of the endpoint's queues.
     coalescers: Vec<Coalescer<LocalPayload>>,
+    needs_flush: bool,
+}
+
+impl Ring {
+    /// Makes the host send the flow of `header` to `shard`.
+    pub fn steer_flow(&self, header: &Header, shard: usize) {
+        let mut buffer = [0; MAX_HEADER_LEN];
+        let header_len = header.write(0, &mut buffer);
+        self.queue.steer_packet(&buffer[..header_len], shard);
+    }
+}
+
+pub(super) struct RingPort {
+    pub rings: Vec<Ring>,
+    /// The ring of each listening port, and of each port from which a ring has sent a SYN.
+    port_rings: FxHashMap<u16, usize>,
     /// The local port and the remote address of the flows on which the kernel has sent since
     /// the ring's last SYN.
     kernel_flows: FxHashSet<(u16, SocketAddrV4)>,
 }
 
 impl RingPort {
-    pub fn new(queue: RingQueue, queue_count: usize, offload: ReceiveOffload) -> Self {
-        Self {
+    pub fn new(queues: Vec<RingQueue>, queues_per_ring: usize, offload: ReceiveOffload) -> Self {
+        let create_ring = |queue| Ring {
             queue,
             empty_ns: 0,
-            coalescers: (0..queue_count).map(|_| Coalescer::new(offload)).collect(),
+            coalescers: (0..queues_per_ring)
+                .map(|_| Coalescer::new(offload))
+                .collect(),
+            needs_flush: false,
+        };
+        Self {
+            port_rings: (SERVICE_PORT..).zip(0..queues.len()).collect(),
+            rings: queues.into_iter().map(create_ring).collect(),
             kernel_flows: FxHashSet::default(),
         }
     }
 
-    /// Records a packet from the kernel or a SYN from the ring. Fallback reuses a framed flow's addresses.
-    pub fn assign_flow(&mut self, header: &Header, is_from_kernel: bool) {
+    /// Records a packet from the kernel or a SYN from `ring`. Fallback reuses a framed flow's addresses.
+    pub fn assign_flow(&mut self, header: &Header, ring: Option<usize>) {
         let flow = (header.source.port(), header.destination);
-        if is_from_kernel {
-            self.kernel_flows.insert(flow);
-        } else {
+        if let Some(ring) = ring {
             self.kernel_flows.remove(&flow);
+            self.port_rings.insert(header.source.port(), ring);
+        } else {
+            self.kernel_flows.insert(flow);
         }
-    }
-
-    /// Makes the host send the flow of `header` to `shard`.
-    pub fn steer_flow(&self, header: &Header, shard: usize) {
-        let mut buffer = [0; MAX_HEADER_LEN];
-        let header_len = header.write(0, &mut buffer);
-        self.queue.steer_packet(&buffer[..header_len], shard);
     }
 
     /// Divides packets as a packet socket does, but spares the kernel the flows that it has no part in.
@@ -82,20 +100,28 @@ impl RingPort {
     /// Gives a packet to GRO, which may hold it until [`flush`](Self::flush).
     #[inline]
     pub fn deliver(&mut self, delivery: Delivery<LocalPayload>, stats: &mut Stats) {
-        let index = match self.coalescers.len() {
+        let ring_index = self
+            .port_rings
+            .get(&delivery.packet.header.destination.port());
+        let ring = &mut self.rings[ring_index.copied().unwrap_or(0)];
+        let index = match ring.coalescers.len() {
             1 => 0,
             queue_count => delivery.queue % queue_count,
         };
-        self.coalescers[index].push(delivery.packet, &mut |burst| {
-            write_burst(&mut self.queue, index, burst, stats);
+        ring.needs_flush = true;
+        ring.coalescers[index].push(delivery.packet, &mut |burst| {
+            write_burst(&mut ring.queue, index, burst, stats);
         });
     }
 
     pub fn flush(&mut self, stats: &mut Stats) {
-        for (index, coalescer) in self.coalescers.iter_mut().enumerate() {
-            coalescer.flush(&mut |burst| write_burst(&mut self.queue, index, burst, stats));
+        for ring in self.rings.iter_mut().filter(|ring| ring.needs_flush) {
+            for (index, coalescer) in ring.coalescers.iter_mut().enumerate() {
+                coalescer.flush(&mut |burst| write_burst(&mut ring.queue, index, burst, stats));
+            }
+            ring.queue.flush();
+            ring.needs_flush = false;
         }
-        self.queue.flush();
     }
 }
 

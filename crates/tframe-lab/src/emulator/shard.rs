@@ -13,7 +13,7 @@ use tframe_io::ring::RingQueue;
 use super::channel::{Message, Senders};
 use super::ingress::{PayloadArena, Transmission};
 use super::link_work::LinkWorkReader;
-use super::ring::{Receiver, RingPort};
+use super::ring::{Receiver, Ring, RingPort};
 use super::staging::{LocalPayload, Staging};
 use super::{EmulatorResult, Shared};
 
@@ -42,7 +42,7 @@ pub(super) struct Shard {
     partition: Partition<LocalPayload>,
     pending: PendingDeliveries,
     /// Indexed by host. Empty without rings.
-    rings: Vec<RingPort>,
+    ports: Vec<RingPort>,
     staging: Staging,
     /// Holds the payloads that go to other threads.
     arena: PayloadArena,
@@ -52,7 +52,7 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub fn new(index: usize, shared: Arc<Shared>, seed: u64, rings: Vec<RingQueue>) -> Self {
+    pub fn new(index: usize, shared: Arc<Shared>, seed: u64, rings: Vec<Vec<RingQueue>>) -> Self {
         let Shared {
             network, layout, ..
         } = &*shared;
@@ -64,8 +64,10 @@ impl Shard {
             index,
             partition,
             pending: PendingDeliveries((0..layout.host_count).map(|_| VecDeque::new()).collect()),
-            rings: (rings.into_iter())
-                .map(|queue| RingPort::new(queue, layout.queue_count, offload))
+            ports: (rings.into_iter())
+                .map(|queues| {
+                    RingPort::new(queues, layout.queue_count / layout.endpoint_count, offload)
+                })
                 .collect(),
             staging: Staging::default(),
             arena: PayloadArena::default(),
@@ -77,11 +79,11 @@ impl Shard {
     }
 
     /// Takes a packet that another thread has read. It is from a ring only until its flow is steered.
-    pub fn transmit(&mut self, time_ns: u64, host: usize, sent: Transmission, is_kernel: bool) {
-        if (is_kernel || sent.packet.header.has_flag(flags::SYN))
-            && let Some(ring) = self.rings.get_mut(host)
+    pub fn transmit(&mut self, time_ns: u64, host: usize, sent: Transmission, ring: Option<usize>) {
+        if (ring.is_none() || sent.packet.header.has_flag(flags::SYN))
+            && let Some(port) = self.ports.get_mut(host)
         {
-            ring.assign_flow(&sent.packet.header, is_kernel);
+            port.assign_flow(&sent.packet.header, ring);
         }
         self.staging
             .push(sent.packet.header, &sent.packet.payload, sent.segment_size);
@@ -107,8 +109,10 @@ impl Shard {
         let mut has_packets = false;
         // SYNs, and the packets of flows that are not yet steered to their shard.
         let mut forwarded = VecDeque::new();
-        for host in 0..self.rings.len() {
-            let (shared, ring) = (&*self.shared, &mut self.rings[host]);
+        let ring_count = self.shared.layout.endpoint_count;
+        let list_rings = |host| (0..ring_count).map(move |index| (host, index));
+        for (host, ring_index) in (0..self.ports.len()).flat_map(list_rings) {
+            let (shared, ring) = (&*self.shared, &mut self.ports[host].rings[ring_index]);
             let packet_count = ring.queue.receive(RING_BATCH, |entry| {
                 let Ok((header, range)) = Header::parse(entry.bytes, Checksum::Offloaded) else {
                     return (result.stats).count_drop(DropReason::Malformed, entry.bytes.len());
@@ -133,7 +137,7 @@ impl Shard {
                     time_ns: now_ns,
                     host,
                     transmission,
-                    is_from_kernel: false,
+                    ring: Some(ring_index),
                 };
                 senders.send(shard, message);
             }
@@ -180,7 +184,7 @@ impl Shard {
             }
             has_packets = true;
             let writer = shared.layout.get_writer(host);
-            let mut ring = self.rings.get_mut(host);
+            let mut ring = self.ports.get_mut(host);
             while let Some(delivery) = queue.pop_front_if(|next| next.time_ns <= now_ns) {
                 capture_packet(shared, delivery.time_ns, host, &delivery.packet);
                 let header = &delivery.packet.header;
@@ -224,7 +228,7 @@ impl Shard {
     /// Returns when the next event or delivery is due. That is 0 if a ring has packets; otherwise
     /// the rings' descriptors become readable with their next packet.
     pub fn prepare_sleep(&mut self) -> Option<u64> {
-        if !self.rings.iter_mut().all(|ring| ring.queue.prepare_sleep()) {
+        if !self.iter_rings_mut().all(|ring| ring.queue.prepare_sleep()) {
             return Some(0);
         }
         let deliveries = self.pending.0.iter().filter_map(VecDeque::front);
@@ -235,11 +239,19 @@ impl Shard {
 
     /// Records that the rings were empty until `now_ns`.
     pub fn end_sleep(&mut self, now_ns: u64) {
-        (self.rings.iter_mut()).for_each(|ring| ring.empty_ns = now_ns);
+        self.iter_rings_mut()
+            .for_each(|ring| ring.empty_ns = now_ns);
+    }
+
+    fn iter_rings_mut(&mut self) -> impl Iterator<Item = &mut Ring> {
+        self.ports.iter_mut().flat_map(|port| &mut port.rings)
     }
 
     pub fn list_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.rings.iter().map(|ring| ring.queue.as_fd())
+        self.ports
+            .iter()
+            .flat_map(|port| &port.rings)
+            .map(|ring| ring.queue.as_fd())
     }
 
     pub fn get_stats(&self) -> Stats {

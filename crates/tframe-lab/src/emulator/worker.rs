@@ -61,12 +61,19 @@ impl Worker {
     pub fn create_all(
         shared: &Arc<Shared>,
         ports: Vec<KernelPort>,
-        rings: &[RingLink],
-    ) -> Result<Vec<(Self, Vec<RingQueue>)>> {
+        rings: &[Vec<RingLink>],
+    ) -> Result<Vec<(Self, Vec<Vec<RingQueue>>)>> {
         let layout = &shared.layout;
-        let mut ring_queues = Vec::new();
-        for ring in rings {
-            ring_queues.push(RingQueue::open_all(&ring.get_path(), Side::Network)?.into_iter());
+        // Indexed by thread, host and endpoint.
+        let create_lists = |_| rings.iter().map(|_| Vec::new()).collect();
+        let mut ring_queues: Vec<Vec<_>> = (0..layout.thread_count).map(create_lists).collect();
+        for (host, host_rings) in rings.iter().enumerate() {
+            for ring in host_rings {
+                let queues = RingQueue::open_all(&ring.get_path(), Side::Network)?;
+                for (lists, queue) in ring_queues.iter_mut().zip(queues) {
+                    lists[host].push(queue);
+                }
+            }
         }
         let mut workers = Vec::new();
         for (senders, receivers) in channel::create_mesh(layout.thread_count) {
@@ -99,13 +106,7 @@ impl Worker {
                 needs_flush: false,
             });
         }
-        let add_queues = |worker| {
-            (
-                worker,
-                ring_queues.iter_mut().filter_map(Iterator::next).collect(),
-            )
-        };
-        Ok(workers.into_iter().map(add_queues).collect())
+        Ok(workers.into_iter().zip(ring_queues).collect())
     }
 
     pub fn run(mut self, mut shard: Option<Shard>) -> Result<EmulatorResult> {
@@ -182,7 +183,7 @@ impl Worker {
                     time_ns,
                     host,
                     transmission,
-                    is_from_kernel: true,
+                    ring: None,
                 };
                 self.senders.send(shard, message);
             }
@@ -208,15 +209,15 @@ impl Worker {
                         time_ns,
                         host,
                         transmission,
-                        is_from_kernel,
+                        ring,
                     } => {
                         let shard = shard.as_mut().expect("the thread is a shard");
                         // Fallback resets a flow through the ring and then dials the same addresses
                         // through the kernel. A NIC would send the two in that order.
-                        if is_from_kernel && transmission.packet.header.has_flag(flags::SYN) {
+                        if ring.is_none() && transmission.packet.header.has_flag(flags::SYN) {
                             shard.read_rings(time_ns, &mut self.senders, &mut self.result);
                         }
-                        shard.transmit(time_ns, host, transmission, is_from_kernel);
+                        shard.transmit(time_ns, host, transmission, ring);
                     }
                     Message::Deliver(delivery) => {
                         delivery_count += 1;
