@@ -212,7 +212,9 @@ impl GrantWindow {
             (_, Some(flow)) if self.latency_ns < MAX_CONGESTION_LATENCY_NS => {
                 // A low rate means that many peers share the bottleneck, so each queues less there.
                 // A shorter message queues more, which gives it a larger share.
-                slack *= (self.transit_bytes / (FULL_SLACK_SHARE * link_bytes))
+                // Ambient delay lowers the rate without such a bottleneck, so it is left out.
+                let ambient_bytes = parameters.bytes_per_ns * context.ambient_delay.delay_ns as f64;
+                slack *= (self.transit_bytes / (FULL_SLACK_SHARE * (link_bytes - ambient_bytes)))
                     .min(1.0)
                     .sqrt();
                 let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
