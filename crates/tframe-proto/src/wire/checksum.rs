@@ -1,6 +1,6 @@
 //! 64-bit checksums of records and long messages.
 
-use twox_hash::XxHash3_64;
+use tframe_xxh3::hash_bytes;
 
 const BLOCK_BYTES: usize = 8192;
 
@@ -13,7 +13,7 @@ fn mix_bits(mut value: u64) -> u64 {
 
 /// Returns the checksum of a record's header and frames.
 pub fn compute_record_checksum(bytes: &[u8], key: u64, position: u64) -> u64 {
-    XxHash3_64::oneshot(bytes) ^ mix_bits(key ^ position)
+    hash_bytes(bytes) ^ mix_bits(key ^ position)
 }
 
 /// Incremental checksum of a long message.
@@ -34,7 +34,7 @@ impl Digest {
     /// Hashes the whole blocks of the message's `prefix` that are not hashed yet.
     pub fn hash_prefix(&mut self, prefix: &[u8]) {
         for block in prefix[self.hashed_bytes..].chunks_exact(BLOCK_BYTES) {
-            self.state = mix_bits(self.state ^ XxHash3_64::oneshot(block));
+            self.state = mix_bits(self.state ^ hash_bytes(block));
             self.hashed_bytes += BLOCK_BYTES;
         }
     }
@@ -42,6 +42,6 @@ impl Digest {
     /// Returns the checksum of the complete `message`.
     pub fn finish(mut self, message: &[u8]) -> u64 {
         self.hash_prefix(message);
-        mix_bits(self.state ^ XxHash3_64::oneshot(&message[self.hashed_bytes..]))
+        mix_bits(self.state ^ hash_bytes(&message[self.hashed_bytes..]))
     }
 }
