@@ -1,13 +1,21 @@
 //! A fallback path: the same records, back to back on a kernel TCP connection.
 
+use std::cell::Cell;
+
 use super::FlowKey;
 use crate::context::Context;
 use crate::group::Mail;
 use crate::wire::record::{self, AckPolicy};
-use crate::{Nanos, Output, StreamId};
+use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
 
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// The write buffer of the last flushed stream. Streams that do not block all use this one, so
+    /// it stays in the cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct Stream {
     pub id: StreamId,
@@ -23,6 +31,8 @@ pub struct Stream {
     pub is_blocked: bool,
     /// Whether the path leads from the endpoint to itself, with no socket.
     pub is_loopback: bool,
+    /// When the peer last reported a message as missing.
+    pub missing_at: Option<Nanos>,
 }
 
 impl Stream {
@@ -37,6 +47,7 @@ impl Stream {
             unwritten: Vec::new(),
             is_blocked: false,
             is_loopback: false,
+            missing_at: None,
         }
     }
 
@@ -48,12 +59,22 @@ impl Stream {
         }
     }
 
+    /// Returns how long a message waits for its receipt before a query. A stream loses messages only
+    /// at a full receive queue, and each query costs both sides a system call.
+    pub fn get_min_query_age(&self, now: Nanos) -> Nanos {
+        let is_dropping = self.missing_at.is_some_and(|time| now < time + SECOND);
+        if is_dropping { 0 } else { 160 * MILLISECOND }
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.unwritten.is_empty()
     }
 
     /// Appends and seals one record. `write_record` begins it and adds its frames.
     pub fn append_record(&mut self, key: u64, write_record: impl FnOnce(&mut Vec<u8>)) {
+        if self.unwritten.capacity() == 0 {
+            self.unwritten = SPARE_BUFFER.try_with(Cell::take).unwrap_or_default();
+        }
         let start = self.unwritten.len();
         write_record(&mut self.unwritten);
         record::seal(
@@ -83,6 +104,9 @@ impl Stream {
                 .add_stream_bytes(written_length, context.config.mtu);
             self.unwritten.drain(..written_length);
             self.is_blocked = !self.unwritten.is_empty();
+        }
+        if self.unwritten.is_empty() {
+            _ = SPARE_BUFFER.try_with(|spare| spare.set(std::mem::take(&mut self.unwritten)));
         }
     }
 

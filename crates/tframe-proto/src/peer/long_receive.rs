@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::Peer;
-use super::long_send::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES, compute_priority};
+use super::long_send::{
+    CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES, compute_priority, create_digest,
+};
 use super::window::GrantWindow;
 use crate::Nanos;
 use crate::collections::{RangeSet, allocate_buffer, freeze_buffer};
@@ -45,7 +47,7 @@ struct Incoming {
     received: RangeSet,
     received_bytes: usize,
     buffer: Vec<u8>,
-    digest: Digest,
+    digest: Option<Digest>,
     checksum: Option<u64>,
 }
 
@@ -78,8 +80,9 @@ impl Incoming {
         self.received
             .insert(offset as u64..(offset + data.len()) as u64);
         self.received_bytes += data.len();
-        self.digest
-            .hash_prefix(&self.buffer[..self.received.get_floor() as usize]);
+        if let Some(digest) = &mut self.digest {
+            digest.hash_prefix(&self.buffer[..self.received.get_floor() as usize]);
+        }
     }
 }
 
@@ -297,7 +300,7 @@ impl Peer {
             received: RangeSet::default(),
             received_bytes: 0,
             buffer: Vec::new(),
-            digest: Digest::new(path.receive_key, number, length),
+            digest: create_digest(path, path.receive_key, number, length),
             checksum: None,
         });
         if is_unscheduled {
@@ -533,7 +536,10 @@ impl Peer {
         let Some(message) = reassembly.remove_message(number, 0, context) else {
             return Ok(());
         };
-        if message.checksum != Some(message.digest.finish(&message.buffer)) {
+        if message
+            .digest
+            .is_some_and(|digest| message.checksum != Some(digest.finish(&message.buffer)))
+        {
             context.counters.long_checksum_failures += 1;
             return Err(PathLoss::TagsFailed);
         }

@@ -20,12 +20,20 @@ pub const MAX_UNSCHEDULED_BYTES: usize = 256 << 10;
 /// Bytes of a record that holds one granted chunk, apart from the chunk's data.
 pub const CHUNK_OVERHEAD_BYTES: usize = record::OVERHEAD_BYTES + MAX_DATA_HEADER_BYTES;
 
+/// A record of this length is copied and hashed within the first-level cache.
+const STREAM_RECORD_BYTES: usize = 16 << 10;
+
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
 
 /// Returns a long message's priority; lower is better. Waiting improves it, so that a stream of
 /// shorter messages cannot starve a longer one.
 pub fn compute_priority(remaining_bytes: usize, queued_at: Nanos, context: &Context) -> u64 {
     remaining_bytes as u64 + queued_at / MICROSECOND * context.parameters.aging_bytes_per_us
+}
+
+/// Starts a message's checksum. A stream needs none, because it carries every byte in a record.
+pub fn create_digest(path: &Path, key: u64, number: u64, length: usize) -> Option<Digest> {
+    path.get_flow().map(|_| Digest::new(key, number, length))
 }
 
 pub struct LongMessage {
@@ -35,7 +43,7 @@ pub struct LongMessage {
     /// 0 sends chunk frames.
     slot: u8,
     is_unscheduled: bool,
-    digest: Digest,
+    digest: Option<Digest>,
     /// When the checksum was sent. Before that the message cannot be delivered.
     pub finished_at: Option<Nanos>,
 }
@@ -48,7 +56,7 @@ impl LongMessage {
             granted_bytes: 0,
             slot: 0,
             is_unscheduled: false,
-            digest: Digest::new(0, 0, 0),
+            digest: None,
             finished_at: None,
         }
     }
@@ -60,6 +68,11 @@ impl LongMessage {
             length: self.data.len() as u64,
             unscheduled: self.is_unscheduled,
         }
+    }
+
+    fn build_finish(&self, number: u64) -> Frame<'static> {
+        let checksum = self.digest.map_or(0, |digest| digest.finish(&self.data));
+        Frame::Finish { number, checksum }
     }
 
     /// Appends the next chunk to a record of `capacity` bytes. An unscheduled chunk repeats the
@@ -79,11 +92,7 @@ impl LongMessage {
         .encode(buffer);
         self.sent_bytes = end;
         if self.is_unscheduled && end == self.data.len() {
-            Frame::Finish {
-                number,
-                checksum: self.digest.finish(&self.data),
-            }
-            .encode(buffer);
+            self.build_finish(number).encode(buffer);
         }
     }
 
@@ -132,7 +141,7 @@ impl LongMessage {
                 while stream.get_room() > 0 && self.sent_bytes < self.granted_bytes {
                     stream.append_record(path.send_key, |buffer| {
                         record::begin(buffer);
-                        self.write_chunk(number, role, segment_size, buffer);
+                        self.write_chunk(number, role, STREAM_RECORD_BYTES, buffer);
                     });
                 }
             }
@@ -157,7 +166,7 @@ impl Peer {
         };
         *is_announced = true;
         let length = message.data.len();
-        message.digest = Digest::new(path.send_key, number, length);
+        message.digest = create_digest(path, path.send_key, number, length);
         message.is_unscheduled = length
             <= if path.get_flow().is_some() {
                 context.parameters.unscheduled_bytes
@@ -310,6 +319,15 @@ impl Peer {
         else {
             return;
         };
+        if path.get_flow().is_none() {
+            // Receipts and lease frames would otherwise need writes of their own.
+            let capacity = path.get_short_capacity();
+            path.open_control_record(AckPolicy::Prompt, &mut context.records);
+            path.send_control(now, context, output, |record| {
+                self.inbox.append_receipts(record, capacity);
+                self.lease.append_frames(now, record, capacity);
+            });
+        }
         message.send_burst(
             now,
             number,
@@ -323,17 +341,11 @@ impl Peer {
             message.finished_at = Some(now);
         }
         if !message.is_unscheduled {
-            message
-                .digest
-                .hash_prefix(&message.data[..message.sent_bytes]);
+            if let Some(digest) = &mut message.digest {
+                digest.hash_prefix(&message.data[..message.sent_bytes]);
+            }
             if message.finished_at.is_some() {
-                path.push_control(
-                    &Frame::Finish {
-                        number,
-                        checksum: message.digest.finish(&message.data),
-                    },
-                    &mut context.records,
-                );
+                path.push_control(&message.build_finish(number), &mut context.records);
                 path.send_control(now, context, output, |_| {});
             }
         }

@@ -41,11 +41,15 @@ impl ResendBudget {
 
 impl Peer {
     pub(super) fn query_messages(&mut self, now: Nanos, context: &mut Context) {
-        let Some(path) = &self.path else { return };
+        let Some(path) = &mut self.path else { return };
         if now < self.outbox.query_at {
             return;
         }
-        let cutoff = now.saturating_sub(self.outbox.query_interval_ns.max(4 * path.get_rtt()));
+        let min_age = path
+            .get_stream_mut()
+            .map_or(0, |stream| stream.get_min_query_age(now))
+            .max(4 * path.get_rtt());
+        let cutoff = now.saturating_sub(self.outbox.query_interval_ns.max(min_age));
         let is_silent = path.received_at + MAX_QUERY_INTERVAL_NS <= now;
         let (mut is_overdue, mut is_resending) = (false, false);
         // While older bytes are unacknowledged, TCP-level repair is still responsible.
@@ -171,6 +175,9 @@ impl Peer {
         mut numbers: Range<u64>,
         context: &mut Context,
     ) {
+        if let Some(stream) = self.path.as_mut().and_then(|path| path.get_stream_mut()) {
+            stream.missing_at = Some(now);
+        }
         while let Some(number) = self.outbox.messages.find_first(numbers.clone()) {
             numbers.start = number + 1;
             if self

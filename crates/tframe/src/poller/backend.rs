@@ -64,10 +64,10 @@ impl Backend {
             .streams
             .as_mut()
             .map_or(0, |streams| streams.find_ready(now));
-        for ready_index in 0..ready_count {
+        for _ in 0..ready_count {
             self.run_actions(now, engine);
             if let Some(streams) = &mut self.streams {
-                streams.serve_ready(now, engine, ready_index);
+                streams.serve_ready(now, engine);
             }
         }
         packet_count + ready_count

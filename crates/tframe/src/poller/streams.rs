@@ -1,5 +1,6 @@
 //! One engine's kernel TCP connections, which carry its sessions in fallback.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpStream};
@@ -7,8 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
-
+use rustc_hash::FxHashMap;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tframe_io::Ports;
@@ -18,8 +18,15 @@ use super::signal::{self, Signal};
 
 const LISTENER_KEY: u64 = u64::MAX;
 const READY_BATCH_LENGTH: usize = 64;
-
+/// A poll reads no further stream after this many bytes, so that output keeps up with input.
+const READ_BUDGET_BYTES: usize = 192 << 10;
 const READ_BUFFER_BYTES: usize = 256 << 10;
+const STREAM_INTEREST: EventFlags = EventFlags::IN
+    .union(EventFlags::RDHUP)
+    .union(EventFlags::ET);
+const END_FLAGS: EventFlags = EventFlags::RDHUP
+    .union(EventFlags::HUP)
+    .union(EventFlags::ERR);
 /// Without streams, only the listener needs the system call, at this interval.
 const LISTENER_INTERVAL_NS: Nanos = 200_000;
 /// How long accepting stops after an error such as the descriptor limit.
@@ -40,15 +47,26 @@ impl Mailbox {
     }
 }
 
+struct Socket {
+    stream: TcpStream,
+    /// The events that have not been served. The socket is in the ready queue if there are any.
+    events: EventFlags,
+    /// Whether the stream is outgoing and nothing has arrived on it yet.
+    is_connecting: bool,
+    /// Whether the last write was partial.
+    is_blocked: bool,
+}
+
 pub(crate) struct Streams {
     ports: Arc<Ports>,
     mailboxes: Arc<[Mailbox]>,
     engine_index: usize,
     epoll: OwnedFd,
-    sockets: FxHashMap<StreamId, TcpStream>,
-    /// Outgoing streams on which nothing has arrived yet.
-    connecting: FxHashSet<StreamId>,
-    ready: Vec<(u64, EventFlags)>,
+    sockets: FxHashMap<StreamId, Socket>,
+    /// The epoll keys that have events. Streams are edge-triggered, so they stay until drained.
+    ready: VecDeque<u64>,
+    /// Bytes read since the last `find_ready`.
+    read_bytes: usize,
     buffer: Box<[u8]>,
     next_listener_poll: Nanos,
     accept_resume_time: Nanos,
@@ -73,9 +91,8 @@ impl Streams {
             engine_index,
             epoll,
             sockets: FxHashMap::default(),
-            connecting: FxHashSet::default(),
-
-            ready: Vec::with_capacity(READY_BATCH_LENGTH),
+            ready: VecDeque::with_capacity(2 * READY_BATCH_LENGTH),
+            read_bytes: 0,
             buffer: vec![0; READ_BUFFER_BYTES].into(),
             next_listener_poll: 0,
             accept_resume_time: Nanos::MAX,
@@ -83,7 +100,11 @@ impl Streams {
     }
 
     pub(super) fn get_next_deadline(&self) -> Nanos {
-        self.accept_resume_time
+        if self.ready.is_empty() {
+            self.accept_resume_time
+        } else {
+            0
+        }
     }
 
     /// Makes the next `find_ready` ask the kernel.
@@ -93,48 +114,77 @@ impl Streams {
 
     /// Finds the sockets that are ready and returns how many there are.
     pub(super) fn find_ready(&mut self, now: Nanos) -> usize {
-        if self.sockets.is_empty() && now < self.next_listener_poll {
-            return 0;
+        self.read_bytes = 0;
+        if self.ready.len() >= READY_BATCH_LENGTH
+            || (self.sockets.is_empty() && now < self.next_listener_poll)
+        {
+            return self.ready.len();
         }
         self.next_listener_poll = now + LISTENER_INTERVAL_NS;
         if now >= self.accept_resume_time {
             self.accept_resume_time = Nanos::MAX;
             set_interest(&self.epoll, &*self.ports, LISTENER_KEY, EventFlags::IN);
         }
-        self.ready.clear();
         let mut events = [MaybeUninit::uninit(); READY_BATCH_LENGTH];
         // With valid arguments, the only error is EINTR.
         if let Ok((events, _)) = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default())) {
-            self.ready
-                .extend(events.iter().map(|event| (event.data.u64(), event.flags)));
+            for event in events {
+                let key = event.data.u64();
+                let is_queued = match self.sockets.get_mut(&StreamId(key)) {
+                    Some(socket) => {
+                        let is_queued = !socket.events.is_empty();
+                        socket.events |= event.flags;
+                        is_queued
+                    }
+                    None => self.ready.contains(&key),
+                };
+                if !is_queued {
+                    self.ready.push_back(key);
+                }
+            }
         }
         self.ready.len()
     }
 
-    /// Serves the socket at `ready_index` of the last `find_ready`.
-    pub(super) fn serve_ready(&mut self, now: Nanos, engine: &mut Engine, ready_index: usize) {
-        let (key, flags) = self.ready[ready_index];
-        let id = StreamId(key);
-        if id.0 == LISTENER_KEY {
+    /// Serves the first ready socket, unless this poll has used its read budget.
+    pub(super) fn serve_ready(&mut self, now: Nanos, engine: &mut Engine) {
+        let Some(key) = self
+            .ready
+            .pop_front_if(|_| self.read_bytes < READ_BUDGET_BYTES)
+        else {
+            return;
+        };
+        if key == LISTENER_KEY {
             return self.accept_streams(now, engine);
         }
+        let id = StreamId(key);
         let Some(socket) = self.sockets.get_mut(&id) else {
             return;
         };
-        if flags.contains(EventFlags::OUT) {
-            set_interest(&self.epoll, &*socket, id.0, EventFlags::IN);
+        let events = std::mem::replace(&mut socket.events, EventFlags::empty());
+        if events.contains(EventFlags::OUT) && std::mem::take(&mut socket.is_blocked) {
             engine.handle_stream_writable(now, id);
         }
-        if flags == EventFlags::OUT {
+        if events == EventFlags::OUT {
             return;
         }
-        let is_refused = match socket.read(&mut self.buffer) {
+        let result = socket.stream.read(&mut self.buffer);
+        let may_have_more = match &result {
+            Ok(length) => *length == self.buffer.len() || events.intersects(END_FLAGS),
+            Err(error) => error.kind() == ErrorKind::Interrupted,
+        };
+        if may_have_more {
+            socket.events = EventFlags::IN | (events & END_FLAGS);
+            self.ready.push_back(key);
+        }
+        let is_refused = match result {
             Ok(0) => false,
             Ok(length) => {
-                if self.connecting.remove(&id) {
+                if std::mem::take(&mut socket.is_connecting) {
                     // After a failure, the limit that was set before the handshake stays.
-                    _ = tframe_io::limit_stream_window(socket);
+                    _ = tframe_io::limit_stream_window(&socket.stream);
                 }
+                self.read_bytes += length;
                 return engine.handle_stream_data(now, id, &self.buffer[..length]);
             }
             Err(error)
@@ -170,24 +220,28 @@ impl Streams {
         }
     }
 
-    fn insert_socket(&mut self, now: Nanos, engine: &mut Engine, id: StreamId, socket: TcpStream) {
-        match epoll::add(
+    fn insert_socket(&mut self, now: Nanos, engine: &mut Engine, id: StreamId, stream: TcpStream) {
+        if epoll::add(
             &self.epoll,
-            &socket,
+            &stream,
             EventData::new_u64(id.0),
-            EventFlags::IN,
-        ) {
-            Ok(()) => _ = self.sockets.insert(id, socket),
-            Err(_) => {
-                self.connecting.remove(&id);
-                engine.handle_stream_closed(now, id, false);
-            }
+            STREAM_INTEREST,
+        )
+        .is_err()
+        {
+            return engine.handle_stream_closed(now, id, false);
         }
+        let socket = Socket {
+            stream,
+            events: EventFlags::empty(),
+            is_connecting: false,
+            is_blocked: false,
+        };
+        self.sockets.insert(id, socket);
     }
 
     fn remove_socket(&mut self, id: StreamId) -> Option<TcpStream> {
-        self.connecting.remove(&id);
-        let socket = self.sockets.remove(&id)?;
+        let socket = self.sockets.remove(&id)?.stream;
         // Closing is not enough: a forked child may still hold the descriptor.
         _ = epoll::delete(&self.epoll, &socket);
         Some(socket)
@@ -198,13 +252,15 @@ impl Streams {
         let Some(socket) = self.sockets.get_mut(&id) else {
             return 0;
         };
-        let length = socket.write(bytes).unwrap_or(0);
+        let length = socket.stream.write(bytes).unwrap_or(0);
         if length < bytes.len() {
+            socket.is_blocked = true;
+            // This also reports a socket that is writable already.
             set_interest(
                 &self.epoll,
-                &*socket,
+                &socket.stream,
                 id.0,
-                EventFlags::IN | EventFlags::OUT,
+                STREAM_INTEREST | EventFlags::OUT,
             );
         }
         length
@@ -220,8 +276,10 @@ impl Streams {
     ) {
         match self.ports.connect_stream(remote, local_port) {
             Ok(socket) => {
-                self.connecting.insert(id);
                 self.insert_socket(now, engine, id, socket);
+                if let Some(socket) = self.sockets.get_mut(&id) {
+                    socket.is_connecting = true;
+                }
             }
             Err(error) => {
                 engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)
