@@ -201,6 +201,20 @@ impl Engine {
         path.get_stream_mut()
     }
 
+    /// Starts to load the state of a stream that is about to be read, and of the one after it.
+    pub fn prefetch_streams(&mut self, stream: StreamId, next_stream: StreamId) {
+        for id in [next_stream, stream] {
+            if let Some(&Route::Peer(index)) = self.streams.get(&id)
+                && let Some(peer) = self.peers.get_mut(index)
+            {
+                prefetch_value(peer);
+                if id == stream {
+                    peer.prefetch_queues();
+                }
+            }
+        }
+    }
+
     /// Processes bytes read from a stream. Drain `poll_action` before reading the stream again.
     pub fn handle_stream_data(&mut self, now: Nanos, stream: StreamId, bytes: &[u8]) {
         let Some((completed, records)) = self

@@ -168,6 +168,9 @@ impl Streams {
         if events == EventFlags::OUT {
             return;
         }
+        if let Some(&next_key) = self.ready.front() {
+            engine.prefetch_streams(id, StreamId(next_key));
+        }
         let result = socket.stream.read(&mut self.buffer);
         let may_have_more = match &result {
             Ok(length) => *length == self.buffer.len() || events.intersects(END_FLAGS),
