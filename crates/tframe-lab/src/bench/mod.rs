@@ -64,7 +64,7 @@ pub struct BenchOptions {
     /// Fraction of the load that competing kernel TCP bulk traffic takes, between 0 and 1
     #[arg(long, value_name = "F", value_parser = parse_share)]
     pub tcp_share: Option<f64>,
-    /// Transport threads of each host [default: one per 10 Gb/s, as far as there are cores]
+    /// Transport threads of each host [default: one per 7 Gb/s, as far as there are cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=8))]
     pub cores: Option<u16>,
     /// How the threads of a host divide its traffic [default: per-core with rings, if one peer can
@@ -74,7 +74,7 @@ pub struct BenchOptions {
     /// Emulator threads [default: as many as are useful and have a core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_threads: Option<u16>,
-    /// How many of them run the network model [default: one per 15 Gb/s of rings]
+    /// How many of them run the network model [default: one per 12.5 Gb/s of rings]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_shards: Option<u16>,
     /// Write what one host sends and receives to a pcap file
