@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 
 use ipnet::IpNet;
-use tframe_proto::Packet;
+use tframe_proto::{Packet, ReceivedPacket};
 
 use crate::Ports;
 use crate::error::{self, Error};
@@ -14,6 +14,9 @@ use crate::packet::{self, PacketDevice};
 use crate::ring::{self, RingDevice, RingQueue};
 
 const MAX_ENGINES: usize = 64;
+
+/// Received packets. Each stays valid until the handler of the batch returns.
+pub type PacketBatch<'batch, 'packet> = &'batch mut dyn Iterator<Item = ReceivedPacket<'packet>>;
 
 /// Which device to open.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -166,6 +169,14 @@ impl Device {
     /// their number. A packet may be a coalesced burst. An idle device makes no system call.
     #[inline]
     pub fn receive(&mut self, mut handler: impl FnMut(&[u8], bool)) -> usize {
+        self.receive_batches(|batch| {
+            batch.for_each(|(packet, checksum_verified)| handler(packet, checksum_verified))
+        })
+    }
+
+    /// Like [`receive`](Self::receive), for a `handler` that looks ahead. It must exhaust each batch.
+    #[inline]
+    pub fn receive_batches(&mut self, mut handler: impl FnMut(PacketBatch<'_, '_>)) -> usize {
         let packet_count = match &mut self.backend {
             Backend::Packet(device) => device.receive(&mut handler),
             Backend::Ring(device) => device.receive(&mut handler),

@@ -24,7 +24,9 @@ mod sys;
 mod thread;
 mod xdp;
 
-pub use device::{Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, open_devices};
+pub use device::{
+    Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, PacketBatch, open_devices,
+};
 pub use error::Error;
 pub use ethtool::Offloads;
 pub use interface::Interface;

@@ -28,7 +28,7 @@ mod stats;
 pub mod wire;
 
 pub use config::{Config, CongestionControl, LEASE_NS, Limits, SHORT_MESSAGE_BYTES, Tuning};
-pub use driver::{Action, Output, Packet, PacketPayload, StreamId};
+pub use driver::{Action, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
 pub use engine::Engine;
 pub use event::{
     Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,

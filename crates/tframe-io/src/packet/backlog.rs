@@ -6,10 +6,14 @@
 use std::collections::VecDeque;
 
 use super::{BATCH_BYTES, BATCH_PACKETS};
+use crate::{PacketBatch, sys};
 
 const MAX_BYTES: usize = 32 << 20;
 /// Counted for each packet in addition to its length.
 const OVERHEAD_BYTES: usize = 64;
+/// How many packets ahead `pop` prefetches, and how much of each.
+const PREFETCH_DISTANCE: usize = 2;
+const PREFETCH_BYTES: usize = 1500;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -34,17 +38,24 @@ impl Backlog {
     }
 
     /// Passes a batch of the oldest packets to `handler` and returns their number.
-    pub(super) fn pop(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+    pub(super) fn pop(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
         let remaining_bytes = self.byte_count.saturating_sub(BATCH_BYTES);
         let mut packet_count = 0;
         while packet_count < BATCH_PACKETS
             && self.byte_count > remaining_bytes
-            && let Some((packet, checksum_verified)) = self.packets.pop_front()
+            && let Some((packet, _)) = self.packets.get(packet_count)
         {
             self.byte_count -= packet.len() + OVERHEAD_BYTES;
             packet_count += 1;
-            handler(&packet, checksum_verified);
         }
+        handler(&mut (0..packet_count).map(|index| {
+            if let Some((later_packet, _)) = self.packets.get(index + PREFETCH_DISTANCE) {
+                sys::prefetch(&later_packet[..later_packet.len().min(PREFETCH_BYTES)]);
+            }
+            let (packet, checksum_verified) = &self.packets[index];
+            (&packet[..], *checksum_verified)
+        }));
+        self.packets.drain(..packet_count);
         packet_count
     }
 }

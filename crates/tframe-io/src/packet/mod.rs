@@ -16,6 +16,7 @@ use self::backlog::Backlog;
 use self::receiver::Receiver;
 use self::sender::Sender;
 pub(crate) use self::setup::open_group;
+use crate::PacketBatch;
 use crate::bpf::programs::{self, SteeringTable};
 use crate::route::RouteCache;
 use crate::xdp::XdpPath;
@@ -43,7 +44,7 @@ pub(crate) struct PacketDevice {
 
 impl PacketDevice {
     #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
         let packet_count = if self.backlog.is_empty() {
             self.xdp.receive(handler) + self.receiver.receive(handler)
         } else {
@@ -58,8 +59,11 @@ impl PacketDevice {
     /// Moves packets to the backlog until the rings are at most half full.
     fn relieve_rings(&mut self) {
         while !self.backlog.is_full() && (self.receiver.is_half_full() || self.xdp.is_half_full()) {
-            let mut store =
-                |packet: &[u8], checksum_verified| self.backlog.push(packet, checksum_verified);
+            let mut store = |batch: PacketBatch<'_, '_>| {
+                batch.for_each(|(packet, checksum_verified)| {
+                    self.backlog.push(packet, checksum_verified)
+                })
+            };
             if self.xdp.receive(&mut store) + self.receiver.receive(&mut store) == 0 {
                 return;
             }

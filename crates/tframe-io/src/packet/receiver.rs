@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use libc::{SOL_PACKET, tpacket2_hdr};
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockFilter, Socket};
+use tframe_proto::ReceivedPacket;
 
 use super::{BATCH_BYTES, BATCH_PACKETS};
+use crate::PacketBatch;
 use crate::bpf::Program;
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES, VIRTIO_HEADER_BYTES};
@@ -23,6 +25,8 @@ const BLOCK_COUNT: usize = 40;
 const FRAME_COUNT: usize = FRAMES_PER_BLOCK * BLOCK_COUNT;
 /// Limit of the socket's queue, which takes memory only while packets wait.
 pub(super) const QUEUE_BYTES: usize = 32 << 20;
+/// How many frames ahead of the current one the headers are prefetched.
+const PREFETCH_DISTANCE: usize = 3;
 const FANOUT_FLAG_IGNORE_OUTGOING: u32 = 0x4000;
 
 pub(super) struct Receiver {
@@ -123,68 +127,95 @@ impl Receiver {
         self.is_filled((self.next_frame + FRAME_COUNT / 2) % FRAME_COUNT)
     }
 
-    /// Starts loading the packet of the next frame, if it has one, and the header of the frame after.
+    /// Starts loading the first `length` bytes of frame `index`, and the headers of a later frame
+    /// if more packets are waiting.
     #[inline]
-    fn prefetch_next_frame(&self) {
-        if !self.has_packets() {
-            return;
-        }
-        let frame = self.get_frame(self.next_frame);
-        // SAFETY: The filled frame belongs to this process and starts with an aligned `tpacket2_hdr`.
-        let header = unsafe { frame.cast::<tpacket2_hdr>().read() };
-        let end = usize::from(header.tp_mac) + header.tp_snaplen as usize;
-        for offset in (CACHE_LINE_BYTES..end).step_by(CACHE_LINE_BYTES) {
+    fn prefetch_frames(&self, index: usize, length: usize) {
+        let frame = self.get_frame(index);
+        for offset in (CACHE_LINE_BYTES..length).step_by(CACHE_LINE_BYTES) {
             sys::prefetch_line(frame.wrapping_add(offset));
         }
-        sys::prefetch_line(self.get_frame((self.next_frame + 1) % FRAME_COUNT));
+        // The first line is written when the frame is released.
+        sys::prefetch_line_for_write(frame);
+        if self.is_filled((index + 1) % FRAME_COUNT) {
+            let later_frame = self.get_frame((index + PREFETCH_DISTANCE) % FRAME_COUNT);
+            for line in 0..3 {
+                sys::prefetch_line(later_frame.wrapping_add(line * CACHE_LINE_BYTES));
+            }
+        }
     }
 
     #[inline]
-    pub(super) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+    pub(super) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+        let mut burst_buffer = std::mem::take(&mut self.burst_buffer);
         let (mut packet_count, mut byte_count) = (0, 0);
         while packet_count < BATCH_PACKETS && byte_count < BATCH_BYTES && self.has_packets() {
-            let index = self.next_frame;
-            self.next_frame = (index + 1) % FRAME_COUNT;
-            // SAFETY: The frame belongs to this process until its status is reset, and it starts
-            // with an aligned `tpacket2_hdr`.
-            let (header, frame) = unsafe {
-                let frame = self.get_frame(index);
-                (
-                    frame.cast::<tpacket2_hdr>().read(),
-                    std::slice::from_raw_parts(frame, FRAME_BYTES),
-                )
-            };
-            let (link_offset, ip_offset) = (usize::from(header.tp_mac), usize::from(header.tp_net));
-            let packet = if header.tp_status & libc::TP_STATUS_COPY != 0 {
-                let received =
-                    rustix::net::recv(&self.socket, &mut self.burst_buffer[..], RecvFlags::TRUNC);
-                let start = VIRTIO_HEADER_BYTES + ip_offset - link_offset;
-                received
-                    .ok()
-                    .and_then(|(_, length)| self.burst_buffer.get(start..length))
-            } else {
-                let end = link_offset + header.tp_len as usize;
-
-                // A truncated packet for which the socket's queue had no room ends outside the frame.
-                frame.get(ip_offset..end)
-            };
-            self.prefetch_next_frame();
-            match packet {
-                Some(packet) => {
-                    // A checksum that is not ready is that of a local or coalesced packet.
-                    let is_verified = header.tp_status
-                        & (libc::TP_STATUS_CSUM_VALID | libc::TP_STATUS_CSUMNOTREADY)
-                        != 0;
-                    handler(headers::trim_padding(packet), is_verified);
-                    packet_count += 1;
+            let mut free_buffer = Some(&mut burst_buffer[..]);
+            let (mut frame_count, first_packet_count) = (0, packet_count);
+            handler(&mut std::iter::from_fn(|| {
+                while packet_count < BATCH_PACKETS && byte_count < BATCH_BYTES {
+                    let index = (self.next_frame + frame_count) % FRAME_COUNT;
+                    // A burst ends the batch, because the next one needs its buffer.
+                    if free_buffer.is_none() || !self.is_filled(index) {
+                        break;
+                    }
+                    let (packet, length) = self.read_frame(index, &mut free_buffer);
+                    frame_count += 1;
+                    byte_count += length;
+                    if packet.is_some() {
+                        packet_count += 1;
+                        return packet;
+                    }
                 }
-                None => self.dropped_packets += 1,
+                None
+            }));
+            self.dropped_packets += (frame_count - (packet_count - first_packet_count)) as u64;
+            for _ in 0..frame_count {
+                self.get_status(self.next_frame)
+                    .store(libc::TP_STATUS_KERNEL, Ordering::Release);
+                self.next_frame = (self.next_frame + 1) % FRAME_COUNT;
             }
-            byte_count += header.tp_len as usize;
-            self.get_status(index)
-                .store(libc::TP_STATUS_KERNEL, Ordering::Release);
         }
+        self.burst_buffer = burst_buffer;
         packet_count
+    }
+
+    /// Returns the packet of the filled frame `index`, unless it was lost, and its length. A burst
+    /// takes `burst_buffer`.
+    #[inline]
+    fn read_frame<'a>(
+        &'a self,
+        index: usize,
+        burst_buffer: &mut Option<&'a mut [u8]>,
+    ) -> (Option<ReceivedPacket<'a>>, usize) {
+        // SAFETY: The frame belongs to this process until its status is reset, and it starts
+        // with an aligned `tpacket2_hdr`.
+        let (header, frame) = unsafe {
+            let frame = self.get_frame(index);
+            (
+                frame.cast::<tpacket2_hdr>().read(),
+                std::slice::from_raw_parts(frame, FRAME_BYTES),
+            )
+        };
+        let (link_offset, ip_offset) = (usize::from(header.tp_mac), usize::from(header.tp_net));
+        let packet = if header.tp_status & libc::TP_STATUS_COPY != 0 {
+            burst_buffer.take().and_then(|buffer| {
+                let (_, length) =
+                    rustix::net::recv(&self.socket, &mut *buffer, RecvFlags::TRUNC).ok()?;
+                buffer.get(VIRTIO_HEADER_BYTES + ip_offset - link_offset..length)
+            })
+        } else {
+            self.prefetch_frames(index, link_offset + header.tp_snaplen as usize);
+            // A truncated packet for which the socket's queue had no room ends outside the frame.
+            frame.get(ip_offset..link_offset + header.tp_len as usize)
+        };
+        // A checksum that is not ready is that of a local or coalesced packet.
+        let is_verified =
+            header.tp_status & (libc::TP_STATUS_CSUM_VALID | libc::TP_STATUS_CSUMNOTREADY) != 0;
+        (
+            packet.map(|packet| (headers::trim_padding(packet), is_verified)),
+            header.tp_len as usize,
+        )
     }
 
     /// Returns the packets lost to a full ring or queue since the socket was opened.

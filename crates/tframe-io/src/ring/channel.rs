@@ -192,49 +192,83 @@ impl Consumer {
             != self.position
     }
 
-    /// Passes at most `max_packets` packets to `handler`, in place, and returns their number.
+    /// Returns at most `max_packets` packets, in place.
     #[inline]
-    pub(super) fn pop(
-        &mut self,
-        max_packets: usize,
-        handler: &mut impl FnMut(RingPacket<'_>),
-    ) -> usize {
+    fn read_entries(&mut self, max_packets: usize) -> Entries<'_> {
         let limit = self
             .channel
             .get_position(WRITE_POSITION_OFFSET)
             .load(Ordering::Acquire);
-        // A batch of bursts ends early, so that the producer gets space back.
-        let batch_end = limit.min(self.position + BUFFER_BYTES / 8);
-        let mut packet_count = 0;
-        while self.position < batch_end && packet_count < max_packets {
-            self.prefetched_position = self.prefetched_position.max(self.position);
-            let end = limit.min(self.position + 2 * PREFETCH_BYTES);
-            self.channel
-                .prefetch(&mut self.prefetched_position, end, sys::prefetch_line);
-            let entry = self.channel.get_entry(self.position);
-            // SAFETY: The producer has published the aligned entry and does not write to it before
-            // it is released. The length is limited to the entry's room.
-            let (header, bytes) = unsafe {
-                let header = entry.cast::<EntryHeader>().read();
-                let length = MAX_PACKET_BYTES.min(header.length as usize);
-                (
-                    header,
-                    std::slice::from_raw_parts(entry.add(HEADER_BYTES), length),
-                )
-            };
-            self.position += get_entry_size(bytes.len()) as u64;
-            packet_count += 1;
-            handler(RingPacket {
-                bytes,
-                segment_size: Some(header.segment_size).filter(|&size| size != 0),
-                checksum_verified: header.checksum_verified != 0,
-            });
+        Entries {
+            limit,
+            // A batch of bursts ends early, so that the producer gets space back.
+            batch_end: limit.min(self.position + BUFFER_BYTES / 8),
+            remaining_count: max_packets,
+            consumer: self,
         }
-        if packet_count != 0 {
-            self.channel
-                .get_position(READ_POSITION_OFFSET)
-                .store(self.position, Ordering::Release);
+    }
+
+    /// Passes at most `max_packets` packets to `handler`, releases them and returns their number.
+    #[inline]
+    pub(super) fn pop(
+        &mut self,
+        max_packets: usize,
+        handler: &mut impl FnMut(&mut Entries<'_>),
+    ) -> usize {
+        if !self.has_packets() {
+            return 0;
         }
+        let mut entries = self.read_entries(max_packets);
+        handler(&mut entries);
+        let packet_count = max_packets - entries.remaining_count;
+        self.channel
+            .get_position(READ_POSITION_OFFSET)
+            .store(self.position, Ordering::Release);
         packet_count
+    }
+}
+
+/// Published entries. They are released only after the borrow of the consumer has ended.
+pub(super) struct Entries<'a> {
+    consumer: &'a mut Consumer,
+    limit: u64,
+    batch_end: u64,
+    remaining_count: usize,
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = RingPacket<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<RingPacket<'a>> {
+        let Consumer {
+            channel,
+            position,
+            prefetched_position,
+        } = self.consumer;
+        if *position >= self.batch_end {
+            return None;
+        }
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        *prefetched_position = (*prefetched_position).max(*position);
+        let end = self.limit.min(*position + 2 * PREFETCH_BYTES);
+        channel.prefetch(prefetched_position, end, sys::prefetch_line);
+        let entry = channel.get_entry(*position);
+        // SAFETY: The producer has published the aligned entry and does not write to it before
+        // it is released. The length is limited to the entry's room.
+        let (header, bytes) = unsafe {
+            let header = entry.cast::<EntryHeader>().read();
+            let length = MAX_PACKET_BYTES.min(header.length as usize);
+            (
+                header,
+                std::slice::from_raw_parts(entry.add(HEADER_BYTES), length),
+            )
+        };
+        *position += get_entry_size(bytes.len()) as u64;
+        Some(RingPacket {
+            bytes,
+            segment_size: Some(header.segment_size).filter(|&size| size != 0),
+            checksum_verified: header.checksum_verified != 0,
+        })
     }
 }

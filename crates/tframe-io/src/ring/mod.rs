@@ -18,12 +18,12 @@ use std::sync::atomic::{Ordering, fence};
 use rustc_hash::FxBuildHasher;
 use tframe_proto::Packet;
 
-use self::channel::{Consumer, Producer};
+use self::channel::{Consumer, Entries, Producer};
 use self::link::LinkMemory;
 pub use self::link::RingLink;
 use crate::error::{Context, Error};
 use crate::headers::{self, get_low_bits};
-use crate::{DeviceInfo, DeviceKind};
+use crate::{DeviceInfo, DeviceKind, PacketBatch};
 
 const MTU: usize = 1500;
 const BATCH_PACKETS: usize = 64;
@@ -150,6 +150,15 @@ impl RingQueue {
         &mut self,
         max_packets: usize,
         mut handler: impl FnMut(RingPacket<'_>),
+    ) -> usize {
+        self.receive_batches(max_packets, |entries| entries.for_each(&mut handler))
+    }
+
+    #[inline]
+    fn receive_batches(
+        &mut self,
+        max_packets: usize,
+        mut handler: impl FnMut(&mut Entries<'_>),
     ) -> usize {
         if std::mem::take(&mut self.is_sleep_announced) {
             self.memory
@@ -285,9 +294,9 @@ impl RingDevice {
     }
 
     #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
-        self.queue.receive(BATCH_PACKETS, |packet| {
-            handler(packet.bytes, packet.checksum_verified)
+    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+        self.queue.receive_batches(BATCH_PACKETS, |entries| {
+            handler(&mut entries.map(|packet| (packet.bytes, packet.checksum_verified)))
         })
     }
 

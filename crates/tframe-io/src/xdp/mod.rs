@@ -15,7 +15,7 @@ use crate::filter::Selector;
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::interface::Interface;
 use crate::route::NextHop;
-use crate::sys;
+use crate::{PacketBatch, sys};
 
 const BATCH_PACKETS: u32 = 32;
 /// The kernel frees a queue shortly after the exit of the process that was bound to it.
@@ -98,21 +98,22 @@ impl XdpPath {
     }
 
     #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(&[u8], bool)) -> usize {
+    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
         if !self.is_receiver {
             return 0;
         }
         let mut packet_count = 0;
         for socket in &mut self.sockets {
-            socket.receive(2 * BATCH_PACKETS, |frame| {
-                let packet =
-                    headers::trim_padding(frame.get(ETHERNET_HEADER_BYTES..).unwrap_or_default());
-                if headers::verify_checksum(packet, self.is_virtual) {
-                    handler(packet, true);
-                    packet_count += 1;
-                } else {
-                    self.checksum_failures += 1;
-                }
+            socket.receive(2 * BATCH_PACKETS, |frames| {
+                handler(&mut frames.filter_map(|frame| {
+                    let packet = headers::trim_padding(
+                        frame.get(ETHERNET_HEADER_BYTES..).unwrap_or_default(),
+                    );
+                    let is_valid = headers::verify_checksum(packet, self.is_virtual);
+                    packet_count += usize::from(is_valid);
+                    self.checksum_failures += u64::from(!is_valid);
+                    is_valid.then_some((packet, true))
+                }))
             });
         }
         packet_count

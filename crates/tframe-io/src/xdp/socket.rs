@@ -56,10 +56,9 @@ impl<T: Copy> Ring<T> {
     }
 
     #[inline]
-    fn advance(&mut self) -> *mut T {
+    fn get_entry(&self, index: u32) -> *mut T {
         let offset =
-            self.offsets.desc as usize + (self.index & (self.length - 1)) as usize * size_of::<T>();
-        self.index = self.index.wrapping_add(1);
+            self.offsets.desc as usize + (index & (self.length - 1)) as usize * size_of::<T>();
         self.mapping.get_pointer(offset, size_of::<T>()).cast()
     }
 
@@ -67,7 +66,8 @@ impl<T: Copy> Ring<T> {
     #[inline]
     fn push(&mut self, entry: T) {
         // SAFETY: The entry is aligned, and the kernel does not read it before it is published.
-        unsafe { self.advance().write(entry) };
+        unsafe { self.get_entry(self.index).write(entry) };
+        self.index = self.index.wrapping_add(1);
     }
 
     #[inline]
@@ -89,11 +89,19 @@ impl<T: Copy> Ring<T> {
             .wrapping_sub(self.index)
     }
 
+    /// `offset` must be below `count_available`.
+    #[inline]
+    fn peek(&self, offset: u32) -> T {
+        // SAFETY: The entry is aligned and consists of integers.
+        unsafe { self.get_entry(self.index.wrapping_add(offset)).read() }
+    }
+
     /// The caller has checked `count_available`.
     #[inline]
     fn pop(&mut self) -> T {
-        // SAFETY: The entry is aligned and consists of integers.
-        unsafe { self.advance().read() }
+        let entry = self.peek(0);
+        self.index = self.index.wrapping_add(1);
+        entry
     }
 
     #[inline]
@@ -211,23 +219,31 @@ impl XdpSocket {
 
     /// Passes at most `max_frames` Ethernet frames to `handler` and returns their number.
     #[inline]
-    pub(super) fn receive(&mut self, max_frames: u32, mut handler: impl FnMut(&[u8])) -> usize {
-        let frame_count = self.received.count_available().min(max_frames);
-        for _ in 0..frame_count {
-            let descriptor = self.received.pop();
-            let length = descriptor.len as usize;
-            // SAFETY: The frame belongs to this process until it is published on the fill ring.
-            let frame = unsafe {
-                std::slice::from_raw_parts(
-                    self.frames.get_pointer(descriptor.addr as usize, length),
-                    length,
-                )
-            };
-            sys::prefetch(frame);
-            handler(frame);
-            self.fill.push(descriptor.addr);
-        }
+    pub(super) fn receive(
+        &mut self,
+        max_frames: u32,
+        handler: impl FnOnce(&mut dyn Iterator<Item = &[u8]>),
+    ) -> usize {
+        let available_count = self.received.count_available();
+        let frame_count = available_count.min(max_frames);
         if frame_count != 0 {
+            let get_frame = |offset| {
+                let descriptor = self.received.peek(offset);
+                let length = descriptor.len as usize;
+                let start = self.frames.get_pointer(descriptor.addr as usize, length);
+                // SAFETY: The frame belongs to this process until it is published on the fill ring.
+                unsafe { std::slice::from_raw_parts(start, length) }
+            };
+            sys::prefetch(get_frame(0));
+            handler(&mut (0..frame_count).map(|offset| {
+                if offset + 1 < available_count {
+                    sys::prefetch(get_frame(offset + 1));
+                }
+                get_frame(offset)
+            }));
+            for _ in 0..frame_count {
+                self.fill.push(self.received.pop().addr);
+            }
             self.received.release();
             self.fill.publish();
         }

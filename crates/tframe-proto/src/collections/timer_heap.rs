@@ -5,14 +5,23 @@ use crate::Nanos;
 const ABSENT: u32 = u32::MAX;
 const ARITY: usize = 4;
 
-/// An indexed heap. A timer only moves earlier; its owner re-arms it when it fires early.
+#[derive(Clone, Copy)]
+struct Timer {
+    /// At or after the time in the timer's heap entry.
+    deadline: Nanos,
+    heap_index: u32,
+}
+
+/// An indexed heap. A postponed timer keeps its entry until that reaches the top, so postponing
+/// costs one store.
 #[derive(Default)]
 pub struct TimerHeap {
     heap: Vec<(Nanos, u32)>,
-    indices: Vec<u32>,
+    timers: Vec<Timer>,
 }
 
 impl TimerHeap {
+    /// Returns a time before which no key expires.
     pub fn get_next_deadline(&self) -> Nanos {
         self.heap.first().map_or(Nanos::MAX, |entry| entry.0)
     }
@@ -20,10 +29,27 @@ impl TimerHeap {
     /// Makes `key` expire at `deadline` or earlier.
     #[inline]
     pub fn arm(&mut self, key: u32, deadline: Nanos) {
-        if self.indices.len() <= key as usize {
-            self.indices.resize(key as usize + 1, ABSENT);
+        let current = self
+            .timers
+            .get(key as usize)
+            .filter(|timer| timer.heap_index != ABSENT)
+            .map_or(Nanos::MAX, |timer| timer.deadline);
+        self.reschedule(key, deadline.min(current));
+    }
+
+    /// Makes `key` expire at `deadline`, also if that is later than its current one.
+    #[inline]
+    pub fn reschedule(&mut self, key: u32, deadline: Nanos) {
+        if self.timers.len() <= key as usize {
+            let absent = Timer {
+                deadline,
+                heap_index: ABSENT,
+            };
+            self.timers.resize(key as usize + 1, absent);
         }
-        let mut index = self.indices[key as usize] as usize;
+        let timer = &mut self.timers[key as usize];
+        timer.deadline = deadline;
+        let mut index = timer.heap_index as usize;
         match self.heap.get(index) {
             Some(entry) if entry.0 <= deadline => return,
             Some(_) => {}
@@ -41,28 +67,39 @@ impl TimerHeap {
 
     fn store_entry(&mut self, index: usize, entry: (Nanos, u32)) {
         self.heap[index] = entry;
-        self.indices[entry.1 as usize] = index as u32;
+        self.timers[entry.1 as usize].heap_index = index as u32;
     }
 
     #[inline]
     pub fn pop_expired(&mut self, now: Nanos) -> Option<u32> {
-        let key = self.heap.first().filter(|entry| entry.0 <= now)?.1;
-        let last = self.heap.pop()?;
-        if !self.heap.is_empty() {
-            let mut index = 0;
-            loop {
-                let children = index * ARITY + 1..self.heap.len().min(index * ARITY + 1 + ARITY);
-                let earliest = children.min_by_key(|&child| self.heap[child].0);
-                let Some(child) = earliest.filter(|&child| self.heap[child].0 < last.0) else {
-                    break;
-                };
-                self.store_entry(index, self.heap[child]);
-                index = child;
+        loop {
+            let key = self.heap.first().filter(|entry| entry.0 <= now)?.1;
+            let deadline = self.timers[key as usize].deadline;
+            if deadline > now {
+                self.replace_top((deadline, key));
+                continue;
             }
-            self.store_entry(index, last);
+            let last = self.heap.pop()?;
+            if !self.heap.is_empty() {
+                self.replace_top(last);
+            }
+            self.timers[key as usize].heap_index = ABSENT;
+            return Some(key);
         }
-        self.indices[key as usize] = ABSENT;
-        Some(key)
+    }
+
+    fn replace_top(&mut self, entry: (Nanos, u32)) {
+        let mut index = 0;
+        loop {
+            let children = index * ARITY + 1..self.heap.len().min(index * ARITY + 1 + ARITY);
+            let earliest = children.min_by_key(|&child| self.heap[child].0);
+            let Some(child) = earliest.filter(|&child| self.heap[child].0 < entry.0) else {
+                break;
+            };
+            self.store_entry(index, self.heap[child]);
+            index = child;
+        }
+        self.store_entry(index, entry);
     }
 }
 
@@ -74,10 +111,15 @@ mod tests {
 
     proptest::proptest! {
         #[test]
-        fn keys_expire_once_at_their_earliest_deadline(timers in proptest::collection::vec((0u32..40, 0u64..200), 0..99)) {
+        fn keys_expire_once_at_their_deadline(timers in proptest::collection::vec((0u32..40, 0u64..200, proptest::bool::ANY), 0..99)) {
             let mut heap = TimerHeap::default();
             let mut expected = BTreeMap::new();
-            for (key, deadline) in timers {
+            for (key, deadline, is_exact) in timers {
+                if is_exact {
+                    heap.reschedule(key, deadline);
+                    expected.insert(key, deadline);
+                    continue;
+                }
                 heap.arm(key, deadline);
                 expected.entry(key).and_modify(|earliest| *earliest = deadline.min(*earliest)).or_insert(deadline);
             }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use super::{Engine, Route};
-use crate::collections::prefetch_value;
 use crate::group::Mail;
 use crate::link::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
@@ -62,11 +61,11 @@ impl Engine {
         arrival_engine: usize,
     ) {
         let key = FlowKey::from_segment(segment);
-        let must_dispatch_again = match self.flows.get(&key) {
-            Some(&Route::Peer(index)) => {
+        let must_dispatch_again = match self.flows.get(key) {
+            Some(Route::Peer(index)) => {
                 self.handle_peer_segment(now, index, segment, arrival_engine)
             }
-            Some(&Route::Handshake(index)) => {
+            Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
             }
             None => return self.handle_unknown_segment(now, key, packet, segment, arrival_engine),
@@ -88,9 +87,6 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(index) else {
             return false;
         };
-
-        prefetch_value(peer);
-        peer.prefetch_queues();
         let Some(flow) = peer.path.as_mut().and_then(|path| path.get_flow_mut()) else {
             return false;
         };

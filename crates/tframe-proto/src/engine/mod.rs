@@ -4,6 +4,7 @@ mod balance;
 mod batch;
 mod binding;
 mod dial;
+mod flow_table;
 mod grants;
 mod handshake;
 mod input;
@@ -25,7 +26,7 @@ use rustc_hash::FxHashMap;
 use crate::collections::TimerHeap;
 use crate::context::Context;
 use crate::group::{Group, Mail};
-use crate::path::{Envelope, FlowKey};
+use crate::path::Envelope;
 use crate::{Action, Config, Counters, LEASE_NS, Nanos, PathKind, PeerStatus, Status, StreamId};
 
 /// The starting endpoint's wait exceeds the lease by 2%, which covers differences in clock rate.
@@ -52,12 +53,11 @@ pub struct Engine {
     peers: peers::PeerTable,
     peer_timers: TimerHeap,
     handshakes: handshake::HandshakeTable,
-    flows: FxHashMap<FlowKey, Route>,
+    flows: flow_table::FlowTable,
     streams: FxHashMap<StreamId, Route>,
     scheduler: transmit::Scheduler,
     grants: grants::GrantScheduler,
     balancer: balance::Balancer,
-    batch: batch::PacketBatch,
     /// RST and FIN packets of flows that have no state any more.
     final_packets: VecDeque<Envelope>,
     actions: VecDeque<Action>,
@@ -93,12 +93,11 @@ impl Engine {
             peers: peers::PeerTable::default(),
             peer_timers: TimerHeap::default(),
             handshakes: handshake::HandshakeTable::default(),
-            flows: FxHashMap::default(),
+            flows: flow_table::FlowTable::default(),
             streams: FxHashMap::default(),
             scheduler: transmit::Scheduler::default(),
             grants: grants::GrantScheduler::default(),
             balancer: balance::Balancer::default(),
-            batch: batch::PacketBatch::default(),
             final_packets: VecDeque::new(),
             actions: VecDeque::new(),
             mail_buffer: Vec::new(),

@@ -90,7 +90,7 @@ impl Engine {
             if context.counters.packets_sent > sent_packets {
                 self.balancer.add_peer_work(index, 0);
             }
-            self.peer_timers.arm(index, peer.get_deadline());
+            self.peer_timers.reschedule(index, peer.get_deadline());
             if !peer.is_sending && peer.find_long_data().is_some() {
                 peer.is_sending = true;
                 self.scheduler.senders.push(index);

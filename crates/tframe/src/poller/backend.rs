@@ -53,13 +53,15 @@ impl Backend {
 
     /// Gives a bounded batch of input to `engine` and returns the number of packets and streams.
     pub(super) fn receive(&mut self, now: Nanos, engine: &mut Engine) -> usize {
-        let handler = |packet: &[u8], is_verified| engine.queue_packet(now, packet, is_verified);
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,
-            PacketDevice::Real(device) => device.receive(handler),
-            PacketDevice::Memory(device) => device.receive(handler),
+            PacketDevice::Real(device) => {
+                device.receive_batches(|batch| engine.handle_packets(now, batch))
+            }
+            PacketDevice::Memory(device) => {
+                device.receive(|packet, is_verified| engine.handle_packet(now, packet, is_verified))
+            }
         };
-        engine.handle_queued_packets(now);
         let ready_count = self
             .streams
             .as_mut()
