@@ -174,7 +174,8 @@ impl Device {
         })
     }
 
-    /// Like [`receive`](Self::receive), for a `handler` that looks ahead. It must exhaust each batch.
+    /// Like [`receive`](Self::receive), for a `handler` that looks ahead. It must take at least
+    /// one packet of each batch. Those that it does not take are offered again.
     #[inline]
     pub fn receive_batches(&mut self, mut handler: impl FnMut(PacketBatch<'_, '_>)) -> usize {
         let packet_count = match &mut self.backend {

@@ -8,11 +8,12 @@ use crate::group::{Group, Mail};
 use crate::link::LinkMember;
 use crate::parameters::Parameters;
 use crate::path::Wire;
-use crate::peer::AmbientDelay;
+use crate::peer::{AmbientDelay, Submission};
 use crate::queues::{Queues, Ticket};
 use crate::stats::LatencyRecorder;
+use crate::wire::frame::Role;
 use crate::wire::record::AckPolicy;
-use crate::{Config, Counters, Delivery, Event, FailureReason, Nanos};
+use crate::{Config, Counters, Delivery, Event, FailureReason, Nanos, SendError, SendOptions};
 
 /// Short traffic counts as competing for this many burst times after the last short message.
 const COMPETITION_BURSTS: u64 = 5000;
@@ -174,10 +175,65 @@ impl Context {
             - crate::wire::packet::get_header_length(self.config.address.ip())
     }
 
+    /// Returns why no peer can take a message of `length` bytes, if none can.
+    #[inline(always)]
+    pub fn check_send(&self, now: Nanos, role: Role, length: usize) -> Result<(), SendError> {
+        let limit = self.config.limits.max_message_bytes;
+        if length > limit {
+            return Err(SendError::TooLarge { length, limit });
+        }
+        if self
+            .shutdown_deadline
+            .is_some_and(|deadline| now >= deadline || !matches!(role, Role::Reply { .. }))
+        {
+            return Err(SendError::Closed);
+        }
+        Ok(())
+    }
+
+    /// Charges a send to the budgets. The result has neither `session` nor `address_hash`.
+    #[inline(always)]
+    pub fn accept_send(
+        &mut self,
+        now: Nanos,
+        peer_index: u32,
+        role: Role,
+        length: usize,
+        options: SendOptions,
+    ) -> Result<Submission, SendError> {
+        let is_reply = matches!(role, Role::Reply { .. });
+        let charge = self
+            .queues
+            .reserve_send(peer_index, length, is_reply, &self.config.limits);
+        if charge.is_none() {
+            self.counters.messages_refused += 1;
+            return Err(SendError::Backpressure);
+        }
+        self.counters.messages_accepted += 1;
+        Ok(Submission {
+            ticket: Ticket {
+                tag: options.tag,
+                engine: self.index as u32,
+                charge,
+            },
+            role,
+            session: 0,
+            address_hash: 0,
+            accepted_at: now,
+            deadline: now.saturating_add(options.timeout_ns),
+        })
+    }
+
+    /// Returns whether this engine accepted the send of `ticket`.
+    #[inline(always)]
+    pub fn is_local(&self, ticket: Ticket) -> bool {
+        ticket.engine as usize == self.index
+    }
+
     /// Reports an outcome on the engine that accepted the send.
     #[inline(always)]
     pub fn report_outcome(&mut self, ticket: Ticket, event: Event) {
-        if ticket.engine as usize == self.index {
+        if self.is_local(ticket) {
             self.queues.push_outcome(event, ticket.charge);
         } else {
             self.group

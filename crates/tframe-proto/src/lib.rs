@@ -19,6 +19,7 @@ mod driver;
 mod engine;
 mod event;
 mod group;
+mod handler;
 mod link;
 mod parameters;
 mod path;
@@ -34,6 +35,7 @@ pub use event::{
     Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,
     Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
+pub use handler::{Handler, MessageView};
 pub use link::Link;
 pub use queues::is_within_share;
 pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};

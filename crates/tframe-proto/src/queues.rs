@@ -138,7 +138,8 @@ impl Queues {
     }
 
     #[inline(always)]
-    pub fn release_send(&mut self, charge: Charge) {
+    pub fn release_send(&mut self, charge: Option<Charge>) {
+        let Some(charge) = charge else { return };
         self.sent_by_peer[charge.peer_index as usize].remove_message(charge.get_length());
         self.sent.remove_message(charge.get_length());
     }
@@ -175,6 +176,7 @@ impl Queues {
         std::mem::forget(std::mem::replace(entry, event));
     }
 
+    #[inline(always)]
     pub fn has_events(&self) -> bool {
         !self.outcomes.is_empty() || (!self.is_delivery_paused && !self.inbound.is_empty())
     }
@@ -200,9 +202,7 @@ impl Queues {
         match charge {
             Some(charge) => {
                 std::mem::forget(self.outcomes.pop_front());
-                if let Some(charge) = charge {
-                    self.release_send(charge);
-                }
+                self.release_send(charge);
             }
             None => {
                 std::mem::forget(self.inbound.pop_front());

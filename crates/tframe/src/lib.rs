@@ -51,7 +51,7 @@ pub use monitor::{EndpointInfo, Monitor};
 pub use poller::Poller;
 pub use status::{EndpointStatus, EngineStatus, Histogram, PeerStatus, SlowMessage};
 pub use tframe_proto::{
-    CongestionControl, Counters, Delivery, Destination, Event, FailureReason, LEASE_NS, Limits,
-    Message, MessageId, MessageKind, Nanos, PathKind, Payload, PeerEvent, PeerId, PeerIdentity,
-    SHORT_MESSAGE_BYTES, SendError, SendOptions, Tuning,
+    CongestionControl, Counters, Delivery, Destination, Event, FailureReason, Handler, LEASE_NS,
+    Limits, Message, MessageId, MessageKind, MessageView, Nanos, PathKind, Payload, PeerEvent,
+    PeerId, PeerIdentity, SHORT_MESSAGE_BYTES, SendError, SendOptions, Tuning,
 };

@@ -41,19 +41,17 @@ impl Backlog {
     pub(super) fn pop(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
         let remaining_bytes = self.byte_count.saturating_sub(BATCH_BYTES);
         let mut packet_count = 0;
-        while packet_count < BATCH_PACKETS
-            && self.byte_count > remaining_bytes
-            && let Some((packet, _)) = self.packets.get(packet_count)
-        {
-            self.byte_count -= packet.len() + OVERHEAD_BYTES;
-            packet_count += 1;
-        }
-        handler(&mut (0..packet_count).map(|index| {
-            if let Some((later_packet, _)) = self.packets.get(index + PREFETCH_DISTANCE) {
+        handler(&mut std::iter::from_fn(|| {
+            if packet_count == BATCH_PACKETS || self.byte_count <= remaining_bytes {
+                return None;
+            }
+            if let Some((later_packet, _)) = self.packets.get(packet_count + PREFETCH_DISTANCE) {
                 sys::prefetch(&later_packet[..later_packet.len().min(PREFETCH_BYTES)]);
             }
-            let (packet, checksum_verified) = &self.packets[index];
-            (&packet[..], *checksum_verified)
+            let (packet, checksum_verified) = self.packets.get(packet_count)?;
+            self.byte_count -= packet.len() + OVERHEAD_BYTES;
+            packet_count += 1;
+            Some((&packet[..], *checksum_verified))
         }));
         self.packets.drain(..packet_count);
         packet_count

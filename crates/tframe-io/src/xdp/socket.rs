@@ -225,8 +225,8 @@ impl XdpSocket {
         handler: impl FnOnce(&mut dyn Iterator<Item = &[u8]>),
     ) -> usize {
         let available_count = self.received.count_available();
-        let frame_count = available_count.min(max_frames);
-        if frame_count != 0 {
+        let mut frame_count = 0;
+        if available_count != 0 {
             let get_frame = |offset| {
                 let descriptor = self.received.peek(offset);
                 let length = descriptor.len as usize;
@@ -235,7 +235,8 @@ impl XdpSocket {
                 unsafe { std::slice::from_raw_parts(start, length) }
             };
             sys::prefetch(get_frame(0));
-            handler(&mut (0..frame_count).map(|offset| {
+            handler(&mut (0..available_count.min(max_frames)).map(|offset| {
+                frame_count += 1;
                 if offset + 1 < available_count {
                     sys::prefetch(get_frame(offset + 1));
                 }

@@ -99,7 +99,7 @@ impl CallLoop {
         self.slots.len().min(self.plan.max_outstanding)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn is_measuring(&self, now: Nanos) -> bool {
         self.plan
             .interval
@@ -112,7 +112,7 @@ impl CallLoop {
     }
 
     /// Returns the next request, if one is due.
-    #[inline]
+    #[inline(always)]
     pub(super) fn start_call(&mut self, now: Nanos) -> Option<Request> {
         if self
             .plan
@@ -147,7 +147,7 @@ impl CallLoop {
     }
 
     /// Checks the outcome of a call. Any failure or wrong reply ends the trial.
-    #[inline]
+    #[inline(always)]
     pub(super) fn finish_call(
         &mut self,
         now: Nanos,

@@ -6,16 +6,20 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use tframe::{Call, Endpoint, Nanos, SendError, read_clock};
+use anyhow::{Result, anyhow, bail};
+use tframe::{Call, Endpoint, Handler, MessageView, Nanos, SendError, read_clock};
 
 use super::call_loop::{CallLoop, Request};
+use crate::transport::framed::FramedTransport;
 use crate::transport::{Event, MessageKind, Transport};
 
 /// Calls started between two polls, beyond those that replace completed ones.
 const CALL_BATCH: usize = 32;
+/// Calls between two flushes, so that a single peer works in parallel with the host.
+const FLUSH_INTERVAL: usize = 256;
 /// A poll without events that is shorter than this did no work.
 const IDLE_POLL_NS: Nanos = 1500;
+const UNEXPECTED_EVENT: &str = "the host received an event other than the outcome of a call";
 
 pub(super) trait Caller: Send {
     /// Makes calls until `calls` is finished.
@@ -55,14 +59,20 @@ pub(super) struct PollCaller<T: ?Sized> {
     pub shares_cpus: bool,
 }
 
-impl<T: Transport + ?Sized> Caller for PollCaller<T> {
-    fn run_calls(&mut self, mut calls: CallLoop) -> Result<CallLoop> {
-        let mut events = Vec::new();
+impl<T: Transport + ?Sized> PollCaller<T> {
+    /// Alternates between new calls and `poll_outcomes`, which returns the time of its outcomes.
+    #[inline(always)]
+    fn run_loop(
+        &mut self,
+        mut calls: CallLoop,
+        mut poll_outcomes: impl FnMut(&mut T, &mut CallLoop) -> Result<Nanos>,
+    ) -> Result<CallLoop> {
         let mut previous_time = read_clock();
         while !calls.is_finished() {
-            self.transport.poll(&mut events)?;
-            let now = read_clock();
-            if events.is_empty() {
+            let previous_count = calls.totals.call_count;
+            let now = poll_outcomes(&mut self.transport, &mut calls)?;
+            let outcome_count = (calls.totals.call_count - previous_count) as usize;
+            if outcome_count == 0 {
                 if now - previous_time < IDLE_POLL_NS && calls.is_measuring(now) {
                     calls.totals.idle_ns += now - previous_time;
                 }
@@ -71,7 +81,32 @@ impl<T: Transport + ?Sized> Caller for PollCaller<T> {
                 }
             }
             previous_time = now;
-            let call_limit = events.len() + CALL_BATCH;
+            for call_count in 1..=outcome_count + CALL_BATCH {
+                let Some(request) = calls.start_call(now) else {
+                    break;
+                };
+                let result =
+                    self.transport
+                        .call(request.peer, (&request.payload).into(), request.tag);
+                if check_acceptance(&mut calls, &request, result)?.is_none() {
+                    break;
+                }
+                if call_count % FLUSH_INTERVAL == 0 {
+                    self.transport.flush()?;
+                }
+            }
+            self.transport.flush()?;
+        }
+        Ok(calls)
+    }
+}
+
+impl<T: Transport + ?Sized> Caller for PollCaller<T> {
+    fn run_calls(&mut self, calls: CallLoop) -> Result<CallLoop> {
+        let mut events = Vec::new();
+        self.run_loop(calls, |transport, calls| {
+            transport.poll(&mut events)?;
+            let now = read_clock();
             for event in events.drain(..) {
                 match event {
                     Event::Message {
@@ -82,23 +117,11 @@ impl<T: Transport + ?Sized> Caller for PollCaller<T> {
                     Event::Failed { tag, reason, .. } => {
                         calls.finish_call(now, tag, Err(reason))?
                     }
-                    _ => bail!("the host received an event other than the outcome of a call"),
+                    _ => bail!(UNEXPECTED_EVENT),
                 }
             }
-            for _ in 0..call_limit {
-                let Some(request) = calls.start_call(now) else {
-                    break;
-                };
-                let result =
-                    self.transport
-                        .call(request.peer, (&request.payload).into(), request.tag);
-                if check_acceptance(&mut calls, &request, result)?.is_none() {
-                    break;
-                }
-            }
-            self.transport.flush()?;
-        }
-        Ok(calls)
+            Ok(now)
+        })
     }
 
     fn run_idle(&mut self, duration: Duration) -> Result<()> {
@@ -109,6 +132,67 @@ impl<T: Transport + ?Sized> Caller for PollCaller<T> {
 
     fn get_owner(&mut self, peer: SocketAddr) -> Option<usize> {
         self.transport.get_owner(peer)
+    }
+}
+
+/// Checks each reply in place, through [`tframe::Poller::poll_with`].
+pub(super) struct HandlerCaller(pub PollCaller<FramedTransport>);
+
+struct OutcomeHandler<'a> {
+    calls: &'a mut CallLoop,
+    /// The time of the poll's first outcome.
+    now: Option<Nanos>,
+    result: Result<()>,
+}
+
+impl OutcomeHandler<'_> {
+    #[inline(always)]
+    fn finish_call(&mut self, tag: u64, outcome: Result<&[u8], tframe::FailureReason>) {
+        let now = *self.now.get_or_insert_with(read_clock);
+        if let Err(error) = self.calls.finish_call(now, tag, outcome) {
+            self.result = Err(error);
+        }
+    }
+}
+
+impl Handler for OutcomeHandler<'_> {
+    #[inline(always)]
+    fn handle_message(&mut self, message: MessageView<'_>) {
+        match message.kind {
+            tframe::MessageKind::Reply { tag } => self.finish_call(tag, Ok(message.data)),
+            _ => self.result = Err(anyhow!(UNEXPECTED_EVENT)),
+        }
+    }
+
+    fn handle_event(&mut self, event: tframe::Event) {
+        match event {
+            tframe::Event::Failed { tag, reason, .. } => self.finish_call(tag, Err(reason)),
+            tframe::Event::Peer { .. } => {}
+            _ => self.result = Err(anyhow!(UNEXPECTED_EVENT)),
+        }
+    }
+}
+
+impl Caller for HandlerCaller {
+    fn run_calls(&mut self, calls: CallLoop) -> Result<CallLoop> {
+        self.0.run_loop(calls, |transport, calls| {
+            let mut handler = OutcomeHandler {
+                calls,
+                now: None,
+                result: Ok(()),
+            };
+            transport.poller.poll_with(&mut handler);
+            handler.result?;
+            Ok(handler.now.unwrap_or_else(read_clock))
+        })
+    }
+
+    fn run_idle(&mut self, duration: Duration) -> Result<()> {
+        self.0.run_idle(duration)
+    }
+
+    fn get_owner(&mut self, peer: SocketAddr) -> Option<usize> {
+        self.0.get_owner(peer)
     }
 }
 

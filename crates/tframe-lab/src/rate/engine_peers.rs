@@ -8,7 +8,10 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use tframe_io::{Device, get_time};
-use tframe_proto::{Config, Engine, Event, LEASE_NS, Nanos, Output, Packet, SendOptions, StreamId};
+use tframe_proto::{
+    Config, Engine, Event, Handler, LEASE_NS, MessageView, Nanos, Output, Packet, SendError,
+    SendOptions, StreamId,
+};
 
 use super::peers::PeerGroup;
 use super::trial::{CALL_TIMEOUT, Trial};
@@ -18,9 +21,9 @@ const TIMER_SCAN_NS: Nanos = 200_000;
 /// While batches are this large, timers wait, so that retransmissions do not displace the input.
 const BACKLOG_PACKETS: usize = 32;
 const BACKLOG_DELAY_NS: Nanos = 20_000_000;
-/// Replies between two transmissions. Otherwise one peer answers a whole window of requests before
-/// it sends, and it and the host alternate instead of running in parallel.
-const TRANSMIT_INTERVAL: u64 = 256;
+/// Requests after which a receive batch ends. Otherwise one peer answers a whole window of requests
+/// before it sends, and it and the host alternate instead of running in parallel.
+const TRANSMIT_INTERVAL: u64 = 192;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
 
@@ -40,6 +43,31 @@ impl Output for DeviceOutput {
     fn write_stream(&mut self, _: StreamId, _: &[u8]) -> usize {
         0
     }
+}
+
+/// Answers each request with its own bytes.
+#[derive(Default)]
+struct Echo {
+    request_count: u64,
+    error: Option<SendError>,
+}
+
+impl Handler for Echo {
+    #[inline(always)]
+    fn handle_message(&mut self, mut request: MessageView<'_>) {
+        let options = SendOptions {
+            tag: 0,
+            timeout_ns: CALL_TIMEOUT.as_nanos() as Nanos,
+        };
+        self.request_count += 1;
+        if let Err(error) = request.reply(request.get_payload(), options) {
+            self.error = Some(error);
+        }
+    }
+
+    // The host reports a failed reply as a failed call.
+    #[inline(always)]
+    fn handle_event(&mut self, _: Event) {}
 }
 
 struct Peer {
@@ -77,24 +105,31 @@ impl EnginePeers {
     }
 
     /// Returns the number of packets.
-    fn receive_packets(&mut self, now: Nanos) -> usize {
-        self.output.0.receive(|packet, is_verified| {
-            // The peer index is the low half of the IPv4 destination address.
-            let Some(&[high, low]) = packet.get(18..20) else {
-                return;
-            };
-            let index = usize::from(u16::from_be_bytes([high, low]));
-            let Some(entry) = self.peers.get_mut(index) else {
-                return;
-            };
-            let peer = entry.get_or_insert_with(|| {
-                self.deadline_indexes[index] = self.deadlines.len();
-                self.deadlines.push((index, Nanos::MAX));
-                create_peer(index, self.addresses[index], now)
-            });
-            peer.engine.handle_packet(now, packet, is_verified);
-            if !std::mem::replace(&mut peer.is_active, true) {
-                self.active.push(index);
+    fn receive_packets(&mut self, now: Nanos, echo: &mut Echo) -> usize {
+        self.output.0.receive_batches(|batch| {
+            for (packet, is_verified) in batch {
+                // The peer index is the low half of the IPv4 destination address.
+                let Some(&[high, low]) = packet.get(18..20) else {
+                    continue;
+                };
+                let index = usize::from(u16::from_be_bytes([high, low]));
+                let Some(entry) = self.peers.get_mut(index) else {
+                    continue;
+                };
+                let peer = entry.get_or_insert_with(|| {
+                    self.deadline_indexes[index] = self.deadlines.len();
+                    self.deadlines.push((index, Nanos::MAX));
+                    create_peer(index, self.addresses[index], now)
+                });
+                let packets = std::iter::once((packet, is_verified));
+                peer.engine
+                    .handle_packets(now, packets, Some(&mut *echo), get_time);
+                if !std::mem::replace(&mut peer.is_active, true) {
+                    self.active.push(index);
+                }
+                if echo.request_count >= TRANSMIT_INTERVAL {
+                    break;
+                }
             }
         })
     }
@@ -136,32 +171,17 @@ fn create_peer(index: usize, address: SocketAddr, now: Nanos) -> Peer {
 impl PeerGroup for EnginePeers {
     fn serve_requests(&mut self) -> Result<u64> {
         let now = get_time();
-        let is_backlogged = self.receive_packets(now) >= BACKLOG_PACKETS;
+        let mut echo = Echo::default();
+        let is_backlogged = self.receive_packets(now, &mut echo) >= BACKLOG_PACKETS;
         if now >= self.next_scan_time + if is_backlogged { BACKLOG_DELAY_NS } else { 0 } {
             self.activate_due_engines(now);
         }
-        let options = SendOptions {
-            tag: 0,
-            timeout_ns: CALL_TIMEOUT.as_nanos() as Nanos,
-        };
-        let mut request_count = 0;
-        let mut result = Ok(());
         self.active.retain(|&index| {
             let Some(Peer { engine, is_active }) = &mut self.peers[index] else {
                 return false;
             };
             engine.handle_timers(now);
-            while let Some(event) = engine.poll_event(now) {
-                if let Event::Message(request) = event {
-                    result =
-                        result.and(engine.reply(now, request.id, (&request.data).into(), options));
-                    request_count += 1;
-                    if request_count % TRANSMIT_INTERVAL == 0 {
-                        engine.transmit(now, &mut self.output);
-                        self.output.0.flush();
-                    }
-                }
-            }
+            while engine.dispatch_event(now, &mut echo) {}
             engine.transmit(now, &mut self.output);
             // These peers have no kernel sockets, so a session that falls back fails the trial.
             while engine.poll_action().is_some() {}
@@ -171,7 +191,7 @@ impl PeerGroup for EnginePeers {
             *is_active
         });
         self.output.0.flush();
-        result?;
-        Ok(request_count)
+        echo.error
+            .map_or(Ok(echo.request_count), |error| Err(error.into()))
     }
 }

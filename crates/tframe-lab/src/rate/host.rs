@@ -14,7 +14,7 @@ use tframe_io::lab::{self, Namespace};
 use tframe_io::ring::RingLink;
 
 use super::call_loop::{CallLoop, Plan, Totals};
-use super::callers::{BlockingCaller, Caller, PollCaller, TokioCaller};
+use super::callers::{BlockingCaller, Caller, HandlerCaller, PollCaller, TokioCaller};
 use super::report::IdleCost;
 use super::trial::{
     GATEWAY, HOST_ADDRESS, PEER_PREFIX_LENGTH, PEER_SUBNET, Role, Trial, run_pinned,
@@ -163,15 +163,19 @@ impl<'a> Host<'a> {
         }
         let pollers = bind_pollers(&config)?;
         let monitor = Some(pollers[0].get_monitor());
-        let callers = if trial.options.interface == Interface::Poll {
+        let callers = if trial.options.interface.is_polled() {
             // The concrete type lets the compiler inline the poll API, as it would in an application.
             let wrap = |poller| {
                 let mut transport = Box::new(FramedTransport::new(poller, config.timeout));
                 transport.reports_source = false;
-                Box::new(PollCaller {
+                let caller = PollCaller {
                     transport,
                     shares_cpus,
-                }) as _
+                };
+                match trial.options.interface {
+                    Interface::Poll => Box::new(HandlerCaller(caller)) as _,
+                    _ => Box::new(caller) as _,
+                }
             };
             pollers.into_iter().map(wrap).collect()
         } else {

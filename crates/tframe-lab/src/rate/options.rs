@@ -28,12 +28,21 @@ pub enum Device {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Interface {
-    /// The application runs the engine
+    /// The application runs the engine, and borrows each message in a handler
     Poll,
+    /// The application runs the engine, and dequeues events that own their messages
+    PollOwned,
     /// One blocking application thread beside each engine thread
     Blocking,
     /// One tokio thread beside each engine thread, with one task per outstanding call
     Tokio,
+}
+
+impl Interface {
+    /// Returns whether the application's thread runs the engine.
+    pub(super) fn is_polled(self) -> bool {
+        matches!(self, Self::Poll | Self::PollOwned)
+    }
 }
 
 /// What a trial measures: a transport, or the device without a protocol.

@@ -75,7 +75,7 @@ impl Measurement {
         let core_seconds = seconds * trial.host_cpus.len() as f64;
         let message_count = 2.0 * totals.measured_calls as f64;
         let get_quantile = |quantile| totals.round_trips.get_scaled_quantile(quantile, 0);
-        let is_polled = options.interface == Interface::Poll && trial.subject != Subject::Raw;
+        let is_polled = options.interface.is_polled() && trial.subject != Subject::Raw;
         Self {
             transport: trial.subject,
             device: device.into(),
@@ -107,6 +107,7 @@ impl Measurement {
         match self.interface {
             Interface::Poll if path == "socket" => self.transport.to_string(),
             Interface::Poll => format!("{} {path}", self.transport),
+            Interface::PollOwned => format!("{} {path} poll-owned", self.transport),
             Interface::Blocking => format!("{} {path} blocking", self.transport),
             Interface::Tokio => format!("{} {path} tokio", self.transport),
         }

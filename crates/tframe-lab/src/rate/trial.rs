@@ -45,7 +45,7 @@ impl Trial {
     pub(super) fn new(options: &RateOptions, subject: Subject) -> Result<Self> {
         let cpus = tframe_io::list_allowed_cpus()?;
         let cores = options.cores as usize;
-        let host_threads = if options.interface == Interface::Poll {
+        let host_threads = if options.interface.is_polled() {
             cores
         } else {
             2 * cores

@@ -39,7 +39,14 @@ impl<T> NumberTable<T> {
     #[inline(always)]
     pub fn push(&mut self, number: u64, value: T) {
         // `push_back` is not inlined; see `Queues::push_outcome`.
-        *self.entries.push_back_mut(const { (0, None) }) = (number, Some(value));
+        if self.entries.capacity() == 0 {
+            // Most peers never have a second message outstanding.
+            self.entries.reserve_exact(1);
+        }
+        let entry = self.entries.push_back_mut(const { (0, None) });
+        entry.0 = number;
+        // An assignment would check for a value to drop, and keep `value` on the stack meanwhile.
+        std::mem::forget(entry.1.replace(value));
         self.live_count += 1;
     }
 

@@ -6,6 +6,7 @@
 
 use super::{Engine, Route};
 use crate::collections::prefetch_value;
+use crate::handler::{Handler, Recipient};
 use crate::path::{FlowKey, Path};
 use crate::wire::packet::Segment;
 use crate::{Nanos, ReceivedPacket};
@@ -17,11 +18,24 @@ const NO_PEER: u32 = u32::MAX;
 impl Engine {
     /// Like [`handle_packet`](Self::handle_packet) for each of `packets`, and faster with many
     /// busy peers.
+    ///
+    /// A `handler` gets short messages and receipts at once, while no event is queued. Follow with
+    /// [`dispatch_event`](Self::dispatch_event) for the rest. Their leases are compared with the
+    /// time from `read_clock`, which is read once for several packets and only with a `handler`.
+    #[inline]
     pub fn handle_packets<'a>(
         &mut self,
         now: Nanos,
         packets: impl Iterator<Item = ReceivedPacket<'a>>,
+        handler: Option<impl Handler>,
+        mut read_clock: impl FnMut() -> Nanos,
     ) {
+        let mut recipient = Recipient {
+            handler,
+            dequeued_at: Nanos::MAX,
+        };
+        // Packets that had arrived before `dequeued_at`.
+        let mut timed_count = 0;
         let mut packets = packets.fuse();
         let mut pipeline: [ReceivedPacket<'a>; PIPELINE_LENGTH] = Default::default();
         let mut peer_indices = [NO_PEER; 2];
@@ -38,7 +52,10 @@ impl Engine {
                 return;
             }
             let (packet, checksum_verified) = pipeline[index % PIPELINE_LENGTH];
-            self.handle_packet(now, packet, checksum_verified);
+            if recipient.handler.is_some() && index == timed_count {
+                (recipient.dequeued_at, timed_count) = (read_clock(), read_count);
+            }
+            self.receive_packet(now, packet, checksum_verified, &mut recipient);
         }
     }
 

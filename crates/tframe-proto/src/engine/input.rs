@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::{Engine, Route};
 use crate::group::Mail;
+use crate::handler::{Handler, Recipient};
 use crate::link::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
 use crate::wire::packet::{self, ACK, PSH, ParseError, RST, SYN, Segment};
@@ -17,6 +18,22 @@ impl Engine {
     /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
     /// `checksum_verified` is set.
     pub fn handle_packet(&mut self, now: Nanos, packet: &[u8], checksum_verified: bool) {
+        self.receive_packet(
+            now,
+            packet,
+            checksum_verified,
+            &mut Recipient::without_handler(),
+        );
+    }
+
+    #[inline(always)]
+    pub(super) fn receive_packet(
+        &mut self,
+        now: Nanos,
+        packet: &[u8],
+        checksum_verified: bool,
+        recipient: &mut Recipient<impl Handler>,
+    ) {
         let context = &mut self.context;
         context.counters.packets_received += 1;
         match Segment::parse(packet, checksum_verified) {
@@ -36,7 +53,7 @@ impl Engine {
                 context.counters.bytes_received += length as u64;
                 context.link.unpublished_received_bytes +=
                     (length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES)) as u64;
-                self.dispatch_segment(now, packet, &segment, self.context.index);
+                self.dispatch_segment(now, packet, &segment, self.context.index, recipient);
             }
         }
     }
@@ -48,7 +65,13 @@ impl Engine {
         arrival_engine: usize,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
-            self.dispatch_segment(now, packet, &segment, arrival_engine);
+            self.dispatch_segment(
+                now,
+                packet,
+                &segment,
+                arrival_engine,
+                &mut Recipient::without_handler(),
+            );
         }
     }
 
@@ -59,11 +82,12 @@ impl Engine {
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
+        recipient: &mut Recipient<impl Handler>,
     ) {
         let key = FlowKey::from_segment(segment);
         let must_dispatch_again = match self.flows.get(key) {
             Some(Route::Peer(index)) => {
-                self.handle_peer_segment(now, index, segment, arrival_engine)
+                self.handle_peer_segment(now, index, segment, arrival_engine, recipient)
             }
             Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
@@ -83,6 +107,7 @@ impl Engine {
         index: u32,
         segment: &Segment<'_>,
         arrival_engine: usize,
+        recipient: &mut Recipient<impl Handler>,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(index) else {
             return false;
@@ -103,7 +128,7 @@ impl Engine {
         }
         flow.arrival_engine = arrival_engine;
         self.balancer.add_peer_work(index, segment.payload.len());
-        if let Err(loss) = peer.handle_segment(now, segment, &mut self.context) {
+        if let Err(loss) = peer.handle_segment(now, segment, &mut self.context, recipient) {
             self.handle_path_loss(now, index, loss);
         }
         false
@@ -248,7 +273,12 @@ impl Engine {
                         bytes: records,
                     };
                     peer.mark_ready(&mut self.context);
-                    if let Err(loss) = peer.handle_records(now, cursor, &mut self.context) {
+                    if let Err(loss) = peer.handle_records(
+                        now,
+                        cursor,
+                        &mut self.context,
+                        &mut Recipient::without_handler(),
+                    ) {
                         self.handle_path_loss(now, index, loss);
                     }
                     return;

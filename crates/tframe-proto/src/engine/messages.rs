@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::Engine;
 use crate::group::{Command, Target};
+use crate::handler::{Handler, MessageView, Source};
 use crate::peer::{HeldMessage, Submission, hash_address};
 use crate::queues::{Charge, Ticket};
 use crate::wire::frame::Role;
@@ -94,17 +95,7 @@ impl Engine {
         options: SendOptions,
     ) -> Result<(), SendError> {
         let length = payload.as_slice().len();
-        let limit = self.context.config.limits.max_message_bytes;
-        if length > limit {
-            return Err(SendError::TooLarge { length, limit });
-        }
-        if self
-            .context
-            .shutdown_deadline
-            .is_some_and(|deadline| now >= deadline || !matches!(role, Role::Reply { .. }))
-        {
-            return Err(SendError::Closed);
-        }
+        self.context.check_send(now, role, length)?;
         // A separate arm keeps an IPv4 address in registers. A `SocketAddr` is copied in unaligned
         // parts, which defeats store forwarding.
         let (id, address_hash) = match destination {
@@ -132,27 +123,10 @@ impl Engine {
                     .ok_or(SendError::Unreachable)?,
             ),
         }
-        let Some(charge) = context.queues.reserve_send(
-            id.index,
-            length,
-            matches!(role, Role::Reply { .. }),
-            &context.config.limits,
-        ) else {
-            context.counters.messages_refused += 1;
-            return Err(SendError::Backpressure);
-        };
-        context.counters.messages_accepted += 1;
         let submission = Submission {
-            ticket: Ticket {
-                tag: options.tag,
-                engine: context.index as u32,
-                charge: Some(charge),
-            },
-            role,
             session,
             address_hash,
-            accepted_at: now,
-            deadline: now.saturating_add(options.timeout_ns),
+            ..context.accept_send(now, id.index, role, length, options)?
         };
         match peer {
             Some(peer) => peer.submit(now, submission, payload, context),
@@ -198,6 +172,29 @@ impl Engine {
         event
     }
 
+    /// Returns whether an event is queued.
+    #[inline]
+    pub fn has_events(&self) -> bool {
+        self.context.queues.has_events()
+    }
+
+    /// Passes the result of [`poll_event`](Self::poll_event) to `handler`, and returns whether there
+    /// was one.
+    #[inline]
+    pub fn dispatch_event(&mut self, now: Nanos, handler: &mut impl Handler) -> bool {
+        match self.poll_event(now) {
+            None => return false,
+            Some(Event::Message(message)) => handler.handle_message(MessageView {
+                id: message.id,
+                kind: message.kind,
+                data: &message.data,
+                source: Source::Queue(self, &message, now),
+            }),
+            Some(event) => handler.handle_event(event),
+        }
+        true
+    }
+
     /// Appends the results of at most `limit` calls of [`poll_event`](Self::poll_event) to `events`.
     pub fn poll_events(&mut self, now: Nanos, events: &mut Vec<Event>, limit: usize) {
         for _ in 0..limit {
@@ -223,9 +220,7 @@ impl Engine {
                 (event, charge) => {
                     self.context.counters.messages_delivered +=
                         u64::from(matches!(event, Event::Message(_)));
-                    if let Some(charge) = charge {
-                        self.context.queues.release_send(charge);
-                    }
+                    self.context.queues.release_send(charge);
                     return Some(event);
                 }
             }

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::Peer;
 use crate::collections::{RangeSet, StoredRecord};
 use crate::context::Context;
+use crate::handler::{Handler, MessageView, Recipient, Source};
 use crate::path::Path;
 use crate::queues::Ticket;
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, Refusal, Role};
@@ -45,6 +46,15 @@ impl HeldMessage {
             context.report_failure(ticket, reason, Delivery::Yes);
         }
     }
+}
+
+/// An accepted message, apart from its bytes.
+#[derive(Clone, Copy)]
+struct Arrival {
+    id: MessageId,
+    kind: MessageKind,
+    /// For a reply, its call's ticket.
+    ticket: Option<Ticket>,
 }
 
 pub struct Inbox {
@@ -173,21 +183,42 @@ impl Peer {
         role: Role,
         data: &[u8],
         context: &mut Context,
+        recipient: &mut Recipient<impl Handler>,
     ) {
         context.short_message_at = Some(now);
         if !self.is_acceptable(number, data.len() as u64, context) {
             return;
         }
         // Replies are bounded by the calls that this endpoint has made.
-        if matches!(role, Role::Reply { .. })
-            || context
+        if !matches!(role, Role::Reply { .. })
+            && !context
                 .queues
                 .can_receive(data.len(), 0, &context.config.limits)
         {
-            let data = context.arena.copy_bytes(data);
-            self.accept_message(now, now, number, role, data, context);
-        } else {
             context.counters.dropped_queue_full += 1;
+            return;
+        }
+        let Some(arrival) = self.record_arrival(now, now, number, role, context) else {
+            return;
+        };
+        if recipient.dequeued_at < self.lease.valid_until
+            && let Some(handler) = recipient.get_handler(context)
+            && arrival.ticket.is_none_or(|ticket| context.is_local(ticket))
+        {
+            context
+                .queues
+                .release_send(arrival.ticket.and_then(|ticket| ticket.charge));
+            context.counters.messages_delivered += 1;
+            self.confirm_message(now, arrival.id, context);
+            handler.handle_message(MessageView {
+                id: arrival.id,
+                kind: arrival.kind,
+                data,
+                source: Source::Packet(self, context, now),
+            });
+        } else {
+            let data = context.arena.copy_bytes(data);
+            self.queue_message(now, arrival, data, context);
         }
     }
 
@@ -227,6 +258,21 @@ impl Peer {
         data: Bytes,
         context: &mut Context,
     ) {
+        if let Some(arrival) = self.record_arrival(now, announced_at, number, role, context) {
+            self.queue_message(now, arrival, data, context);
+        }
+    }
+
+    /// Records a message as accepted, and returns it if it is for the application.
+    #[inline(always)]
+    fn record_arrival(
+        &mut self,
+        now: Nanos,
+        announced_at: Nanos,
+        number: u64,
+        role: Role,
+        context: &mut Context,
+    ) -> Option<Arrival> {
         self.inbox.accepted.insert(number..number + 1);
         self.inbox.message_count += 1;
         let mut call = None;
@@ -241,7 +287,8 @@ impl Peer {
             Role::Reply { request } => {
                 call = self.take_call(now, request, context);
                 let Some(call) = &call else {
-                    return self.refuse_message(number, Refusal::CallEnded, context);
+                    self.refuse_message(number, Refusal::CallEnded, context);
+                    return None;
                 };
                 self.inbox.unconfirmed_replies += 1;
                 (
@@ -252,27 +299,35 @@ impl Peer {
                 )
             }
             Role::Probe => {
-                return self.confirm_message(
-                    now,
-                    self.build_message_id(number, AckPolicy::Immediate),
-                    context,
-                );
+                let id = self.build_message_id(number, AckPolicy::Immediate);
+                self.confirm_message(now, id, context);
+                return None;
             }
         };
-        let Some(from) = self.identity.clone() else {
-            return;
-        };
-        let message = Message {
+        Some(Arrival {
             id: MessageId {
                 call_deadline: call.map_or(Nanos::MAX, |call| call.deadline),
                 ..self.build_message_id(number, receipt_policy)
             },
+            kind,
+            ticket: call.map(|call| call.ticket),
+        })
+    }
+
+    #[inline(always)]
+    fn queue_message(&mut self, now: Nanos, arrival: Arrival, data: Bytes, context: &mut Context) {
+        let Some(from) = self.identity.clone() else {
+            return;
+        };
+        let Arrival { id, kind, ticket } = arrival;
+        let message = Message {
+            id,
             from,
             kind,
             data,
             valid_until: 0,
         };
-        let held = HeldMessage::new(now, message, call.map(|call| call.ticket));
+        let held = HeldMessage::new(now, message, ticket);
         self.offer_message(now, held, context);
     }
 

@@ -22,6 +22,7 @@ pub use session::{Binding, Verdict};
 
 use crate::collections::{RecordId, prefetch_bytes};
 use crate::context::Context;
+use crate::handler::{Handler, Recipient};
 use crate::path::{Class, Cursor, Path, PathLoss};
 use crate::wire::frame::{Frame, Reader};
 use crate::wire::packet::Segment;
@@ -113,6 +114,7 @@ impl Peer {
         now: Nanos,
         segment: &Segment<'_>,
         context: &mut Context,
+        recipient: &mut Recipient<impl Handler>,
     ) -> Result<(), PathLoss> {
         self.mark_ready(context);
         let Some(path) = &mut self.path else {
@@ -132,7 +134,7 @@ impl Peer {
         if self.is_tag_bound(segment.header.window) && !cursor.bytes.is_empty() {
             return self.handle_tagged(now, segment.header.window, &cursor, context);
         }
-        self.handle_records(now, cursor, context)
+        self.handle_records(now, cursor, context, recipient)
     }
 
     #[inline]
@@ -141,11 +143,12 @@ impl Peer {
         now: Nanos,
         mut cursor: Cursor<'_>,
         context: &mut Context,
+        recipient: &mut Recipient<impl Handler>,
     ) -> Result<(), PathLoss> {
         while let Some(path) = &mut self.path
             && let Some(reader) = path.read_record(now, &mut cursor, context)?
         {
-            self.handle_frames(now, reader, cursor.position, context)?;
+            self.handle_frames(now, reader, cursor.position, context, recipient)?;
         }
         Ok(())
     }
@@ -158,12 +161,13 @@ impl Peer {
         mut reader: Reader<'_>,
         position: u64,
         context: &mut Context,
+        recipient: &mut Recipient<impl Handler>,
     ) -> Result<(), PathLoss> {
         while !reader.is_empty() {
             match reader.read_frame() {
                 Some(Frame::Padding) => {}
                 Some(Frame::Message { number, role, data }) => {
-                    self.handle_message(now, number, role, data, context)
+                    self.handle_message(now, number, role, data, context, recipient)
                 }
                 Some(Frame::Announce {
                     number,
@@ -185,7 +189,9 @@ impl Peer {
                     limit,
                 }) => self.handle_grant(now, number, slot, limit, context),
                 Some(Frame::Cancel { number }) => self.handle_cancel(number, position, context),
-                Some(Frame::Receipt(numbers)) => self.handle_receipt(now, numbers, context),
+                Some(Frame::Receipt(numbers)) => {
+                    self.handle_receipt(now, numbers, context, recipient)
+                }
                 Some(Frame::Query(numbers)) => {
                     self.handle_query(now, numbers, position, context)?
                 }

@@ -18,7 +18,7 @@ use crate::path::{Class, MAX_SHORT_RECORD_BYTES, Path, RecordBatch};
 use crate::queues::Ticket;
 use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES, MAX_INTEGER, Role};
 use crate::wire::record::{self, AckPolicy};
-use crate::{Delivery, MICROSECOND, Nanos, Output, Payload, SendError};
+use crate::{Delivery, MICROSECOND, MessageId, Nanos, Output, Payload, SendError, SendOptions};
 
 /// An accepted send, apart from its bytes.
 #[derive(Clone, Copy)]
@@ -317,6 +317,29 @@ impl Peer {
             _ if self.session.is_peer_closing => Err(SendError::Unreachable),
             _ => Ok(()),
         }
+    }
+
+    /// Accepts the reply to a `request` of the current session.
+    #[inline(always)]
+    pub fn submit_reply(
+        &mut self,
+        now: Nanos,
+        request: MessageId,
+        payload: Payload<'_>,
+        options: SendOptions,
+        context: &mut Context,
+    ) -> Result<(), SendError> {
+        let role = Role::Reply {
+            request: request.number,
+        };
+        let length = payload.as_slice().len();
+        context.check_send(now, role, length)?;
+        let submission = Submission {
+            session: request.session,
+            ..context.accept_send(now, self.id.index, role, length, options)?
+        };
+        self.submit(now, submission, payload, context);
+        Ok(())
     }
 
     #[inline(always)]

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::Peer;
 use crate::collections::RecordStore;
 use crate::context::Context;
+use crate::handler::{Handler, Recipient};
 use crate::path::Path;
 use crate::stats::SLOW_MESSAGE_NS;
 use crate::wire::frame::{Frame, Refusal};
@@ -24,6 +25,7 @@ impl Peer {
         now: Nanos,
         mut numbers: Range<u64>,
         context: &mut Context,
+        recipient: &mut Recipient<impl Handler>,
     ) {
         while let Some(number) = self.outbox.messages.find_first(numbers.clone()) {
             numbers.start = number + 1;
@@ -36,13 +38,18 @@ impl Peer {
             if !submission.is_call() {
                 self.outbox.messages.remove(number);
                 let path = self.path.as_ref().map_or(PathKind::Framed, Path::get_kind);
-                context.report_outcome(
-                    submission.ticket,
-                    Event::Confirmed {
-                        tag: submission.ticket.tag,
-                        path,
-                    },
-                );
+                let ticket = submission.ticket;
+                let create_event = || Event::Confirmed {
+                    tag: ticket.tag,
+                    path,
+                };
+                match recipient.get_handler(context) {
+                    Some(handler) if context.is_local(ticket) => {
+                        context.queues.release_send(ticket.charge);
+                        handler.handle_event(create_event());
+                    }
+                    _ => context.report_outcome(ticket, create_event()),
+                }
             }
         }
     }

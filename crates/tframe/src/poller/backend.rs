@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use smallvec::SmallVec;
-use tframe_io::{Device, DeviceCounters};
-use tframe_proto::{Action, Engine, Nanos, Output, Packet, StreamId};
+use tframe_io::{Device, DeviceCounters, PacketBatch};
+use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
 
 use super::signal::Signal;
 use super::streams::Streams;
 use crate::memory::MemoryDevice;
+use crate::read_clock;
 
 /// What carries framed packets.
 pub(crate) enum PacketDevice {
@@ -52,15 +53,21 @@ impl Backend {
     }
 
     /// Gives a bounded batch of input to `engine` and returns the number of packets and streams.
-    pub(super) fn receive(&mut self, now: Nanos, engine: &mut Engine) -> usize {
+    pub(super) fn receive(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        handler: &mut Option<impl Handler>,
+    ) -> usize {
+        let mut handle_batch = |batch: PacketBatch<'_, '_>| {
+            engine.handle_packets(now, batch, handler.as_mut(), read_clock)
+        };
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,
-            PacketDevice::Real(device) => {
-                device.receive_batches(|batch| engine.handle_packets(now, batch))
-            }
-            PacketDevice::Memory(device) => {
-                device.receive(|packet, is_verified| engine.handle_packet(now, packet, is_verified))
-            }
+            PacketDevice::Real(device) => device.receive_batches(handle_batch),
+            PacketDevice::Memory(device) => device.receive(|packet, is_verified| {
+                handle_batch(&mut std::iter::once((packet, is_verified)))
+            }),
         };
         let ready_count = self
             .streams

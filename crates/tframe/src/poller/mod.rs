@@ -4,14 +4,15 @@ pub(crate) mod backend;
 pub(crate) mod signal;
 pub(crate) mod streams;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
 use tframe_proto::{
-    Counters, Destination, Engine, Event, LEASE_NS, Message, MessageId, Nanos, Payload, SendError,
-    SendOptions,
+    Counters, Destination, Engine, Event, Handler, LEASE_NS, Message, MessageId, Nanos, Payload,
+    SendError, SendOptions,
 };
 
 use self::backend::Backend;
@@ -134,6 +135,34 @@ impl Poller {
     /// Transmits what is queued, reads a bounded batch of input and runs timers, without blocking.
     /// Returns whether there may be new events.
     pub fn poll(&mut self) -> bool {
+        self.run_engine(&mut None::<Infallible>)
+    }
+
+    /// Like [`poll`](Self::poll), and passes every event to `handler`. This is the fastest way to
+    /// receive: a short message is lent from its packet, with no copy and no queue.
+    pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
+        let is_busy = self.run_engine(&mut Some(&mut *handler));
+        self.dispatch_events(handler);
+        is_busy
+    }
+
+    /// Like [`wait`](Self::wait), and passes every event to `handler`.
+    pub fn wait_with(&mut self, timeout: Option<Duration>, handler: &mut impl Handler) -> bool {
+        let deadline = timeout.map_or(Nanos::MAX, get_deadline);
+        let is_busy = self.run_until(deadline, &mut Some(&mut *handler));
+        self.dispatch_events(handler);
+        is_busy
+    }
+
+    fn dispatch_events(&mut self, handler: &mut impl Handler) {
+        while (self.engine.has_events() || self.engine.has_held_messages())
+            && self
+                .dequeue_event(|engine, now| engine.dispatch_event(now, handler).then_some(()))
+                .is_some()
+        {}
+    }
+
+    fn run_engine(&mut self, handler: &mut Option<impl Handler>) -> bool {
         let mut now = self.clock.read_precisely();
         let is_rare = now - self.last_poll_time > RARE_POLL_NS;
         if self.transmit_output(now) {
@@ -150,11 +179,16 @@ impl Poller {
         {
             streams.adopt_streams(now, &mut self.engine);
         }
-        let has_input = self.receive_input(now);
+        let delivered_count = self.engine.get_counters().messages_delivered;
+        let has_input = self.receive_input(now, handler);
+        if self.engine.get_counters().messages_delivered > delivered_count {
+            self.record_activity(now);
+        }
         if is_rare {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
             // Acknowledgments that arrived in time must not lose to expired timers.
-            (0..BACKLOG_BATCH_LIMIT).all(|_| self.backend.receive(now, &mut self.engine) > 0);
+            (0..BACKLOG_BATCH_LIMIT)
+                .all(|_| self.backend.receive(now, &mut self.engine, handler) > 0);
         }
         let is_due = self.engine.get_next_deadline() <= now;
         self.engine.handle_timers(now);
@@ -179,8 +213,8 @@ impl Poller {
     /// the wait. So after a retransmission the whole backlog is read. Its answers then wait in the
     /// engine, where they are merged per peer and their timers have not started.
     #[inline]
-    fn receive_input(&mut self, now: Nanos) -> bool {
-        let input_count = self.backend.receive(now, &mut self.engine);
+    fn receive_input(&mut self, now: Nanos, handler: &mut Option<impl Handler>) -> bool {
+        let input_count = self.backend.receive(now, &mut self.engine, handler);
         let counters = self.engine.get_counters();
         let count = counters.retransmission_timeouts + counters.dropped_duplicate_segment;
         let has_retransmission = std::mem::replace(&mut self.retransmission_count, count) != count;
@@ -189,8 +223,9 @@ impl Poller {
                 self.backlog_deadline = now + BACKLOG_DURATION_NS;
             }
             if now < self.backlog_deadline {
-                (0..BACKLOG_BATCH_LIMIT)
-                    .all(|_| self.backend.receive(now, &mut self.engine) >= FULL_BATCH_PACKETS);
+                (0..BACKLOG_BATCH_LIMIT).all(|_| {
+                    self.backend.receive(now, &mut self.engine, handler) >= FULL_BATCH_PACKETS
+                });
             }
         }
         input_count > 0
@@ -222,8 +257,12 @@ impl Poller {
     }
 
     pub(crate) fn wait_until(&mut self, deadline: Nanos) -> bool {
+        self.run_until(deadline, &mut None::<Infallible>)
+    }
+
+    fn run_until(&mut self, deadline: Nanos, handler: &mut Option<impl Handler>) -> bool {
         let mut yield_time = Nanos::MAX;
-        while !self.poll() {
+        while !self.run_engine(handler) {
             let now = self.last_poll_time;
             if now >= deadline {
                 return false;

@@ -1,0 +1,138 @@
+//! Delivery by callback. A short message is lent from its packet, with no copy and no queue.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+
+use crate::context::Context;
+use crate::peer::Peer;
+use crate::{
+    Engine, Event, Message, MessageId, MessageKind, Nanos, Payload, PeerIdentity, SendError,
+    SendOptions,
+};
+
+/// Receives an engine's events by callback. Passing a message to it confirms the message.
+///
+/// The engine does nothing else while a method runs, so hand slow work to another thread.
+pub trait Handler {
+    /// Receives a message.
+    fn handle_message(&mut self, message: MessageView<'_>);
+
+    /// Receives any event other than [`Event::Message`].
+    fn handle_event(&mut self, event: Event);
+}
+
+impl<H: Handler + ?Sized> Handler for &mut H {
+    #[inline(always)]
+    fn handle_message(&mut self, message: MessageView<'_>) {
+        (**self).handle_message(message);
+    }
+
+    #[inline(always)]
+    fn handle_event(&mut self, event: Event) {
+        (**self).handle_event(event);
+    }
+}
+
+/// The type of an absent handler, as in `None::<Infallible>`.
+impl Handler for Infallible {
+    fn handle_message(&mut self, _: MessageView<'_>) {
+        match *self {}
+    }
+
+    fn handle_event(&mut self, _: Event) {
+        match *self {}
+    }
+}
+
+/// A complete, checked message that a [`Handler`] borrows.
+pub struct MessageView<'a> {
+    pub(crate) id: MessageId,
+    /// The message's role.
+    pub kind: MessageKind,
+    /// The payload.
+    pub data: &'a [u8],
+    pub(crate) source: Source<'a>,
+}
+
+pub(crate) enum Source<'a> {
+    Packet(&'a mut Peer, &'a mut Context, Nanos),
+    Queue(&'a mut Engine, &'a Message, Nanos),
+}
+
+impl<'a> MessageView<'a> {
+    /// Returns the identifier for a reply after the handler has returned.
+    pub fn get_id(&self) -> MessageId {
+        self.id
+    }
+
+    /// Returns the sender's name and incarnation.
+    pub fn get_sender(&self) -> &PeerIdentity {
+        match &self.source {
+            Source::Packet(peer, ..) => peer
+                .identity
+                .as_ref()
+                .expect("a peer with a path has an identity"),
+            Source::Queue(_, message, _) => &message.from,
+        }
+    }
+
+    /// Returns `data` in a form that is sent or kept without a copy if the message is long.
+    #[inline(always)]
+    pub fn get_payload(&self) -> Payload<'a> {
+        match self.source {
+            Source::Packet(..) => Payload::Slice(self.data),
+            Source::Queue(_, message, _) => Payload::Shared(&message.data),
+        }
+    }
+
+    /// Returns `data` as an owned buffer.
+    pub fn to_bytes(&self) -> Bytes {
+        self.get_payload().to_bytes()
+    }
+
+    /// Queues the reply to this request, as [`Engine::reply`] does.
+    #[inline(always)]
+    pub fn reply<'payload>(
+        &mut self,
+        payload: impl Into<Payload<'payload>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        match &mut self.source {
+            Source::Packet(peer, context, now) => {
+                peer.submit_reply(*now, self.id, payload.into(), options, context)
+            }
+            Source::Queue(engine, _, now) => {
+                std::hint::cold_path();
+                engine.reply(*now, self.id, payload.into(), options)
+            }
+        }
+    }
+}
+
+/// Where the events of a packet go: to a handler if possible, and otherwise to the queues.
+pub(crate) struct Recipient<H> {
+    pub handler: Option<H>,
+    /// A time after the packet's arrival, at which its messages count as dequeued.
+    pub dequeued_at: Nanos,
+}
+
+impl Recipient<Infallible> {
+    pub fn without_handler() -> Self {
+        Self {
+            handler: None,
+            dequeued_at: Nanos::MAX,
+        }
+    }
+}
+
+impl<H> Recipient<H> {
+    /// Returns the handler, unless an event would overtake a queued one.
+    #[inline(always)]
+    pub fn get_handler(&mut self, context: &Context) -> Option<&mut H> {
+        let queues = &context.queues;
+        self.handler
+            .as_mut()
+            .filter(|_| !queues.has_events() && !queues.is_delivery_paused)
+    }
+}
