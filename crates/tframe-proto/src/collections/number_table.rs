@@ -1,20 +1,32 @@
-//! A map from increasing message numbers to values.
+//! A map from consecutive message numbers to values.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// Lookup is by subtraction while numbers are dense, and by binary search after a compaction.
+/// A ring of at most this length grows even if it is sparse.
+const MAX_SPARSE_SLOTS: usize = 16;
+
+/// Recent numbers index a ring. Old entries leave the ring when it would grow mostly empty.
 pub struct NumberTable<T> {
-    /// Sorted by number. The first entry is never empty.
-    entries: VecDeque<(u64, Option<T>)>,
+    /// The length is 0 or a power of two. Slots outside `window` are empty.
+    slots: Box<[Option<T>]>,
+    /// The numbers in `slots`. The first is always present.
+    window: Range<u64>,
+    /// The number whose slot index is 0.
+    origin: u64,
     live_count: usize,
+    /// Entries below `window`.
+    old_entries: BTreeMap<u64, T>,
 }
 
 impl<T> Default for NumberTable<T> {
     fn default() -> Self {
         Self {
-            entries: VecDeque::new(),
+            slots: Box::default(),
+            window: 0..0,
+            origin: 0,
             live_count: 0,
+            old_entries: BTreeMap::new(),
         }
     }
 }
@@ -29,100 +41,137 @@ impl<T> NumberTable<T> {
     }
 
     #[inline(always)]
+    fn get_index(&self, number: u64) -> usize {
+        (number - self.origin) as usize & self.slots.len().wrapping_sub(1)
+    }
+
+    #[inline(always)]
     pub fn prefetch_first(&self) {
-        self.entries
-            .front()
-            .inspect(|entry| super::prefetch_value(*entry));
-    }
-
-    /// Adds a value whose number exceeds all present ones.
-    #[inline(always)]
-    pub fn push(&mut self, number: u64, value: T) {
-        // `push_back` is not inlined; see `Queues::push_outcome`.
-        if self.entries.capacity() == 0 {
-            // Most peers never have a second message outstanding.
-            self.entries.reserve_exact(1);
+        if let Some(slot) = self.slots.get(self.get_index(self.window.start)) {
+            super::prefetch_value(slot);
         }
-        let entry = self.entries.push_back_mut(const { (0, None) });
-        entry.0 = number;
-        // An assignment would check for a value to drop, and keep `value` on the stack meanwhile.
-        std::mem::forget(entry.1.replace(value));
-        self.live_count += 1;
     }
 
-    /// Returns the index of the first entry at or above `number`.
+    /// Adds a value. Unless the table is empty, `number` follows that of the previous `push`.
     #[inline(always)]
-    fn find_index(&self, number: u64) -> usize {
-        let Some(&(last, _)) = self.entries.back() else {
-            return 0;
-        };
-        let index =
-            (self.entries.len() as u64 - 1).wrapping_sub(last.wrapping_sub(number)) as usize;
-        match self.entries.get(index) {
-            Some(entry) if entry.0 == number => index,
-            _ => self.entries.partition_point(|entry| entry.0 < number),
+    pub fn push(&mut self, number: u64, create_value: impl FnOnce() -> T) {
+        if self.window.is_empty() {
+            // Rewinds the ring, so that a peer with one message reuses one cache line.
+            (self.origin, self.window) = (number, number..number);
+        }
+        debug_assert_eq!(number, self.window.end);
+        if number - self.window.start == self.slots.len() as u64 {
+            self.make_room();
+        }
+        self.window.end = number + 1;
+        self.live_count += 1;
+        let slot = &mut self.slots[self.get_index(number)];
+        // The slot is empty. Without a drop in between, the value is built in place.
+        std::mem::forget(slot.replace(create_value()));
+    }
+
+    #[cold]
+    fn make_room(&mut self) {
+        let (length, first_index) = (self.slots.len(), self.get_index(self.window.start));
+        if length > MAX_SPARSE_SLOTS && 2 * (self.live_count - self.old_entries.len()) < length {
+            let number = self.window.start;
+            self.old_entries
+                .extend(self.slots[first_index].take().map(|value| (number, value)));
+            return self.advance_window();
+        }
+        let mut slots = std::mem::take(&mut self.slots).into_vec();
+        slots.rotate_left(first_index);
+        slots.reserve_exact(length.max(1));
+        slots.resize_with((2 * length).max(1), || None);
+        (self.slots, self.origin) = (slots.into(), self.window.start);
+    }
+
+    /// Moves the window's start from an emptied slot to the next entry.
+    #[inline(always)]
+    fn advance_window(&mut self) {
+        self.window.start += 1;
+        while !self.window.is_empty() && self.slots[self.get_index(self.window.start)].is_none() {
+            self.window.start += 1;
         }
     }
 
     /// Returns the lowest present number in `range`.
-    #[inline]
-    pub fn find_first(&self, range: Range<u64>) -> Option<u64> {
-        if range.is_empty() {
-            return None;
-        }
-        let mut entries = self
-            .entries
-            .range(self.find_index(range.start)..)
-            .take_while(|entry| entry.0 < range.end);
-        entries.find(|entry| entry.1.is_some()).map(|entry| entry.0)
-    }
-
     #[inline(always)]
-    fn get_entry(&mut self, number: u64) -> Option<&mut Option<T>> {
-        let index = self.find_index(number);
-        self.entries
-            .get_mut(index)
-            .filter(|entry| entry.0 == number)
-            .map(|entry| &mut entry.1)
+    pub fn find_first(&self, range: Range<u64>) -> Option<u64> {
+        if !self.old_entries.is_empty()
+            && !range.is_empty()
+            && let Some((&number, _)) = self.old_entries.range(range.clone()).next()
+        {
+            return Some(number);
+        }
+        (range.start.max(self.window.start)..range.end.min(self.window.end))
+            .find(|&number| self.slots[self.get_index(number)].is_some())
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut T> {
-        self.get_entry(number)?.as_mut()
+        if !self.window.contains(&number) {
+            std::hint::cold_path();
+            return self.old_entries.get_mut(&number);
+        }
+        self.slots[self.get_index(number)].as_mut()
+    }
+
+    /// Drops the value of `number` in place, if there is one.
+    #[inline(always)]
+    pub fn delete(&mut self, number: u64) {
+        self.remove_with(number, |slot| *slot = None);
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<T> {
+        self.remove_with(number, Option::take)?
     }
 
     #[inline(always)]
-    pub fn remove(&mut self, number: u64) -> Option<T> {
-        let value = self.get_entry(number)?.take()?;
+    fn remove_with<R>(
+        &mut self,
+        number: u64,
+        clear_slot: impl FnOnce(&mut Option<T>) -> R,
+    ) -> Option<R> {
+        if !self.window.contains(&number) {
+            std::hint::cold_path();
+            let value = self.old_entries.remove(&number)?;
+            self.live_count -= 1;
+            return Some(clear_slot(&mut Some(value)));
+        }
+        let slot = &mut self.slots[self.get_index(number)];
+        slot.as_ref()?;
+        let result = clear_slot(slot);
         self.live_count -= 1;
-        if self.live_count == 0 {
-            // This also rewinds the ring buffer, so that a peer with one message reuses one cache line.
-            self.entries.clear();
-            return Some(value);
+        if number == self.window.start {
+            self.advance_window();
         }
-        while self.entries.front().is_some_and(|entry| entry.1.is_none()) {
-            self.entries.pop_front();
-        }
-        if self.entries.len() > 2 * self.live_count + 32 {
-            self.entries.retain(|entry| entry.1.is_some());
-        }
-        Some(value)
+        Some(result)
     }
 
+    /// Iterates in the order of the numbers.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
-        self.entries
+        let recent = self
+            .window
+            .clone()
+            .filter_map(|number| Some((number, self.slots[self.get_index(number)].as_ref()?)));
+        self.old_entries
             .iter()
-            .filter_map(|(number, value)| Some((*number, value.as_ref()?)))
+            .map(|(&number, value)| (number, value))
+            .chain(recent)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut T)> {
-        self.entries
-            .iter_mut()
-            .filter_map(|(number, value)| Some((*number, value.as_mut()?)))
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.old_entries
+            .values_mut()
+            .chain(self.slots.iter_mut().flatten())
     }
 
+    /// Frees the ring if it is empty.
     pub fn shrink_to_fit(&mut self) {
-        self.entries.shrink_to_fit();
+        if self.window.is_empty() {
+            self.slots = Box::default();
+        }
     }
 }
 
@@ -134,15 +183,38 @@ mod tests {
 
     proptest::proptest! {
         #[test]
-        fn agrees_with_a_btree(removals in proptest::collection::vec(0u64..300, 0..900)) {
+        fn agrees_with_a_btree(steps in proptest::collection::vec((0u8..6, 0u64..8, 0u64..300), 0..2000)) {
             let mut table = NumberTable::default();
-            let mut expected: BTreeSet<u64> = (5..250).collect();
-            expected.iter().for_each(|&number| table.push(number, number));
-            for number in removals {
-                assert_eq!(table.remove(number), expected.take(&number));
+            let mut expected = BTreeSet::new();
+            let mut next_number = 5_u64;
+            for (operation, age, any_number) in steps {
+                let number = if operation == 1 { any_number } else { next_number.saturating_sub(age) };
+                if operation == 0 {
+                    table.push(next_number, || next_number);
+                    expected.insert(next_number);
+                    next_number += 1;
+                } else {
+                    assert_eq!(table.get_mut(number).copied(), expected.get(&number).copied());
+                    assert_eq!(table.remove(number), expected.take(&number));
+                    table.shrink_to_fit();
+                }
                 assert_eq!(table.find_first(number..number + 9), expected.range(number..number + 9).next().copied());
                 assert_eq!(table.len(), expected.len());
+                assert!(table.iter().eq(expected.iter().map(|number| (*number, number))));
             }
         }
+    }
+
+    #[test]
+    fn old_entry_does_not_grow_the_ring() {
+        let mut table = NumberTable::default();
+        table.push(0, || 0);
+        for number in 1..10_000 {
+            table.push(number, || number);
+            table.delete(number);
+        }
+        assert_eq!(table.slots.len(), 2 * MAX_SPARSE_SLOTS);
+        assert_eq!(table.find_first(0..10_000), Some(0));
+        assert_eq!((table.remove(0), table.len()), (Some(0), 0));
     }
 }

@@ -286,17 +286,12 @@ impl Peer {
             ),
             Role::Reply { request } => {
                 call = self.take_call(now, request, context);
-                let Some(call) = &call else {
+                let Some((ticket, _)) = call else {
                     self.refuse_message(number, Refusal::CallEnded, context);
                     return None;
                 };
                 self.inbox.unconfirmed_replies += 1;
-                (
-                    MessageKind::Reply {
-                        tag: call.ticket.tag,
-                    },
-                    AckPolicy::Delayed,
-                )
+                (MessageKind::Reply { tag: ticket.tag }, AckPolicy::Delayed)
             }
             Role::Probe => {
                 let id = self.build_message_id(number, AckPolicy::Immediate);
@@ -306,11 +301,11 @@ impl Peer {
         };
         Some(Arrival {
             id: MessageId {
-                call_deadline: call.map_or(Nanos::MAX, |call| call.deadline),
+                call_deadline: call.map_or(Nanos::MAX, |(_, deadline)| deadline),
                 ..self.build_message_id(number, receipt_policy)
             },
             kind,
-            ticket: call.map(|call| call.ticket),
+            ticket: call.map(|(ticket, _)| ticket),
         })
     }
 

@@ -122,8 +122,11 @@ impl Outgoing {
 
 /// Releases a body. A frame that has not been sent becomes padding, so it never will be.
 #[inline(always)]
-pub fn release_body(body: Body, records: &mut RecordStore) {
-    if let Body::Inline { record, frame, .. } = body {
+pub fn release_body(body: &Body, records: &mut RecordStore) {
+    if let Body::Inline {
+        record, ref frame, ..
+    } = *body
+    {
         if records[record].first_sent_at.is_none() {
             records[record].bytes[frame.start.into()..frame.end.into()].fill(0);
         }
@@ -285,7 +288,7 @@ impl Outbox {
 
     pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
         self.unsent.iter_mut().for_each(&mut *visit);
-        for (_, message) in self.messages.iter_mut() {
+        for message in self.messages.values_mut() {
             if let Body::Inline { record, .. } = &mut message.body {
                 visit(record);
             }
@@ -360,15 +363,12 @@ impl Peer {
         outbox.expiry_at = outbox.expiry_at.min(submission.deadline);
         let body = outbox.build_body(now, number, &submission, payload, &mut context.records);
         let is_long = matches!(body, Body::Long(_));
-        outbox.messages.push(
-            number,
-            Outgoing {
-                submission,
-                body,
-                was_sent: false,
-                is_announced: false,
-            },
-        );
+        outbox.messages.push(number, || Outgoing {
+            submission,
+            body,
+            was_sent: false,
+            is_announced: false,
+        });
         if is_long {
             self.start_long_message(now, number, context);
         }
@@ -389,7 +389,7 @@ impl Peer {
         message.was_sent |= message.get_sent_time(&context.records).is_some();
         let (submission, data) = (message.submission, message.copy_data(&context.records));
         release_body(
-            std::mem::replace(&mut message.body, Body::Delivered),
+            &std::mem::replace(&mut message.body, Body::Delivered),
             &mut context.records,
         );
         let body = self.outbox.build_body(
@@ -447,7 +447,7 @@ impl Peer {
         for number in numbers {
             if let Some(message) = self.outbox.messages.remove(number) {
                 messages.push((message.submission, message.copy_data(&context.records)));
-                release_body(message.body, &mut context.records);
+                release_body(&message.body, &mut context.records);
             }
         }
         messages

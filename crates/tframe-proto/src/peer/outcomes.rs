@@ -1,18 +1,21 @@
 //! Giving each sent message its one outcome: a receipt, a reply, a refusal or a timeout.
 
-use super::outbox::{Body, Outgoing, Submission, release_body};
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::Peer;
+use super::outbox::{Body, Outgoing, release_body};
 use crate::collections::RecordStore;
 use crate::context::Context;
 use crate::handler::{Handler, Recipient};
 use crate::path::Path;
+use crate::queues::Ticket;
 use crate::stats::SLOW_MESSAGE_NS;
 use crate::wire::frame::{Frame, Refusal};
 use crate::wire::record::AckPolicy;
 use crate::{
-    Delivery, Event, FailureReason, MessageId, Nanos, PathKind, SHORT_MESSAGE_BYTES, SlowMessage,
+    Delivery, Event, FailureReason, MessageId, Nanos, PathKind, PeerIdentity, SHORT_MESSAGE_BYTES,
+    SlowMessage,
 };
 
 /// A scan for expired messages is repeated no sooner than this time per message.
@@ -32,13 +35,13 @@ impl Peer {
             let Some(message) = self.outbox.messages.get_mut(number) else {
                 break;
             };
-            let body = std::mem::replace(&mut message.body, Body::Delivered);
-            let submission = message.submission;
-            self.record_confirmation(now, &submission, body, context);
-            if !submission.is_call() {
-                self.outbox.messages.remove(number);
+            record_confirmation(now, message, &self.identity, context);
+            if message.submission.is_call() {
+                message.body = Body::Delivered;
+            } else {
+                let ticket = message.submission.ticket;
+                self.outbox.messages.delete(number);
                 let path = self.path.as_ref().map_or(PathKind::Framed, Path::get_kind);
-                let ticket = submission.ticket;
                 let create_event = || Event::Confirmed {
                     tag: ticket.tag,
                     path,
@@ -54,63 +57,23 @@ impl Peer {
         }
     }
 
-    /// Ends the call that a reply answers, and returns it.
+    /// Ends the call that a reply answers, and returns its ticket and deadline.
     #[inline(always)]
     pub(super) fn take_call(
         &mut self,
         now: Nanos,
         request: u64,
         context: &mut Context,
-    ) -> Option<Submission> {
-        self.outbox
+    ) -> Option<(Ticket, Nanos)> {
+        let call = self
+            .outbox
             .messages
             .get_mut(request)
             .filter(|message| message.submission.is_call())?;
-        let call = self.outbox.messages.remove(request)?;
-        self.record_confirmation(now, &call.submission, call.body, context);
-        Some(call.submission)
-    }
-
-    #[inline(always)]
-    fn record_confirmation(
-        &self,
-        now: Nanos,
-        submission: &Submission,
-        body: Body,
-        context: &mut Context,
-    ) {
-        let latency = now.saturating_sub(submission.accepted_at);
-        match &body {
-            Body::Delivered => return,
-            Body::Inline { length, .. } if usize::from(*length) > SHORT_MESSAGE_BYTES => {
-                context.latencies.long.add_sample(latency)
-            }
-            Body::Long(_) => context.latencies.long.add_sample(latency),
-            // The receipt of a reply is delayed on purpose.
-            Body::Inline { .. } if submission.is_reply() => {}
-            Body::Inline { record, length, .. } => {
-                context.latencies.short.add_sample(latency);
-                if latency > SLOW_MESSAGE_NS
-                    && context.latencies.accepts_slow_message(now)
-                    && let Some(peer) = self.identity.clone()
-                {
-                    let record = &context.records[*record];
-                    let first_sent_at = record.first_sent_at.unwrap_or(now);
-                    let acknowledged_at = record.acknowledged_at.unwrap_or(now);
-                    context.latencies.add_slow_message(SlowMessage {
-                        peer,
-                        length: (*length).into(),
-                        confirmed_at: now,
-                        send_queue_ns: first_sent_at.saturating_sub(submission.accepted_at),
-                        retransmission_ns: record.last_sent_at.saturating_sub(first_sent_at),
-                        network_ns: acknowledged_at.saturating_sub(record.last_sent_at),
-                        reader_ns: now.saturating_sub(acknowledged_at),
-                    });
-                }
-            }
-        }
-        context.counters.messages_confirmed += 1;
-        release_body(body, &mut context.records);
+        record_confirmation(now, call, &self.identity, context);
+        let result = (call.submission.ticket, call.submission.deadline);
+        self.outbox.messages.delete(request);
+        Some(result)
     }
 
     /// Gives a message its failure outcome. `is_refused` means that the receiver will never deliver it.
@@ -138,7 +101,7 @@ impl Peer {
             self.push_control(&Frame::Cancel { number }, context);
         }
         self.outbox.uncovered_failure = self.outbox.uncovered_failure.max(Some(number));
-        release_body(message.body, &mut context.records);
+        release_body(&message.body, &mut context.records);
         context.report_failure(message.submission.ticket, reason, delivery);
     }
 
@@ -212,4 +175,49 @@ impl Peer {
             call_deadline: Nanos::MAX,
         }
     }
+}
+
+/// Counts the confirmation of `message` and releases its body, unless that has been done.
+#[inline(always)]
+fn record_confirmation(
+    now: Nanos,
+    message: &Outgoing,
+    identity: &Option<Arc<PeerIdentity>>,
+    context: &mut Context,
+) {
+    let Outgoing {
+        submission, body, ..
+    } = message;
+    let latency = now.saturating_sub(submission.accepted_at);
+    match body {
+        Body::Delivered => return,
+        Body::Inline { length, .. } if usize::from(*length) > SHORT_MESSAGE_BYTES => {
+            context.latencies.long.add_sample(latency)
+        }
+        Body::Long(_) => context.latencies.long.add_sample(latency),
+        // The receipt of a reply is delayed on purpose.
+        Body::Inline { .. } if submission.is_reply() => {}
+        Body::Inline { record, length, .. } => {
+            context.latencies.short.add_sample(latency);
+            if latency > SLOW_MESSAGE_NS
+                && context.latencies.accepts_slow_message(now)
+                && let Some(peer) = identity.clone()
+            {
+                let record = &context.records[*record];
+                let first_sent_at = record.first_sent_at.unwrap_or(now);
+                let acknowledged_at = record.acknowledged_at.unwrap_or(now);
+                context.latencies.add_slow_message(SlowMessage {
+                    peer,
+                    length: (*length).into(),
+                    confirmed_at: now,
+                    send_queue_ns: first_sent_at.saturating_sub(submission.accepted_at),
+                    retransmission_ns: record.last_sent_at.saturating_sub(first_sent_at),
+                    network_ns: acknowledged_at.saturating_sub(record.last_sent_at),
+                    reader_ns: now.saturating_sub(acknowledged_at),
+                });
+            }
+        }
+    }
+    context.counters.messages_confirmed += 1;
+    release_body(body, &mut context.records);
 }
