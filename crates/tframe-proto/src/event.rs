@@ -1,6 +1,6 @@
 //! What an application gives to an engine and gets from it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,6 +38,12 @@ pub enum Destination<'a> {
 impl From<SocketAddr> for Destination<'_> {
     fn from(address: SocketAddr) -> Self {
         Self::Address(address)
+    }
+}
+
+impl From<SocketAddrV4> for Destination<'_> {
+    fn from(address: SocketAddrV4) -> Self {
+        Self::Address(address.into())
     }
 }
 

@@ -142,10 +142,11 @@ impl Producer {
         // consumer has released it and does not read it before it is published.
         unsafe {
             entry.cast::<EntryHeader>().write(header);
-            let mut target = entry.add(HEADER_BYTES);
-            for part in parts {
+            // The first part has usually just been written. Reading it last avoids a wait for its stores.
+            let mut target = entry.add(HEADER_BYTES + length);
+            for part in parts.iter().rev() {
+                target = target.sub(part.len());
                 target.copy_from_nonoverlapping(part.as_ptr(), part.len());
-                target = target.add(part.len());
             }
         }
         true
@@ -239,7 +240,7 @@ pub(super) struct Entries<'a> {
 impl<'a> Iterator for Entries<'a> {
     type Item = RingPacket<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<RingPacket<'a>> {
         let Consumer {
             channel,

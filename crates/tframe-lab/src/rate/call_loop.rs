@@ -1,14 +1,14 @@
 //! The closed loop of one application thread: which call is next, and the check of its reply.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
 use tframe::{FailureReason, Nanos};
 
 use super::SizeRange;
+use super::trial::convert_to_ipv4;
 use crate::report::Distribution;
 use crate::workload::get_expected_content;
 
@@ -19,16 +19,17 @@ const SAMPLING_INTERVAL: u64 = 7;
 
 /// One outstanding call of a peer.
 struct Slot {
-    peer: SocketAddr,
+    peer: SocketAddrV4,
     /// Counts the slot's calls. It is part of the tag, so a second reply to a call is detected.
     sequence: u32,
     request: &'static [u8],
     start_time: Nanos,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Request {
-    pub peer: SocketAddr,
-    pub payload: Bytes,
+    pub peer: SocketAddrV4,
+    pub payload: &'static [u8],
     pub tag: u64,
 }
 
@@ -76,7 +77,7 @@ pub(super) struct CallLoop {
 impl CallLoop {
     pub(super) fn new(peers: &[SocketAddr], plan: Plan) -> Self {
         let create_slot = |&peer| Slot {
-            peer,
+            peer: convert_to_ipv4(peer),
             sequence: 0,
             request: &[],
             start_time: 0,
@@ -135,7 +136,7 @@ impl CallLoop {
         slot.start_time = now;
         Some(Request {
             peer: slot.peer,
-            payload: Bytes::from_static(slot.request),
+            payload: slot.request,
             tag: u64::from(slot.sequence) << 32 | u64::from(index),
         })
     }
@@ -156,7 +157,7 @@ impl CallLoop {
     ) -> Result<()> {
         let is_measuring = self.is_measuring(now);
         let slot = &mut self.slots[tag as u32 as usize];
-        let peer = slot.peer;
+        let peer = &slot.peer;
         ensure!(
             u64::from(slot.sequence) == tag >> 32,
             "a call to {peer} had two outcomes"
@@ -219,8 +220,8 @@ mod tests {
                 .finish_call(1, tag, Err(FailureReason::Timeout))
                 .is_err()
         );
-        calls.finish_call(1, tag, Ok(&payload)).unwrap();
-        assert!(calls.finish_call(1, tag, Ok(&payload)).is_err());
+        calls.finish_call(1, tag, Ok(payload)).unwrap();
+        assert!(calls.finish_call(1, tag, Ok(payload)).is_err());
     }
 
     #[test]
@@ -231,7 +232,7 @@ mod tests {
             let request = calls.start_call(now).unwrap();
             assert!(calls.start_call(now).is_none());
             calls
-                .finish_call(now + 1, request.tag, Ok(&request.payload))
+                .finish_call(now + 1, request.tag, Ok(request.payload))
                 .unwrap();
             peers.push(request.peer.ip().to_string());
         }

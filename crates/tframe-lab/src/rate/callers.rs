@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use bytes::Bytes;
 use tframe::{Call, Endpoint, Handler, MessageView, Nanos, SendError, read_clock};
 
 use super::call_loop::{CallLoop, Request};
@@ -38,10 +39,10 @@ pub(super) trait Caller: Send {
 }
 
 /// Returns the result of an accepted call, or `None` after backpressure.
-#[inline]
+#[inline(always)]
 fn check_acceptance<T>(
     calls: &mut CallLoop,
-    request: &Request,
+    request: Request,
     result: Result<T, SendError>,
 ) -> Result<Option<T>> {
     match result {
@@ -50,7 +51,7 @@ fn check_acceptance<T>(
             calls.defer_call(request.tag);
             Ok(None)
         }
-        Err(error) => bail!("a call to {} was refused: {error}", request.peer),
+        Err(error) => bail!("a call to {} was refused: {error}", { request.peer }),
     }
 }
 
@@ -85,10 +86,11 @@ impl<T: Transport + ?Sized> PollCaller<T> {
                 let Some(request) = calls.start_call(now) else {
                     break;
                 };
+                let payload = Bytes::from_static(request.payload);
                 let result =
                     self.transport
-                        .call(request.peer, (&request.payload).into(), request.tag);
-                if check_acceptance(&mut calls, &request, result)?.is_none() {
+                        .call(request.peer.into(), (&payload).into(), request.tag);
+                if check_acceptance(&mut calls, request, result)?.is_none() {
                     break;
                 }
                 if call_count % FLUSH_INTERVAL == 0 {
@@ -205,8 +207,10 @@ impl Caller for BlockingCaller {
         let mut now = read_clock();
         while !calls.is_finished() {
             while let Some(request) = calls.start_call(now) {
-                let result = self.0.call(request.peer, &request.payload);
-                match check_acceptance(&mut calls, &request, result)? {
+                let result = self
+                    .0
+                    .call(request.peer, &Bytes::from_static(request.payload));
+                match check_acceptance(&mut calls, request, result)? {
                     Some(call) => outstanding.push_back((request.tag, call)),
                     None => break,
                 }
@@ -253,7 +257,7 @@ async fn run_task(endpoint: Endpoint, calls: Rc<RefCell<CallLoop>>) -> Result<()
             return Ok(());
         };
         let outcome = endpoint
-            .call_when_ready(request.peer, &request.payload)
+            .call_when_ready(request.peer, &Bytes::from_static(request.payload))
             .await?
             .await;
         now = read_clock();

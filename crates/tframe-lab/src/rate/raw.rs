@@ -1,6 +1,6 @@
 //! The device's rate without a protocol: both sides reflect each packet, and never read its payload.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use super::Measurement;
 use super::call_loop::Totals;
 use super::host::plan_interval;
 use super::peers::PeerGroup;
-use super::trial::{HOST_ADDRESS, Trial, run_pinned};
+use super::trial::{HOST_ADDRESS, Trial, convert_to_ipv4, run_pinned};
 use crate::workload::get_expected_content;
 
 const HEADER_BYTES: usize = 40;
@@ -115,10 +115,7 @@ fn build_headers(packet: &Reflection) -> [u8; HEADER_BYTES] {
 }
 
 fn get_octets(address: SocketAddr) -> [u8; 4] {
-    match address.ip() {
-        IpAddr::V4(ip) => ip.octets(),
-        IpAddr::V6(_) => unreachable!("trials use IPv4"),
-    }
+    convert_to_ipv4(address).ip().octets()
 }
 
 /// Keeps one packet of the mean message length, or one burst, in flight per call of the other trials.

@@ -1,6 +1,6 @@
 //! What the two processes of a trial agree on: addresses, CPUs and transport settings.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Interface, RateOptions, Subject};
+use super::{Device, RateOptions, Subject};
 use crate::transport::{TransportConfig, TransportKind};
 
 const PORT: u16 = 7000;
@@ -123,6 +123,13 @@ impl Trial {
         if self.shares_cpus {
             std::thread::yield_now();
         }
+    }
+}
+
+pub(super) fn convert_to_ipv4(address: SocketAddr) -> SocketAddrV4 {
+    match address {
+        SocketAddr::V4(address) => address,
+        SocketAddr::V6(_) => unreachable!("trials use IPv4"),
     }
 }
 

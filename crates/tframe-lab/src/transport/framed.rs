@@ -112,7 +112,7 @@ impl Transport for FramedTransport {
         self.poller.send(peer, payload, self.get_options(tag))
     }
 
-    #[inline]
+    #[inline(always)]
     fn call(&mut self, peer: SocketAddr, payload: Payload<'_>, tag: u64) -> Result<(), SendError> {
         self.poller.call(peer, payload, self.get_options(tag))
     }

@@ -38,7 +38,7 @@ impl TimerHeap {
     }
 
     /// Makes `key` expire at `deadline`, also if that is later than its current one.
-    #[inline]
+    #[inline(always)]
     pub fn reschedule(&mut self, key: u32, deadline: Nanos) {
         if self.timers.len() <= key as usize {
             let absent = Timer {
@@ -48,8 +48,17 @@ impl TimerHeap {
             self.timers.resize(key as usize + 1, absent);
         }
         let timer = &mut self.timers[key as usize];
-        timer.deadline = deadline;
-        let mut index = timer.heap_index as usize;
+        if std::mem::replace(&mut timer.deadline, deadline) <= deadline
+            && timer.heap_index != ABSENT
+        {
+            return;
+        }
+        self.advance_entry(key, deadline);
+    }
+
+    /// Gives `key` a heap entry at `deadline` or earlier.
+    fn advance_entry(&mut self, key: u32, deadline: Nanos) {
+        let mut index = self.timers[key as usize].heap_index as usize;
         match self.heap.get(index) {
             Some(entry) if entry.0 <= deadline => return,
             Some(_) => {}

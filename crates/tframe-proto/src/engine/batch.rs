@@ -7,7 +7,7 @@
 use super::{Engine, Route};
 use crate::collections::prefetch_value;
 use crate::handler::{Handler, Recipient};
-use crate::path::{FlowKey, Path};
+use crate::path::Path;
 use crate::wire::packet::Segment;
 use crate::{Nanos, ReceivedPacket};
 
@@ -72,7 +72,7 @@ impl Engine {
         }
         *oldest = std::mem::replace(previous, NO_PEER);
         if let Ok(segment) = Segment::parse(packet, true)
-            && let Some(Route::Peer(index)) = self.flows.get(FlowKey::from_segment(&segment))
+            && let Some(Route::Peer(index)) = self.flows.find_route(&segment)
             && let Some(peer) = self.peers.get(index)
         {
             prefetch_value(peer);

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Route;
 use crate::path::FlowKey;
+use crate::wire::packet::Segment;
 
 #[derive(Default)]
 pub(super) struct FlowTable {
@@ -15,20 +16,31 @@ pub(super) struct FlowTable {
 }
 
 #[inline(always)]
+fn pack_fields(remote_ip: u32, remote_port: u16, local_port: u16) -> u64 {
+    u64::from(remote_port) << 48 | u64::from(local_port) << 32 | u64::from(remote_ip)
+}
+
 fn pack_ipv4_key(key: FlowKey) -> Option<u64> {
     let IpAddr::V4(ip) = key.remote_ip else {
         return None;
     };
-    let ports = u64::from(key.remote_port) << 16 | u64::from(key.local_port);
-    Some(ports << 32 | u64::from(ip.to_bits()))
+    Some(pack_fields(ip.to_bits(), key.remote_port, key.local_port))
 }
 
 impl FlowTable {
     #[inline(always)]
-    pub fn get(&self, key: FlowKey) -> Option<Route> {
-        match pack_ipv4_key(key) {
-            Some(packed) => self.ipv4.get(&packed).copied(),
-            None => self.ipv6.get(&{ key }).copied(),
+    pub fn find_route(&self, segment: &Segment<'_>) -> Option<Route> {
+        let header = &segment.header;
+        match segment.get_ipv4_source() {
+            Some(ip) => self
+                .ipv4
+                .get(&pack_fields(
+                    ip,
+                    header.source_port,
+                    header.destination_port,
+                ))
+                .copied(),
+            None => self.ipv6.get(&FlowKey::from_segment(segment)).copied(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::{Engine, Route};
+use crate::collections::prefetch_value;
 use crate::group::Mail;
 use crate::handler::{Handler, Recipient};
 use crate::link::ETHERNET_OVERHEAD_BYTES;
@@ -39,12 +40,12 @@ impl Engine {
         match Segment::parse(packet, checksum_verified) {
             Err(ParseError::Malformed) => context.counters.dropped_malformed += 1,
             Err(ParseError::Checksum) => context.counters.dropped_tcp_checksum += 1,
-            Ok(segment) if segment.destination != context.config.address.ip() => {
+            Ok(segment) if !segment.has_destination(&context.config.address) => {
                 context.counters.dropped_foreign += 1
             }
             Ok(segment) => {
                 let length = segment.payload.len();
-                let header_length = packet::get_header_length(segment.source);
+                let header_length = packet::get_header_length(context.config.address.ip());
                 let segment_count = if packet.len() <= context.config.mtu {
                     1
                 } else {
@@ -84,15 +85,14 @@ impl Engine {
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler>,
     ) {
-        let key = FlowKey::from_segment(segment);
-        let must_dispatch_again = match self.flows.get(key) {
+        let must_dispatch_again = match self.flows.find_route(segment) {
             Some(Route::Peer(index)) => {
                 self.handle_peer_segment(now, index, segment, arrival_engine, recipient)
             }
             Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
             }
-            None => return self.handle_unknown_segment(now, key, packet, segment, arrival_engine),
+            None => return self.handle_unknown_segment(now, packet, segment, arrival_engine),
         };
         if must_dispatch_again {
             self.handle_forwarded_packet(now, packet, arrival_engine);
@@ -137,12 +137,12 @@ impl Engine {
     fn handle_unknown_segment(
         &mut self,
         now: Nanos,
-        key: FlowKey,
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
     ) {
         let context = &mut self.context;
+        let key = FlowKey::from_segment(segment);
         if let Some(owner) = context.group.find_flow_owner(key) {
             if context.group.is_mailbox_full(owner) {
                 context.counters.dropped_queue_full += 1;

@@ -41,10 +41,9 @@ impl FlowKey {
         }
     }
 
-    #[inline(always)]
     pub fn from_segment(segment: &Segment<'_>) -> Self {
         Self {
-            remote_ip: segment.source,
+            remote_ip: segment.get_source(),
             remote_port: segment.header.source_port,
             local_port: segment.header.destination_port,
         }

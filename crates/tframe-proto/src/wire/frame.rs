@@ -187,6 +187,7 @@ fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role) 
     }
 }
 
+#[inline(always)]
 fn write_range(buffer: &mut Vec<u8>, frame_type: u8, range: &Range<u64>) {
     write_fields(buffer, frame_type, [range.start, range.end - range.start]);
 }

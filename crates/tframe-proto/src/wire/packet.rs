@@ -1,6 +1,6 @@
 //! IP and TCP headers.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use internet_checksum::Checksum;
 
@@ -56,8 +56,9 @@ pub struct IpHeader {
 
 /// A received TCP segment, or several that the device coalesced.
 pub struct Segment<'a> {
-    pub source: IpAddr,
-    pub destination: IpAddr,
+    /// The source and then the destination, as in the IP header. An `IpAddr` is written and read in
+    /// parts of different sizes, which defeats store forwarding.
+    addresses: &'a [u8],
     pub header: TcpHeader,
     options: &'a [u8],
     pub payload: &'a [u8],
@@ -82,13 +83,14 @@ fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     ])
 }
 
-fn fold_sum(mut sum: u64) -> u16 {
-    while sum > 0xffff {
-        sum = (sum & 0xffff) + (sum >> 16);
-    }
-    sum as u16
+/// Returns the ones' complement sum of the 16-bit words of `sum`, without a branch.
+#[inline(always)]
+fn fold_sum(sum: u64) -> u16 {
+    let sum = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (sum.wrapping_add(sum.rotate_left(16)) >> 16) as u16
 }
 
+#[inline(always)]
 fn sum_address(ip: IpAddr) -> u64 {
     match ip {
         IpAddr::V4(ip) => ip.to_bits().into(),
@@ -96,6 +98,7 @@ fn sum_address(ip: IpAddr) -> u64 {
     }
 }
 
+#[inline(always)]
 fn sum_pseudo_header(source: IpAddr, destination: IpAddr, tcp_length: usize) -> u16 {
     fold_sum(
         sum_address(source)
@@ -108,7 +111,7 @@ fn sum_pseudo_header(source: IpAddr, destination: IpAddr, tcp_length: usize) -> 
 /// Returns the addresses, the part of the IP header that has a checksum, and the TCP bytes.
 /// Fragments and IPv6 extension headers are not accepted.
 #[inline(always)]
-fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
+fn split_ip_packet(packet: &[u8]) -> Option<(&[u8], &[u8], &[u8])> {
     let header: &[u8; 40] = packet.first_chunk()?;
     match header[0] >> 4 {
         4 if header[9] == PROTOCOL_TCP
@@ -118,22 +121,13 @@ fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
             let (ip, tcp) = packet
                 .get(..read_u16(header, 2).into())?
                 .split_at_checked(usize::from(header[0] & 15) * 4)?;
-            let read_address = |offset| IpAddr::from(read_u32(header, offset).to_be_bytes());
-            Some((read_address(12), read_address(16), ip, tcp))
+            Some((&header[12..20], ip, tcp))
         }
-        6 if header[6] == PROTOCOL_TCP => {
-            let read_address = |offset: usize| {
-                header[offset..]
-                    .first_chunk::<16>()
-                    .map(|&octets| IpAddr::from(octets))
-            };
-            Some((
-                read_address(8)?,
-                read_address(24)?,
-                &[],
-                packet[40..].get(..read_u16(header, 4).into())?,
-            ))
-        }
+        6 if header[6] == PROTOCOL_TCP => Some((
+            &header[8..],
+            &[],
+            packet[40..].get(..read_u16(header, 4).into())?,
+        )),
         _ => None,
     }
 }
@@ -141,8 +135,7 @@ fn split_ip_packet(packet: &[u8]) -> Option<(IpAddr, IpAddr, &[u8], &[u8])> {
 impl<'a> Segment<'a> {
     #[inline(always)]
     pub fn parse(packet: &'a [u8], checksum_verified: bool) -> Result<Self, ParseError> {
-        let (source, destination, ip_header, tcp) =
-            split_ip_packet(packet).ok_or(ParseError::Malformed)?;
+        let (addresses, ip_header, tcp) = split_ip_packet(packet).ok_or(ParseError::Malformed)?;
         let fixed: &[u8; TCP_HEADER_BYTES] = tcp.first_chunk().ok_or(ParseError::Malformed)?;
         let header_length = usize::from(fixed[12] >> 4) * 4;
         let options = tcp
@@ -150,10 +143,11 @@ impl<'a> Segment<'a> {
             .ok_or(ParseError::Malformed)?;
         if !checksum_verified {
             let mut checksum = Checksum::new();
-            checksum.add_bytes(&sum_pseudo_header(source, destination, tcp.len()).to_be_bytes());
+            checksum.add_bytes(addresses);
+            checksum.add_bytes(&(u32::from(PROTOCOL_TCP) << 16 | tcp.len() as u32).to_be_bytes());
             checksum.add_bytes(tcp);
             if checksum.checksum() != [0; 2]
-                || (source.is_ipv4() && internet_checksum::checksum(ip_header) != [0; 2])
+                || (!ip_header.is_empty() && internet_checksum::checksum(ip_header) != [0; 2])
             {
                 return Err(ParseError::Checksum);
             }
@@ -167,12 +161,32 @@ impl<'a> Segment<'a> {
             window: read_u16(fixed, 14),
         };
         Ok(Self {
-            source,
-            destination,
+            addresses,
             header,
             options,
             payload: &tcp[header_length..],
         })
+    }
+
+    pub fn get_source(&self) -> IpAddr {
+        match self.addresses.first_chunk::<16>() {
+            Some(&octets) => octets.into(),
+            None => read_u32(self.addresses, 0).to_be_bytes().into(),
+        }
+    }
+
+    /// Returns the bits of the source address, if it is an IPv4 address.
+    #[inline(always)]
+    pub fn get_ipv4_source(&self) -> Option<u32> {
+        (self.addresses.len() == 8).then(|| read_u32(self.addresses, 0))
+    }
+
+    #[inline(always)]
+    pub fn has_destination(&self, address: &SocketAddr) -> bool {
+        match address {
+            SocketAddr::V4(address) => self.addresses[4..] == address.ip().octets(),
+            SocketAddr::V6(address) => self.addresses.get(16..) == Some(&address.ip().octets()),
+        }
     }
 
     pub fn has_flag(&self, flag: u8) -> bool {

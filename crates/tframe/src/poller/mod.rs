@@ -384,7 +384,7 @@ impl Poller {
     }
 
     /// Queues a one-way message. Its outcome is one `Confirmed` or `Failed` event.
-    #[inline]
+    #[inline(always)]
     pub fn send<'a>(
         &mut self,
         destination: impl Into<Destination<'a>>,
@@ -397,7 +397,7 @@ impl Poller {
     }
 
     /// Queues a request. Its outcome is one `Message` of kind `Reply`, or one `Failed` event.
-    #[inline]
+    #[inline(always)]
     pub fn call<'a>(
         &mut self,
         destination: impl Into<Destination<'a>>,
@@ -411,7 +411,7 @@ impl Poller {
 
     /// Queues the reply to `request`, which also confirms the request. Its outcome is one
     /// `Confirmed` or `Failed` event.
-    #[inline]
+    #[inline(always)]
     pub fn reply<'a>(
         &mut self,
         request: MessageId,

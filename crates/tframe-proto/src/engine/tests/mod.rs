@@ -1,6 +1,7 @@
 //! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
 
 mod fuzz;
+mod handler;
 mod lease;
 mod messages;
 mod overload;

@@ -1,0 +1,124 @@
+//! Delivery to a [`Handler`].
+
+use super::*;
+use crate::{Handler, LEASE_NS, MILLISECOND, MessageKind, MessageView};
+
+/// Echoes requests and records everything else.
+#[derive(Default)]
+struct Recorder {
+    request_count: usize,
+    replies: Vec<(u64, Vec<u8>)>,
+    confirmed_count: usize,
+}
+
+impl Handler for Recorder {
+    fn handle_message(&mut self, mut message: MessageView<'_>) {
+        if let MessageKind::Reply { tag } = message.kind {
+            assert_eq!(message.get_sender().name, "side1");
+            self.replies.push((tag, message.data.to_vec()));
+        } else {
+            self.request_count += 1;
+            message
+                .reply(message.get_payload(), SendOptions::default())
+                .unwrap();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        assert!(matches!(event, Event::Confirmed { .. }), "{event:?}");
+        self.confirmed_count += 1;
+    }
+}
+
+fn create_connected_pair() -> Pair {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 1);
+    pair.run(20 * MILLISECOND);
+    pair
+}
+
+fn start_call(pair: &mut Pair, tag: u64, payload: &[u8]) {
+    let options = SendOptions {
+        tag,
+        ..SendOptions::default()
+    };
+    pair.engines[0]
+        .call(pair.now, get_address(1).into(), payload.into(), options)
+        .unwrap();
+}
+
+fn transmit_packets(pair: &mut Pair, side: usize) -> Vec<Vec<u8>> {
+    let mut packets = Packets::default();
+    pair.engines[side].handle_timers(pair.now);
+    pair.engines[side].transmit(pair.now, &mut packets);
+    packets.0
+}
+
+#[test]
+fn calls_complete_once_despite_loss_duplication_and_reordering() {
+    let mut pair = create_connected_pair();
+    let mut recorders: [Recorder; 2] = Default::default();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut expected = Vec::new();
+    for step in 0..20_000 {
+        if step < 2000 {
+            let length = if step % 50 == 0 {
+                30_000
+            } else {
+                random.usize(..1000)
+            };
+            let payload = create_payload(step, length);
+            start_call(&mut pair, step, &payload);
+            expected.push((step, payload));
+        }
+        let (side, now) = (random.usize(..2), pair.now);
+        let sent = transmit_packets(&mut pair, 1 - side);
+        let mut arrived = Vec::new();
+        for packet in &sent {
+            let copy_count = match random.u8(..20) {
+                0 => 0,
+                1 => 2,
+                _ => 1,
+            };
+            arrived.extend(std::iter::repeat_n((&packet[..], true), copy_count));
+        }
+        random.shuffle(&mut arrived);
+        let (engine, recorder) = (&mut pair.engines[side], &mut recorders[side]);
+        engine.handle_packets(now, arrived.into_iter(), Some(&mut *recorder), || now);
+        while engine.dispatch_event(now, recorder) {}
+        pair.now += 50 * MICROSECOND;
+    }
+    let [mut client, server] = recorders;
+    client.replies.sort();
+    assert!(client.replies == expected);
+    assert_eq!((server.request_count, server.confirmed_count), (2000, 2000));
+    for status in pair.engines.iter().map(Engine::get_status) {
+        assert_eq!(
+            (status.queued_short_messages, status.queued_long_bytes),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn request_is_lent_only_with_a_valid_lease_and_an_empty_queue() {
+    for (pause_ns, has_queued_event, expected_count) in
+        [(0, false, 1), (LEASE_NS, false, 0), (0, true, 0)]
+    {
+        let mut pair = create_connected_pair();
+        let now = pair.now;
+        if has_queued_event {
+            pair.send_to(1, 1, 1);
+            for packet in transmit_packets(&mut pair, 0) {
+                pair.engines[1].handle_packet(now, &packet, true);
+            }
+        }
+        start_call(&mut pair, 2, b"request");
+        let packets = transmit_packets(&mut pair, 0);
+        let mut recorder = Recorder::default();
+        let packets = packets.iter().map(|packet| (&packet[..], true));
+        pair.engines[1].handle_packets(now, packets, Some(&mut recorder), || now + pause_ns);
+        assert_eq!(recorder.request_count, expected_count);
+        assert_eq!(pair.engines[1].has_events(), expected_count == 0);
+    }
+}
