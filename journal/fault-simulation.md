@@ -55,9 +55,11 @@ One earlier seed (98054: a firewall that queues 3 segments, a priority switch an
 
 ## Checks that were wrong
 
-- An early timeout by a few microseconds was the skew between simulated cores. The check allows 1 ms.
-- A sender with no address for its peer (a reply, or a send by name behind the same NAT) learns of a restart only when the peer reconnects. Failing such messages after a second would also fail them whenever a client pauses, so this is a stated limit and `RestartInTime` covers sends by address.
-- With a budget of 8 messages, calls whose replies were refused rightly hold it until their timeout. Backpressure is allowed in those schedules until the timeouts have passed.
+- An early timeout by a few microseconds was the skew between simulated cores. The check allows 50 µs.
+- A sender with no address for its peer (a reply, or a send by name behind the same NAT) learns of a restart only when the peer reconnects. Failing such messages after a second would also fail them whenever a client pauses, so this is a stated limit and `RestartInTime` exempts replies and sends by name between two hosts behind the same NAT.
+- With a budget of 8 messages, calls whose replies were refused rightly hold it until their timeout. A refusal is allowed in those schedules while its sender waits for a reply that failed.
+
+An independent review found the first three replacements wider than these causes. They allowed 1 ms, which exceeds half of the short timeouts; exempted every reply and send by name; and excused any refusal for 10 s after the faults, which includes a round of the liveness check. Seeds 0 to 19,999 pass the narrower checks above.
 
 ## A firewall that delivers in order
 

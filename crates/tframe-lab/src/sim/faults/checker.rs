@@ -7,7 +7,7 @@ use tframe_proto::{Delivery, FailureReason, Nanos, PathKind, SHORT_MESSAGE_BYTES
 use super::SeedResult;
 use super::plan::{FaultKind, Plan};
 use super::program::{Observation, Outcome, Record};
-use super::workload::{Expectation, LONG_TIMEOUT_NS, Operation, PlannedMessage, Route};
+use super::workload::{Expectation, Operation, PlannedMessage, Route};
 use crate::sim::endpoint::Control;
 use crate::sim::{MILLISECOND, SECOND};
 use crate::workload::Role;
@@ -15,7 +15,7 @@ use crate::workload::Role;
 /// How long after its timeout an outcome may be reported.
 const TIMEOUT_SLACK_NS: Nanos = 20 * MILLISECOND;
 /// How far the clocks of an endpoint's cores can differ, because each pass runs whole.
-const CORE_SKEW_NS: Nanos = MILLISECOND;
+const CORE_SKEW_NS: Nanos = MILLISECOND / 20;
 /// The driver spaces idle passes by up to 1 ms, so this is about 100 ms of spinning.
 const MAX_IDLE_PASSES: u32 = 120;
 
@@ -286,7 +286,7 @@ impl<'a> Checker<'a> {
             // A call whose reply was refused holds its part of a tiny budget until its timeout.
             Err(SendError::Backpressure)
                 if self.plan.has_fault(FaultKind::SmallLimits)
-                    && sent.time < self.plan.heal_time + LONG_TIMEOUT_NS =>
+                    && self.has_call_with_failed_reply(sent) =>
             {
                 None
             }
@@ -301,6 +301,19 @@ impl<'a> Checker<'a> {
             );
             self.report_record(promise, sent, &problem);
         }
+    }
+
+    /// Returns whether the sender of `send` was then waiting for a reply that its peer could not send.
+    fn has_call_with_failed_reply(&self, send: &Record) -> bool {
+        let mut pairs = self.plan.messages.iter().zip(self.trails.windows(2));
+        pairs.any(|(message, trails)| {
+            let (call, reply) = (&trails[0], &trails[1]);
+            message.role == Role::Request
+                && matches!(call.sent, Some((sent, Ok(()))) if sent.incarnation == send.incarnation)
+                && call.outcome.is_none_or(|(time, _)| time > send.time)
+                && (matches!(reply.sent, Some((_, Err(_))))
+                    || matches!(reply.outcome, Some((_, Outcome::Failed(..)))))
+        })
     }
 
     fn check_failure(&self, message: &PlannedMessage) -> Option<Promise> {
@@ -360,7 +373,10 @@ impl<'a> Checker<'a> {
     ) -> Option<Promise> {
         let plan = self.plan;
         // A sender that has no address for the receiver can learn of a restart only when it reconnects.
-        let has_address = message.route == Route::Address && message.role != Role::Reply;
+        let shares_nat =
+            message.source.max(message.destination) < plan.network.get_inside_host_count();
+        let has_address =
+            !shares_nat || (message.route == Route::Address && message.role != Role::Reply);
         if plan.kinds == [FaultKind::Restart] && has_address {
             // The first incarnation that starts after the send and stays up for a second.
             let successor = self.lifetimes.iter().find(|lifetime| {
