@@ -46,8 +46,21 @@ failures were all in time or in path choice:
 | Peers that announce and never send | They kept their reassembly memory. | a correct peer's long messages timed out | none fails |
 | Five NAT rebindings, 1.5 s apart | Every flow younger than 2 s counted against framing. | 34% of messages on TCP | none |
 
+### INVALID packets
+
+One run of the conntrack test counted 4 INVALID packets, and kept no capture. 56 repetitions, 8 of them
+beside ten busy loops on two cores, counted none, and so did 12 runs that killed one side. Stopping one
+side for 190 to 240 ms under load counted 5 to 254 in 5 of 12 runs, all from the stopped side and each
+after a redial: its peer had replaced the flow, and on resuming it first sent segments of the old one.
+No message failed. A stall of the machine is therefore the likely cause. The test is unchanged, and now
+prints the header fields of such packets.
+
 ## Where the checker was wrong
 
+- **Several engines were never run.** The cases with `engines = 3` started `pipe`, which ignores that
+  key, and nothing used `Endpoint` or calls. They now start an `Endpoint` application. Its first long
+  runs, with three engines and with four on `AF_XDP`, kept every promise for 2.4 million sends and 823
+  faults.
 - **A fixed second for scheduling delay.** With a load average of 50 to 80 on 20 cores, 413 of 6 million
   outcomes were read more than a second late, at the same moment in two independent runs. A larger
   constant would have hidden real lateness. The allowance is now 250 ms plus what is measured: the
@@ -99,5 +112,7 @@ TCP moves buffered data without them. The full run's 90% check therefore needs f
 
 With about eight runnable threads per core, a 4 MiB message on an otherwise idle 200 Mb/s link moved at 10
 to 40 segments a second for eight seconds, and missed a 10 s timeout in 17 of 20 runs of
-`test_short_messages_pass_a_hole`. Scheduling delay probably reads as queueing and shrinks the grant window
-below one segment. The test was left unchanged.
+`test_short_messages_pass_a_hole`. Keeping the grant window open did not end that: 4 of 8 runs still failed.
+Setting `link_gbps` on one side at a time located the cause in the sender's pacer. The message took 4.6 to
+6.2 s with a paced sender, and 0.8 to 1.6 s with only a paced receiver, with neither, or on kernel TCP.
+`congestion-control.md` has the fix. The test was left unchanged.
