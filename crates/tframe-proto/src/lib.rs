@@ -28,6 +28,7 @@ mod queues;
 mod stats;
 pub mod wire;
 
+pub use collections::{Ipv4Key, Ipv4Map};
 pub use config::{Config, CongestionControl, LEASE_NS, Limits, SHORT_MESSAGE_BYTES, Tuning};
 pub use driver::{Action, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
 pub use engine::Engine;

@@ -138,6 +138,11 @@ impl Queues {
     }
 
     #[inline(always)]
+    pub fn prefetch_usage(&self, peer_index: u32) {
+        crate::collections::prefetch_element(&self.sent_by_peer, peer_index as usize);
+    }
+
+    #[inline(always)]
     pub fn release_send(&mut self, charge: Option<Charge>) {
         let Some(charge) = charge else { return };
         self.sent_by_peer[charge.peer_index as usize].remove_message(charge.get_length());

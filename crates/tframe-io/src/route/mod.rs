@@ -15,7 +15,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use rustc_hash::FxHashMap;
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
-use tframe_proto::{Nanos, Packet};
+use tframe_proto::{Ipv4Key, Ipv4Map, Nanos, Packet};
 
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
@@ -88,6 +88,8 @@ impl Drop for ResolverHandle {
 /// One device's copy of the next hops. No method blocks.
 pub(crate) struct RouteCache {
     next_hops: FxHashMap<IpAddr, Option<NextHop>>,
+    /// The IPv4 entries of `next_hops` that packets use, in a faster map.
+    usable_next_hops: Ipv4Map<NextHop>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
     updates: Receiver<Update>,
     /// The count of published updates when `updates` was last read.
@@ -118,6 +120,7 @@ impl RouteCache {
         });
         let caches = updates.into_iter().map(|updates| Self {
             next_hops: FxHashMap::default(),
+            usable_next_hops: Ipv4Map::default(),
             next_probe_times: FxHashMap::default(),
             updates,
             applied_update_count: 0,
@@ -139,8 +142,14 @@ impl RouteCache {
             match update {
                 Update::Set(destination, next_hop) => {
                     self.next_hops.insert(destination, next_hop);
+                    if let Some(key) = build_ipv4_key(&destination) {
+                        self.usable_next_hops.remove(key);
+                    }
                 }
-                Update::Clear => self.next_hops.clear(),
+                Update::Clear => {
+                    self.next_hops.clear();
+                    self.usable_next_hops.clear();
+                }
             }
         }
     }
@@ -148,6 +157,12 @@ impl RouteCache {
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
     #[inline]
     pub(crate) fn find_next_hop(&mut self, packet: &Packet<'_>) -> Option<NextHop> {
+        build_ipv4_key(&packet.destination)
+            .and_then(|key| self.usable_next_hops.get(key))
+            .or_else(|| self.find_published_next_hop(packet))
+    }
+
+    fn find_published_next_hop(&mut self, packet: &Packet<'_>) -> Option<NextHop> {
         let Some(entry) = self.next_hops.get_mut(&packet.destination) else {
             if self.resolver.request_next_hop(packet.destination) {
                 self.next_hops.insert(packet.destination, None);
@@ -158,6 +173,11 @@ impl RouteCache {
         if next_hop.is_stale && packet.segment_size.is_none() {
             next_hop.is_stale = false;
             return None;
+        }
+        if !next_hop.is_stale
+            && let Some(key) = build_ipv4_key(&packet.destination)
+        {
+            self.usable_next_hops.insert(key, *next_hop);
         }
         Some(*next_hop)
     }
@@ -188,6 +208,14 @@ impl RouteCache {
             is_sent &= socket.send_to(segment, &destination.into()).is_ok();
         });
         is_sent
+    }
+}
+
+#[inline]
+fn build_ipv4_key(address: &IpAddr) -> Option<Ipv4Key> {
+    match address {
+        IpAddr::V4(address) => Some(Ipv4Key::new(address.to_bits(), 0, 0)),
+        IpAddr::V6(_) => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! Containers that do not allocate in steady state.
 
 mod arena;
+mod ipv4_map;
 mod message_buffer;
 mod number_table;
 mod prefetch;
@@ -9,9 +10,10 @@ mod record_store;
 mod timer_heap;
 
 pub use arena::Arena;
+pub use ipv4_map::{Ipv4Key, Ipv4Map};
 pub use message_buffer::{allocate_buffer, freeze_buffer};
 pub use number_table::NumberTable;
-pub use prefetch::{prefetch_bytes, prefetch_value};
+pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_value};
 pub use range_set::RangeSet;
 pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};
 pub use timer_heap::TimerHeap;

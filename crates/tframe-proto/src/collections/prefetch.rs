@@ -20,3 +20,11 @@ pub fn prefetch_value<T>(value: &T) {
         size_of::<T>() + CACHE_LINE_BYTES - 8,
     );
 }
+
+/// Starts to load the first cache line of `slice[index]`. `index` may be out of bounds.
+#[inline(always)]
+pub fn prefetch_element<T>(slice: &[T], index: usize) {
+    if let Some(element) = slice.get(index) {
+        prefetch_bytes(std::ptr::from_ref(element).cast(), 1);
+    }
+}

@@ -74,6 +74,11 @@ impl TimerHeap {
         self.store_entry(index, (deadline, key));
     }
 
+    #[inline(always)]
+    pub fn prefetch_timer(&self, key: u32) {
+        super::prefetch_element(&self.timers, key as usize);
+    }
+
     fn store_entry(&mut self, index: usize, entry: (Nanos, u32)) {
         self.heap[index] = entry;
         self.timers[entry.1 as usize].heap_index = index as u32;
@@ -101,6 +106,9 @@ impl TimerHeap {
         let mut index = 0;
         loop {
             let children = index * ARITY + 1..self.heap.len().min(index * ARITY + 1 + ARITY);
+            for child in children.start..=children.start + ARITY {
+                super::prefetch_element(&self.heap, child * ARITY + 1);
+            }
             let earliest = children.min_by_key(|&child| self.heap[child].0);
             let Some(child) = earliest.filter(|&child| self.heap[child].0 < entry.0) else {
                 break;

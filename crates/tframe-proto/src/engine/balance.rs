@@ -41,6 +41,11 @@ impl Balancer {
         self.peer_work[index as usize] += work;
     }
 
+    #[inline(always)]
+    pub fn prefetch_peer_work(&self, index: u32) {
+        crate::collections::prefetch_element(&self.peer_work, index as usize);
+    }
+
     pub fn add_forwarding_work(&mut self, bytes: usize) {
         self.total_work += FORWARDING_WORK + bytes as u64 / 2;
     }

@@ -5,14 +5,14 @@
 //! the following ones has a step of its chain prefetched.
 
 use super::{Engine, Route};
-use crate::collections::prefetch_value;
+use crate::collections::{Ipv4Key, prefetch_value};
 use crate::handler::{Handler, Recipient};
 use crate::path::Path;
-use crate::wire::packet::Segment;
+use crate::wire::packet::{Segment, peek_ipv4_flow};
 use crate::{Nanos, ReceivedPacket};
 
 /// A packet is processed when this many are in the pipeline.
-const PIPELINE_LENGTH: usize = 4;
+const PIPELINE_LENGTH: usize = 8;
 const NO_PEER: u32 = u32::MAX;
 
 impl Engine {
@@ -26,7 +26,7 @@ impl Engine {
     pub fn handle_packets<'a>(
         &mut self,
         now: Nanos,
-        packets: impl Iterator<Item = ReceivedPacket<'a>>,
+        mut packets: impl Iterator<Item = ReceivedPacket<'a>>,
         handler: Option<impl Handler>,
         mut read_clock: impl FnMut() -> Nanos,
     ) {
@@ -36,47 +36,84 @@ impl Engine {
         };
         // Packets that had arrived before `dequeued_at`.
         let mut timed_count = 0;
-        let mut packets = packets.fuse();
         let mut pipeline: [ReceivedPacket<'a>; PIPELINE_LENGTH] = Default::default();
-        let mut peer_indices = [NO_PEER; 2];
+        let mut peer_indices = [NO_PEER; PIPELINE_LENGTH];
         let mut read_count = 0;
-        for index in 0.. {
-            while read_count < index + PIPELINE_LENGTH
+        for step in 0_usize.. {
+            if step == read_count
                 && let Some(packet) = packets.next()
             {
-                self.prefetch_peers(packet.0, &mut peer_indices);
-                pipeline[read_count % PIPELINE_LENGTH] = packet;
+                self.prefetch_lookups(packet.0);
+                pipeline[step % PIPELINE_LENGTH] = packet;
                 read_count += 1;
             }
+            // Returns the pipeline slot of the packet that was read `age` steps ago.
+            let find_slot = |age| {
+                let index = step.wrapping_sub(age);
+                (index < read_count).then_some(index % PIPELINE_LENGTH)
+            };
+            if let Some(slot) = find_slot(1) {
+                peer_indices[slot] = self.prefetch_tables(pipeline[slot].0).unwrap_or(NO_PEER);
+            }
+            let find_peer = |age| self.peers.get(peer_indices[find_slot(age)?]);
+            if let Some(peer) = find_peer(2) {
+                prefetch_value(peer);
+            }
+            if let Some(peer) = find_peer(4) {
+                peer.prefetch_queues();
+                if recipient.handler.is_none() {
+                    peer.prefetch_identity();
+                }
+            }
+            if let Some(flow) = find_peer(6)
+                .and_then(|peer| peer.path.as_ref())
+                .and_then(Path::get_flow)
+            {
+                flow.sender.prefetch_first_record(&self.context.records);
+            }
+            let Some(index) = step.checked_sub(PIPELINE_LENGTH - 1) else {
+                continue;
+            };
             if index == read_count {
                 return;
             }
-            let (packet, checksum_verified) = pipeline[index % PIPELINE_LENGTH];
             if recipient.handler.is_some() && index == timed_count {
                 (recipient.dequeued_at, timed_count) = (read_clock(), read_count);
             }
+            let (packet, checksum_verified) = pipeline[index % PIPELINE_LENGTH];
             self.receive_packet(now, packet, checksum_verified, &mut recipient);
         }
     }
 
-    /// Prefetches the peer of `packet`, and the next step for the peers of the two packets before.
-    #[inline]
-    fn prefetch_peers(&self, packet: &[u8], [previous, oldest]: &mut [u32; 2]) {
-        if let Some(peer) = self.peers.get(*oldest)
-            && let Some(flow) = peer.path.as_ref().and_then(Path::get_flow)
-        {
-            flow.sender.prefetch_first_record(&self.context.records);
+    /// Prefetches the flow of `packet`, and its source address, which may soon be sent to.
+    #[inline(always)]
+    fn prefetch_lookups(&self, packet: &[u8]) {
+        if let Some((ip, remote_port, local_port)) = peek_ipv4_flow(packet) {
+            self.flows
+                .ipv4
+                .prefetch_slot(Ipv4Key::new(ip, remote_port, local_port));
+            self.context.group.prefetch_ipv4_address(ip, remote_port);
         }
-        if let Some(peer) = self.peers.get(*previous) {
-            peer.prefetch_queues();
-        }
-        *oldest = std::mem::replace(previous, NO_PEER);
-        if let Ok(segment) = Segment::parse(packet, true)
-            && let Some(Route::Peer(index)) = self.flows.find_route(&segment)
-            && let Some(peer) = self.peers.get(index)
-        {
-            prefetch_value(peer);
-            *previous = index;
-        }
+    }
+
+    /// Returns the index of the peer of `packet`, and prefetches its entries in the engine's tables.
+    #[inline(always)]
+    fn prefetch_tables(&self, packet: &[u8]) -> Option<u32> {
+        let route = match peek_ipv4_flow(packet) {
+            Some((ip, remote_port, local_port)) => {
+                self.flows
+                    .ipv4
+                    .get(Ipv4Key::new(ip, remote_port, local_port))
+            }
+            None => self.flows.find_route(&Segment::parse(packet, true).ok()?),
+        };
+        let Route::Peer(index) = route? else {
+            return None;
+        };
+        self.peers.prefetch_entry(index);
+        self.peer_timers.prefetch_timer(index);
+        self.balancer.prefetch_peer_work(index);
+        self.context.queues.prefetch_usage(index);
+        Some(index)
     }
 }

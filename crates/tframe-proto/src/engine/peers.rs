@@ -27,6 +27,11 @@ impl PeerTable {
         self.get_mut(id.index).filter(|peer| peer.id == id)
     }
 
+    #[inline(always)]
+    pub fn prefetch_entry(&self, index: u32) {
+        crate::collections::prefetch_element(&self.0, index as usize);
+    }
+
     pub fn insert(&mut self, peer: Box<Peer>) {
         let index = peer.id.index as usize;
         if self.0.len() <= index {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use directory::Directory;
 use rustc_hash::FxHashMap;
 
-use crate::collections::ExportedRecords;
+use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
 use crate::path::FlowKey;
 use crate::peer::{Binding, DialResult, HeldMessage, Peer, Submission};
 use crate::queues::Charge;
@@ -86,8 +86,7 @@ pub struct Group {
     index: usize,
     cache_version: u64,
     address_cache: FxHashMap<SocketAddr, PeerId>,
-    /// IPv4 addresses packed with their ports, in entries of 16 bytes instead of 40.
-    ipv4_cache: FxHashMap<u64, PeerId>,
+    ipv4_cache: Ipv4Map<PeerId>,
     owner_cache: FxHashMap<PeerId, usize>,
     flow_cache: FxHashMap<FlowKey, usize>,
     unsent: Vec<Vec<Mail>>,
@@ -112,7 +111,7 @@ impl Group {
             index,
             cache_version: 0,
             address_cache: FxHashMap::default(),
-            ipv4_cache: FxHashMap::default(),
+            ipv4_cache: Ipv4Map::default(),
             owner_cache: FxHashMap::default(),
             flow_cache: FxHashMap::default(),
             unsent: (0..engine_count).map(|_| Vec::new()).collect(),
@@ -159,10 +158,19 @@ impl Group {
     #[inline(always)]
     pub fn find_ipv4_address(&mut self, address: SocketAddrV4) -> Option<PeerId> {
         self.refresh_caches();
-        let key = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
-        find_cached(&mut self.ipv4_cache, key, || {
-            lock(&self.shared.directory).find_address(address.into())
-        })
+        let key = Ipv4Key::new(address.ip().to_bits(), address.port(), 0);
+        if let Some(id) = self.ipv4_cache.get(key) {
+            return Some(id);
+        }
+        std::hint::cold_path();
+        let id = lock(&self.shared.directory).find_address(address.into())?;
+        self.ipv4_cache.insert(key, id);
+        Some(id)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_ipv4_address(&self, ip: u32, port: u16) {
+        self.ipv4_cache.prefetch_slot(Ipv4Key::new(ip, port, 0));
     }
 
     pub fn find_peer_owner(&mut self, peer: PeerId) -> Option<usize> {

@@ -79,6 +79,10 @@ impl Peer {
         if let Some(flow) = self.path.as_ref().and_then(Path::get_flow) {
             flow.sender.prefetch_first_span();
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_identity(&self) {
         if let Some(identity) = &self.identity {
             // The reference counts precede the value.
             prefetch_bytes(Arc::as_ptr(identity).cast::<u8>().wrapping_sub(16), 1);
