@@ -120,7 +120,7 @@ pub(crate) fn get_low_bits(address: IpAddr) -> u32 {
 }
 
 /// Returns the source and destination of a TCP packet that has no IP options.
-#[inline]
+#[inline(always)]
 pub(crate) fn parse_flow(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
     let layout = IpLayout::for_packet(packet);
     let ports = packet.get(layout.header_bytes..layout.header_bytes + 4)?;
@@ -175,12 +175,27 @@ fn finish_segment(packet: &mut [u8]) {
     complete_checksum(packet);
 }
 
+/// Returns the Internet checksum of `bytes`. Unlike a chain of carries, this loop is vectorized.
+#[inline]
+fn compute_checksum(bytes: &[u8]) -> [u8; 2] {
+    let (words, rest) = bytes.as_chunks();
+    let (mut low_sum, mut high_sum) = (0, 0);
+    for word in words.iter().map(|&word| u64::from_ne_bytes(word)) {
+        low_sum += word & 0xffff_ffff;
+        high_sum += word >> 32;
+    }
+    let mut checksum = Checksum::new();
+    checksum.add_bytes(&(low_sum + high_sum).to_ne_bytes());
+    checksum.add_bytes(rest);
+    checksum.checksum()
+}
+
 /// Turns the pseudo-header sum in the checksum field of a TCP packet into its checksum.
 #[inline]
 pub(crate) fn complete_checksum(packet: &mut [u8]) {
     let tcp_offset = IpLayout::for_packet(packet).header_bytes;
     let segment = &mut packet[tcp_offset..];
-    let checksum = internet_checksum::checksum(segment);
+    let checksum = compute_checksum(segment);
     segment[tcp::CHECKSUM..][..2].copy_from_slice(&checksum);
 }
 

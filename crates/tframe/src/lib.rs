@@ -48,7 +48,7 @@ pub use endpoint::{Call, Client, Endpoint, Failure, PeerChange, PeerChanges, Rec
 pub use ipnet::IpNet;
 pub use memory::MemoryNetwork;
 pub use monitor::{EndpointInfo, Monitor};
-pub use poller::Poller;
+pub use poller::{Poller, SendBatch};
 pub use status::{EndpointStatus, EngineStatus, Histogram, PeerStatus, SlowMessage};
 pub use tframe_proto::{
     CongestionControl, Counters, Delivery, Destination, Event, FailureReason, Handler, LEASE_NS,

@@ -296,7 +296,11 @@ impl RingDevice {
     #[inline]
     pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
         self.queue.receive_batches(BATCH_PACKETS, |entries| {
-            handler(&mut entries.map(|packet| (packet.bytes, packet.checksum_verified)))
+            handler(&mut std::iter::from_fn(|| {
+                entries
+                    .next()
+                    .map(|packet| (packet.bytes, packet.checksum_verified))
+            }))
         })
     }
 

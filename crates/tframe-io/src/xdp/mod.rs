@@ -137,9 +137,9 @@ impl XdpPath {
         self.has_queued_frames = true;
         let is_queued = socket.queue_frame(length, |frame| {
             let (link_part, ip_part) = frame.split_at_mut(ETHERNET_HEADER_BYTES);
-            link_part.copy_from_slice(link_header);
-            ip_part[..packet.headers.len()].copy_from_slice(packet.headers);
             ip_part[packet.headers.len()..].copy_from_slice(payload);
+            ip_part[..packet.headers.len()].copy_from_slice(packet.headers);
+            link_part.copy_from_slice(link_header);
             headers::complete_checksum(ip_part);
         });
         if socket.count_queued() >= BATCH_PACKETS {

@@ -2,13 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
-use tframe::{Call, Endpoint, Handler, MessageView, Nanos, SendError, read_clock};
+use tframe::{
+    Call, Endpoint, Handler, MessageView, Nanos, Payload, SendError, SendOptions, read_clock,
+};
 
 use super::call_loop::{CallLoop, Request};
 use crate::transport::framed::FramedTransport;
@@ -55,18 +58,41 @@ fn check_acceptance<T>(
     }
 }
 
+/// Passes at most `limit` due requests to `call`.
+#[inline(always)]
+fn start_calls(
+    calls: &mut CallLoop,
+    now: Nanos,
+    limit: usize,
+    mut call: impl FnMut(Request, Payload<'_>) -> Result<(), SendError>,
+) -> Result<()> {
+    for _ in 0..limit {
+        let Some(request) = calls.start_call(now) else {
+            break;
+        };
+        // Static bytes own nothing, and dropping them is an indirect call.
+        let payload = ManuallyDrop::new(Bytes::from_static(request.payload));
+        let result = call(request, Payload::Shared(&payload));
+        if check_acceptance(calls, request, result)?.is_none() {
+            break;
+        }
+    }
+    Ok(())
+}
+
 pub(super) struct PollCaller<T: ?Sized> {
     pub transport: Box<T>,
     pub shares_cpus: bool,
 }
 
 impl<T: Transport + ?Sized> PollCaller<T> {
-    /// Alternates between new calls and `poll_outcomes`, which returns the time of its outcomes.
+    /// Alternates between `start_calls` and `poll_outcomes`, which returns the time of its outcomes.
     #[inline(always)]
     fn run_loop(
         &mut self,
         mut calls: CallLoop,
         mut poll_outcomes: impl FnMut(&mut T, &mut CallLoop) -> Result<Nanos>,
+        mut start_calls: impl FnMut(&mut T, &mut CallLoop, Nanos, usize) -> Result<()>,
     ) -> Result<CallLoop> {
         let mut previous_time = read_clock();
         while !calls.is_finished() {
@@ -82,22 +108,12 @@ impl<T: Transport + ?Sized> PollCaller<T> {
                 }
             }
             previous_time = now;
-            for call_count in 1..=outcome_count + CALL_BATCH {
-                let Some(request) = calls.start_call(now) else {
-                    break;
-                };
-                let payload = Bytes::from_static(request.payload);
-                let result =
-                    self.transport
-                        .call(request.peer.into(), (&payload).into(), request.tag);
-                if check_acceptance(&mut calls, request, result)?.is_none() {
-                    break;
-                }
-                if call_count % FLUSH_INTERVAL == 0 {
-                    self.transport.flush()?;
-                }
+            let call_limit = outcome_count + CALL_BATCH;
+            for started_count in (0..call_limit).step_by(FLUSH_INTERVAL) {
+                let limit = FLUSH_INTERVAL.min(call_limit - started_count);
+                start_calls(&mut self.transport, &mut calls, now, limit)?;
+                self.transport.flush()?;
             }
-            self.transport.flush()?;
         }
         Ok(calls)
     }
@@ -106,24 +122,32 @@ impl<T: Transport + ?Sized> PollCaller<T> {
 impl<T: Transport + ?Sized> Caller for PollCaller<T> {
     fn run_calls(&mut self, calls: CallLoop) -> Result<CallLoop> {
         let mut events = Vec::new();
-        self.run_loop(calls, |transport, calls| {
-            transport.poll(&mut events)?;
-            let now = read_clock();
-            for event in events.drain(..) {
-                match event {
-                    Event::Message {
-                        kind: MessageKind::Reply { tag },
-                        data,
-                        ..
-                    } => calls.finish_call(now, tag, Ok(&data))?,
-                    Event::Failed { tag, reason, .. } => {
-                        calls.finish_call(now, tag, Err(reason))?
+        self.run_loop(
+            calls,
+            |transport, calls| {
+                transport.poll(&mut events)?;
+                let now = read_clock();
+                for event in events.drain(..) {
+                    match event {
+                        Event::Message {
+                            kind: MessageKind::Reply { tag },
+                            data,
+                            ..
+                        } => calls.finish_call(now, tag, Ok(&data))?,
+                        Event::Failed { tag, reason, .. } => {
+                            calls.finish_call(now, tag, Err(reason))?
+                        }
+                        _ => bail!(UNEXPECTED_EVENT),
                     }
-                    _ => bail!(UNEXPECTED_EVENT),
                 }
-            }
-            Ok(now)
-        })
+                Ok(now)
+            },
+            |transport, calls, now, limit| {
+                start_calls(calls, now, limit, |request, payload| {
+                    transport.call(request.peer.into(), payload, request.tag)
+                })
+            },
+        )
     }
 
     fn run_idle(&mut self, duration: Duration) -> Result<()> {
@@ -177,16 +201,26 @@ impl Handler for OutcomeHandler<'_> {
 
 impl Caller for HandlerCaller {
     fn run_calls(&mut self, calls: CallLoop) -> Result<CallLoop> {
-        self.0.run_loop(calls, |transport, calls| {
-            let mut handler = OutcomeHandler {
-                calls,
-                now: None,
-                result: Ok(()),
-            };
-            transport.poller.poll_with(&mut handler);
-            handler.result?;
-            Ok(handler.now.unwrap_or_else(read_clock))
-        })
+        self.0.run_loop(
+            calls,
+            |transport, calls| {
+                let mut handler = OutcomeHandler {
+                    calls,
+                    now: None,
+                    result: Ok(()),
+                };
+                transport.poller.poll_with(&mut handler);
+                handler.result?;
+                Ok(handler.now.unwrap_or_else(read_clock))
+            },
+            |transport, calls, now, limit| {
+                let (mut batch, timeout_ns) =
+                    (transport.poller.begin_batch(), transport.timeout_ns);
+                start_calls(calls, now, limit, |Request { peer, tag, .. }, payload| {
+                    batch.call(peer, payload, SendOptions { tag, timeout_ns })
+                })
+            },
+        )
     }
 
     fn run_idle(&mut self, duration: Duration) -> Result<()> {

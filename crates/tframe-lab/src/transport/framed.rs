@@ -16,7 +16,7 @@ const EVENT_BATCH: usize = 256;
 
 pub(crate) struct FramedTransport {
     pub poller: Poller,
-    timeout_ns: u64,
+    pub timeout_ns: u64,
     events: Vec<tframe::Event>,
     /// The last poll left events in the engine.
     has_backlog: bool,

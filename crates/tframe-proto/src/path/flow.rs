@@ -305,7 +305,7 @@ impl Flow {
     }
 
     /// Seals and sends records as one packet. All but the last have the same length.
-    #[inline]
+    #[inline(always)]
     pub fn send_records(
         &mut self,
         now: Nanos,

@@ -259,7 +259,7 @@ impl Path {
 
     /// Sends records and takes over one reference to each. On a flow, several records form one
     /// burst, so all but the last are padded to the length of the longest.
-    #[inline]
+    #[inline(always)]
     pub fn send_records(
         &mut self,
         now: Nanos,

@@ -12,6 +12,7 @@ fn mix_bits(mut value: u64) -> u64 {
 }
 
 /// Returns the checksum of a record's header and frames.
+#[inline(always)]
 pub fn compute_record_checksum(bytes: &[u8], key: u64, position: u64) -> u64 {
     hash_bytes(bytes) ^ mix_bits(key ^ position)
 }

@@ -151,24 +151,40 @@ pub enum Frame<'a> {
 /// The largest variable-length integer.
 pub const MAX_INTEGER: u64 = (1 << 62) - 1;
 
+/// Encodes `value` at the start of `target` and returns its length.
 #[inline(always)]
-fn write_integer(buffer: &mut Vec<u8>, value: u64) {
+fn encode_integer(target: &mut [u8], value: u64) -> usize {
+    #[inline(always)]
+    fn copy_array<const N: usize>(target: &mut [u8], bytes: [u8; N]) -> usize {
+        target[..N].copy_from_slice(&bytes);
+        N
+    }
     match value {
-        0..0x40 => buffer.push(value as u8),
-        0x40..0x4000 => buffer.extend_from_slice(&(value as u16 | 0x4000).to_be_bytes()),
-        0x4000..0x4000_0000 => {
-            buffer.extend_from_slice(&(value as u32 | 0x8000_0000).to_be_bytes())
-        }
-        _ => buffer.extend_from_slice(&(value | !MAX_INTEGER).to_be_bytes()),
+        0..0x40 => copy_array(target, [value as u8]),
+        0x40..0x4000 => copy_array(target, (value as u16 | 0x4000).to_be_bytes()),
+        0x4000..0x4000_0000 => copy_array(target, (value as u32 | 0x8000_0000).to_be_bytes()),
+        _ => copy_array(target, (value | !MAX_INTEGER).to_be_bytes()),
     }
 }
 
+fn write_integer(buffer: &mut Vec<u8>, value: u64) {
+    let mut bytes = [0; 8];
+    let length = encode_integer(&mut bytes, value);
+    buffer.extend_from_slice(&bytes[..length]);
+}
+
+/// Extends `buffer` once, by the longest encoding, so that the offset stays in a register.
 #[inline(always)]
 fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u64; N]) {
-    buffer.push(frame_type);
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; MAX_CONTROL_BYTES][..1 + 8 * N]);
+    let target = &mut buffer[start..][..1 + 8 * N];
+    target[0] = frame_type;
+    let mut length = 1;
     for field in fields {
-        write_integer(buffer, field);
+        length += encode_integer(&mut target[length..], field);
     }
+    buffer.truncate(start + length);
 }
 
 #[inline(always)]
@@ -178,12 +194,14 @@ fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 #[inline(always)]
-fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role) {
+fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role, length: u64) {
     match role {
-        Role::OneWay => write_fields(buffer, base_type, [number]),
-        Role::Request { timeout_us } => write_fields(buffer, base_type + 1, [number, timeout_us]),
-        Role::Reply { request } => write_fields(buffer, base_type + 2, [number, request]),
-        Role::Probe => write_fields(buffer, base_type + 3, [number]),
+        Role::OneWay => write_fields(buffer, base_type, [number, length]),
+        Role::Request { timeout_us } => {
+            write_fields(buffer, base_type + 1, [number, timeout_us, length])
+        }
+        Role::Reply { request } => write_fields(buffer, base_type + 2, [number, request, length]),
+        Role::Probe => write_fields(buffer, base_type + 3, [number, length]),
     }
 }
 
@@ -252,8 +270,8 @@ impl Frame<'_> {
         match *self {
             Self::Padding => buffer.push(PADDING),
             Self::Message { number, role, data } => {
-                write_envelope(buffer, MESSAGE, number, role);
-                write_bytes(buffer, data);
+                write_envelope(buffer, MESSAGE, number, role, data.len() as u64);
+                buffer.extend_from_slice(data);
             }
             Self::Announce {
                 number,
@@ -261,8 +279,7 @@ impl Frame<'_> {
                 length,
                 unscheduled,
             } => {
-                write_envelope(buffer, ANNOUNCE, number, role);
-                write_integer(buffer, length);
+                write_envelope(buffer, ANNOUNCE, number, role, length);
                 write_integer(buffer, unscheduled.into());
             }
             Self::Chunk {

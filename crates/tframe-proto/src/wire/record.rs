@@ -43,12 +43,14 @@ pub struct Record<'a> {
 }
 
 /// Appends room for a header to `buffer` and returns the record's start.
+#[inline(always)]
 pub fn begin(buffer: &mut Vec<u8>) -> usize {
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     buffer.len() - HEADER_BYTES
 }
 
 /// Completes the record that starts at `start` and extends to the end of `buffer`.
+#[inline(always)]
 pub fn seal(buffer: &mut Vec<u8>, start: usize, ack_policy: AckPolicy, key: u64, position: u64) {
     let record = &mut buffer[start..];
     let length = (record.len() + CHECKSUM_BYTES) as u16;
@@ -66,6 +68,7 @@ pub fn read_length(bytes: &[u8]) -> Option<usize> {
 }
 
 /// Verifies exactly one record.
+#[inline(always)]
 pub fn verify(bytes: &[u8], key: u64, position: u64) -> Option<Record<'_>> {
     let (covered, checksum) = bytes.split_last_chunk()?;
     let (header, frames) = covered.split_first_chunk::<HEADER_BYTES>()?;

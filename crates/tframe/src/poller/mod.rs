@@ -1,6 +1,7 @@
 //! The poll API: the application's thread runs an engine.
 
 pub(crate) mod backend;
+mod send_batch;
 pub(crate) mod signal;
 pub(crate) mod streams;
 
@@ -16,6 +17,7 @@ use tframe_proto::{
 };
 
 use self::backend::Backend;
+pub use self::send_batch::SendBatch;
 use self::signal::Signal;
 use crate::bind::Resources;
 use crate::clock::{SendClock, convert_to_nanos, get_deadline};
@@ -391,9 +393,7 @@ impl Poller {
         payload: impl Into<Payload<'a>>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        let now = self.get_send_time();
-        self.engine
-            .send(now, destination.into(), payload.into(), options)
+        self.begin_batch().send(destination, payload, options)
     }
 
     /// Queues a request. Its outcome is one `Message` of kind `Reply`, or one `Failed` event.
@@ -404,9 +404,7 @@ impl Poller {
         payload: impl Into<Payload<'a>>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        let now = self.get_send_time();
-        self.engine
-            .call(now, destination.into(), payload.into(), options)
+        self.begin_batch().call(destination, payload, options)
     }
 
     /// Queues the reply to `request`, which also confirms the request. Its outcome is one
@@ -418,8 +416,7 @@ impl Poller {
         payload: impl Into<Payload<'a>>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        let now = self.get_send_time();
-        self.engine.reply(now, request, payload.into(), options)
+        self.begin_batch().reply(request, payload, options)
     }
 
     /// Like [`send`](Self::send), but the receiving engine confirms and discards the message. Its
