@@ -20,6 +20,9 @@ use crate::{
 /// Bounds the deduplication sets and the unsent receipts of a session.
 const MAX_RANGES: usize = 1 << 16;
 
+/// This many consecutive receipts are sent without delay, because each holds budget at its sender.
+const MAX_DELAYED_RECEIPTS: u64 = 512;
+
 /// A message whose sender does not renew its lease for this long is refused.
 const MAX_HOLD_NS: Nanos = 10 * SECOND;
 
@@ -153,14 +156,20 @@ impl Inbox {
     }
 
     /// Moves receipts that can wait no longer into control records, and returns whether it did.
+    /// If `has_more_messages`, their records can carry a few overdue receipts.
     #[inline(always)]
     pub fn queue_due_receipts(
         &mut self,
         now: Nanos,
+        has_more_messages: bool,
         path: &mut Path,
         context: &mut Context,
     ) -> bool {
-        if now < self.receipt_deadline {
+        let has_many = self
+            .receipts
+            .last()
+            .is_some_and(|last| last.end - last.start >= MAX_DELAYED_RECEIPTS);
+        if !has_many && (has_more_messages || now < self.receipt_deadline) {
             return false;
         }
         let capacity = path.get_short_capacity();

@@ -238,7 +238,7 @@ impl Peer {
         let has_more_messages =
             self.outbox
                 .send_records(now, path, context, output, &mut append_frames);
-        if !has_more_messages && inbox.queue_due_receipts(now, path, context) {
+        if inbox.queue_due_receipts(now, has_more_messages, path, context) {
             path.send_control(now, context, output, |record| {
                 lease.append_frames(now, record, capacity)
             });

@@ -122,3 +122,21 @@ fn request_is_lent_only_with_a_valid_lease_and_an_empty_queue() {
         assert_eq!(pair.engines[1].has_events(), expected_count == 0);
     }
 }
+
+#[test]
+fn receipts_of_replies_keep_up_when_request_records_are_full() {
+    let mut pair = create_connected_pair();
+    let mut recorders: [Recorder; 2] = Default::default();
+    // The clock does not advance, so no receipt is sent for its deadline.
+    let now = pair.now;
+    for _ in 0..200 {
+        (0..128).for_each(|tag| start_call(&mut pair, tag, &[0; 4]));
+        for side in [1, 0] {
+            let packets = transmit_packets(&mut pair, 1 - side);
+            let packets = packets.iter().map(|packet| (&packet[..], true));
+            pair.engines[side].handle_packets(now, packets, Some(&mut recorders[side]), || now);
+        }
+        assert!(pair.engines[1].get_status().queued_short_messages < 1024);
+    }
+    assert_eq!(recorders[0].replies.len(), 200 * 128);
+}
