@@ -31,7 +31,7 @@ pub use error::Error;
 pub use ethtool::Offloads;
 pub use interface::Interface;
 pub use ports::{Ports, limit_stream_window, reset_stream};
-pub use sys::prefetch;
+pub use sys::{prefetch, prefetch_for_write};
 pub use thread::{drop_capabilities, list_allowed_cpus, pin_thread};
 
 /// Returns the time on `CLOCK_BOOTTIME`, which is monotonic, counts suspend, and is the same in

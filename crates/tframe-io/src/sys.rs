@@ -214,12 +214,23 @@ impl Drop for Mapping {
     }
 }
 
-/// Starts loading `bytes` into the cache.
+/// Starts loading `values` into the cache.
 #[inline]
-pub fn prefetch(bytes: &[u8]) {
-    for line in bytes.chunks(CACHE_LINE_BYTES) {
-        prefetch_line(line.as_ptr());
-    }
+pub fn prefetch<T>(values: &[T]) {
+    iter_cache_lines(values).for_each(prefetch_line);
+}
+
+/// Like [`prefetch`], and takes the lines from other cores' caches.
+#[inline]
+pub fn prefetch_for_write<T>(values: &[T]) {
+    iter_cache_lines(values).for_each(prefetch_line_for_write);
+}
+
+#[inline]
+fn iter_cache_lines<T>(values: &[T]) -> impl Iterator<Item = *const u8> {
+    let start = values.as_ptr().cast::<u8>();
+    (0..size_of_val(values).div_ceil(CACHE_LINE_BYTES))
+        .map(move |line| start.wrapping_add(line * CACHE_LINE_BYTES))
 }
 
 /// Starts loading the cache line at `address`, which need not be valid.

@@ -70,6 +70,7 @@ pub(super) struct CallLoop {
     slots: Vec<Slot>,
     ready: VecDeque<u32>,
     outstanding_count: usize,
+    outcome_time: Nanos,
     random: fastrand::Rng,
     pub totals: Totals,
 }
@@ -90,6 +91,7 @@ impl CallLoop {
             ready: (0..slots.len() as u32).collect(),
             slots,
             outstanding_count: 0,
+            outcome_time: tframe::read_clock(),
             random: fastrand::Rng::new(),
             totals: Totals::default(),
         }
@@ -106,6 +108,16 @@ impl CallLoop {
             .interval
             .as_ref()
             .is_some_and(|interval| interval.contains(&now))
+    }
+
+    /// Returns the time of the next outcome. With many calls outstanding, consecutive outcomes share
+    /// a reading of the clock, as those of one poll do.
+    #[inline]
+    pub(super) fn read_outcome_time(&mut self) -> Nanos {
+        if self.outstanding_count < 256 || self.totals.call_count.is_multiple_of(8) {
+            self.outcome_time = tframe::read_clock();
+        }
+        self.outcome_time
     }
 
     pub(super) fn is_finished(&self) -> bool {

@@ -238,7 +238,7 @@ pub(super) struct BlockingCaller(pub Endpoint);
 impl Caller for BlockingCaller {
     fn run_calls(&mut self, mut calls: CallLoop) -> Result<CallLoop> {
         let mut outstanding = VecDeque::<(u64, Call)>::new();
-        let mut now = read_clock();
+        let mut now = calls.read_outcome_time();
         while !calls.is_finished() {
             while let Some(request) = calls.start_call(now) {
                 let result = self
@@ -252,7 +252,7 @@ impl Caller for BlockingCaller {
             let outcome = outstanding
                 .pop_front()
                 .map(|(tag, call)| (tag, call.wait()));
-            now = read_clock();
+            now = calls.read_outcome_time();
             if let Some((tag, outcome)) = outcome {
                 calls.finish_call(
                     now,
@@ -285,7 +285,7 @@ impl Caller for TokioCaller {
 }
 
 async fn run_task(endpoint: Endpoint, calls: Rc<RefCell<CallLoop>>) -> Result<()> {
-    let mut now = read_clock();
+    let mut now = calls.borrow_mut().read_outcome_time();
     loop {
         let Some(request) = calls.borrow_mut().start_call(now) else {
             return Ok(());
@@ -294,7 +294,7 @@ async fn run_task(endpoint: Endpoint, calls: Rc<RefCell<CallLoop>>) -> Result<()
             .call_when_ready(request.peer, &Bytes::from_static(request.payload))
             .await?
             .await;
-        now = read_clock();
+        now = calls.borrow_mut().read_outcome_time();
         calls.borrow_mut().finish_call(
             now,
             request.tag,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 
 const BUFFER_BYTES: usize = 16 << 10;
+const PREFETCH_BYTES: usize = 1024;
 const MAX_RETIRED_BUFFERS: usize = 256;
 
 /// Hands out `Bytes` that share buffers, and reuses a buffer once all its users have dropped it.
@@ -22,6 +23,12 @@ impl Arena {
                 return Bytes::copy_from_slice(bytes);
             }
             self.replace_buffer();
+        }
+        // Another thread may have read the previous messages in this buffer.
+        for offset in
+            (PREFETCH_BYTES..self.current.capacity().min(PREFETCH_BYTES + bytes.len())).step_by(64)
+        {
+            branches::prefetch_write_data::<u8, 0>(self.current.as_ptr().wrapping_add(offset));
         }
         self.current.extend_from_slice(bytes);
         self.current.split().freeze()

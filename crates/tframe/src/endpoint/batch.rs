@@ -1,15 +1,16 @@
 //! What application threads ask of an engine thread.
 
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tframe_proto::{Message, MessageId, Nanos, SHORT_MESSAGE_BYTES, SendOptions};
+use tframe_proto::{Message, MessageId, Nanos, PeerIdentity, SHORT_MESSAGE_BYTES, SendOptions};
 
 use super::budget::Target;
 
-const BLOCK_BYTES: usize = 4096;
+/// How far ahead of its end a vector of a batch is prefetched.
+const CLAIM_DISTANCE_BYTES: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(super) enum Operation {
@@ -32,8 +33,6 @@ pub(super) enum Command {
         options: SendOptions,
     },
     Confirm(MessageId),
-    /// Confirms a reply. The engine thread drops the identity, whose reference count is in its cache.
-    ConfirmReply(Message),
     Requeue(Message),
     Cancel(Target, u64),
     Connect(SocketAddr),
@@ -46,6 +45,8 @@ pub(super) enum Command {
 #[derive(Default)]
 pub(super) struct Batch {
     pub(super) commands: Vec<Command>,
+    /// Replies to confirm. The engine thread drops each identity, whose reference count is in its cache.
+    pub(super) receipts: Vec<(MessageId, Arc<PeerIdentity>)>,
     /// The payloads of short messages.
     pub(super) bytes: Vec<u8>,
     /// How many outcomes of earlier exchanges the application had not dequeued.
@@ -53,10 +54,23 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// Returns the number of commands and receipts.
     #[inline]
-    pub(super) fn push_command(&mut self, command: Command) {
+    pub(super) fn count_entries(&self) -> usize {
+        self.commands.len() + self.receipts.len()
+    }
+
+    /// Builds the command in place. A copy from the stack would defeat store forwarding.
+    #[inline(always)]
+    pub(super) fn push_command(&mut self, create_command: impl FnOnce() -> Command) {
         claim_cache_lines(&mut self.commands, 1);
-        self.commands.push(command);
+        self.commands.extend(std::iter::once_with(create_command));
+    }
+
+    #[inline(always)]
+    pub(super) fn push_receipt(&mut self, reply: MessageId, sender: Arc<PeerIdentity>) {
+        claim_cache_lines(&mut self.receipts, 1);
+        self.receipts.push((reply, sender));
     }
 
     #[inline]
@@ -68,29 +82,28 @@ impl Batch {
     }
 }
 
-/// Writes ahead of the end of `vector` if appending `count` elements crosses into a new block.
+/// Prefetches `count` elements for writing, ahead of the end of `vector`.
 ///
 /// The engine's core has read this memory, so each first write to a line waits for that core.
-/// Here those waits overlap; appending would pay them one by one, at each unlock.
-#[inline]
+/// Without the prefetch, each unlock would wait for that write.
+#[inline(always)]
 fn claim_cache_lines<T>(vector: &mut Vec<T>, count: usize) {
-    let block_length = BLOCK_BYTES / size_of::<T>();
-    // Blocks start an eighth of a block in, so that a batch of one small command claims nothing.
-    let compute_block_index = |length: usize| (length + block_length * 7 / 8) / block_length;
-    if compute_block_index(vector.len()) == compute_block_index(vector.len() + count) {
-        return;
+    let start = CLAIM_DISTANCE_BYTES / size_of::<T>();
+    if let Some(elements) = vector.spare_capacity_mut().get(start..start + count) {
+        tframe_io::prefetch_for_write(elements);
     }
-    let spare = vector.spare_capacity_mut();
-    let end = spare.len().min(count + block_length);
-    spare[..end].fill_with(MaybeUninit::zeroed);
-    std::hint::black_box(spare);
+    // The second entry of a batch claims the lines before that distance.
+    if (1..=count).contains(&vector.len())
+        && let Some(elements) = vector.spare_capacity_mut().get(..start)
+    {
+        tframe_io::prefetch_for_write(elements);
+    }
 }
 
-/// Reads each cache line of a short message. In a batch, these misses overlap.
+/// Starts to load a short message, or the start of a long one.
 #[inline]
 pub(super) fn load_cache_lines(data: &[u8]) {
-    let lines = data[..data.len().min(SHORT_MESSAGE_BYTES)]
-        .iter()
-        .step_by(64);
-    std::hint::black_box(lines.chain(data.last()).fold(0, |sum, byte| sum ^ byte));
+    let data = &data[..data.len().min(SHORT_MESSAGE_BYTES)];
+    tframe_io::prefetch(data);
+    tframe_io::prefetch(&data[data.len().saturating_sub(1)..]);
 }

@@ -68,7 +68,8 @@ impl Usage {
 /// Counts the messages without an outcome, per target and in total.
 pub(super) struct Budget {
     limits: Limits,
-    targets: FxHashMap<Target, Usage>,
+    /// Absent while the total would be within the share of a single target.
+    targets: Option<FxHashMap<Target, Usage>>,
     total: Usage,
 }
 
@@ -76,27 +77,44 @@ impl Budget {
     pub(super) fn new(limits: &Limits) -> Self {
         Self {
             limits: limits.clone(),
-            targets: FxHashMap::default(),
+            targets: None,
             total: Usage::default(),
         }
     }
 
     /// Returns the refusal that a message of `length` bytes to `target` would get. As in the engine, a
-    /// reply has twice the limits.
-    pub(super) fn check(
-        &self,
+    /// reply has twice the limits. `list_charges` returns the target and length of each charge.
+    #[inline]
+    pub(super) fn check<'a, Charges: Iterator<Item = (&'a Target, usize)>>(
+        &mut self,
         target: &Target,
         length: usize,
         is_reply: bool,
+        list_charges: impl FnOnce() -> Charges,
     ) -> Result<(), SendError> {
         let limit = self.limits.max_message_bytes;
         if length > limit {
             return Err(SendError::TooLarge { length, limit });
         }
-        let usage = self.targets.get(target).copied().unwrap_or_default();
+        if self.has_capacity(self.total, length, is_reply) {
+            return Ok(());
+        }
+        let targets = self.targets.get_or_insert_with(|| {
+            let mut targets = FxHashMap::default();
+            list_charges().for_each(|(target, length)| add_charge(&mut targets, target, length));
+            targets
+        });
+        let usage = targets.get(target).copied().unwrap_or_default();
+        self.has_capacity(usage, length, is_reply)
+            .then_some(())
+            .ok_or(SendError::Backpressure)
+    }
+
+    #[inline]
+    fn has_capacity(&self, usage: Usage, length: usize, is_reply: bool) -> bool {
         let (total, limits) = (self.total, &self.limits);
         let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
-        let has_capacity = if length <= SHORT_MESSAGE_BYTES {
+        if length <= SHORT_MESSAGE_BYTES {
             is_within_share(
                 1,
                 usage.short_messages,
@@ -112,25 +130,35 @@ impl Budget {
                 total.long_bytes,
                 scale(limits.long_bytes),
             )
-        };
-        has_capacity.then_some(()).ok_or(SendError::Backpressure)
+        }
     }
 
-    pub(super) fn charge(&mut self, target: Target, length: usize) {
-        let cost = Usage::of_message(length);
-        self.total = self.total.add(cost);
-        let usage = self.targets.entry(target).or_default();
-        *usage = usage.add(cost);
+    #[inline]
+    pub(super) fn charge(&mut self, target: &Target, length: usize) {
+        self.total = self.total.add(Usage::of_message(length));
+        if let Some(targets) = &mut self.targets {
+            add_charge(targets, target, length);
+        }
     }
 
-    pub(super) fn release(&mut self, target: Target, length: usize) {
+    #[inline]
+    pub(super) fn release(&mut self, target: &Target, length: usize) {
         let cost = Usage::of_message(length);
         self.total = self.total.subtract(cost);
-        if let Entry::Occupied(mut entry) = self.targets.entry(target) {
+        if self.total == Usage::default() {
+            self.targets = None;
+        } else if let Some(targets) = &mut self.targets
+            && let Entry::Occupied(mut entry) = targets.entry(target.clone())
+        {
             *entry.get_mut() = entry.get().subtract(cost);
             if *entry.get() == Usage::default() {
                 entry.remove();
             }
         }
     }
+}
+
+fn add_charge(targets: &mut FxHashMap<Target, Usage>, target: &Target, length: usize) {
+    let usage = targets.entry(target.clone()).or_default();
+    *usage = usage.add(Usage::of_message(length));
 }

@@ -133,7 +133,7 @@ impl Channel {
 
     /// Stores up to `limit` outcomes in their slots and wakes their futures.
     fn distribute_and_unlock(&self, mut state: MutexGuard<'_, State>, limit: usize) {
-        let had_commands = !state.batch.commands.is_empty();
+        let had_commands = state.batch.count_entries() > 0;
         let mut wakers = SmallVec::<[Waker; DISTRIBUTION_BATCH_LENGTH]>::new();
         for _ in 0..limit {
             let Some((tag, outcome)) = state.undistributed.pop_front() else {
@@ -148,7 +148,7 @@ impl Channel {
             // Any future that is polled distributes the rest.
             wakers.extend(state.take_last_waker());
         }
-        let has_first_command = !had_commands && !state.batch.commands.is_empty();
+        let has_first_command = !had_commands && state.batch.count_entries() > 0;
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
         self.capacity.notify(usize::MAX);
@@ -161,12 +161,21 @@ impl Channel {
         self.push_and_unlock(self.state.lock(), command);
     }
 
-    fn push_and_unlock(&self, mut state: MutexGuard<'_, State>, command: Command) {
+    fn push_and_unlock(&self, state: MutexGuard<'_, State>, command: Command) {
+        self.extend_and_unlock(state, |batch| batch.push_command(|| command));
+    }
+
+    #[inline(always)]
+    fn extend_and_unlock(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        add_entry: impl FnOnce(&mut Batch),
+    ) {
         if state.phase == Phase::Closed {
             return;
         }
-        state.batch.push_command(command);
-        let is_first = state.batch.commands.len() == 1;
+        add_entry(&mut state.batch);
+        let is_first = state.batch.count_entries() == 1;
         drop(state);
         if is_first {
             self.wake_engine();
@@ -200,7 +209,7 @@ impl Channel {
         }
         let mut state = self.lock_distributed();
         state.check(operation, &target, length)?;
-        state.budget.charge(target.clone(), length);
+        state.budget.charge(&target, length);
         state.serial_number = state.serial_number.wrapping_add(1);
         let tag = u64::from(state.serial_number) << 32 | state.slots.vacant_key() as u64;
         let index = state.slots.insert(Slot {
@@ -213,15 +222,14 @@ impl Channel {
             .map(Body::Shared)
             .unwrap_or_else(|| Body::Inline(state.batch.push_bytes(payload.as_slice())));
         let options = SendOptions { tag, timeout_ns };
-        self.push_and_unlock(
-            state,
-            Command::Submit {
+        self.extend_and_unlock(state, |batch| {
+            batch.push_command(|| Command::Submit {
                 operation,
                 target,
                 body,
                 options,
-            },
-        );
+            })
+        });
         Ok(index)
     }
 
@@ -269,6 +277,7 @@ impl Channel {
         })
     }
 
+    #[inline(always)]
     fn remove_complete(
         &self,
         mut state: MutexGuard<'_, State>,
@@ -280,9 +289,8 @@ impl Channel {
         state.complete_count -= 1;
         match outcome {
             Outcome::Confirmed(path) => Ok(Success::Confirmed(path)),
-            Outcome::Replied(mut reply) => {
-                let data = mem::take(&mut reply.data);
-                self.push_and_unlock(state, Command::ConfirmReply(reply));
+            Outcome::Replied(Message { id, from, data, .. }) => {
+                self.extend_and_unlock(state, |batch| batch.push_receipt(id, from));
                 Ok(Success::Replied(data))
             }
             Outcome::Failed(failure) => Err(failure),
@@ -394,12 +402,24 @@ impl Channel {
 }
 
 impl State {
-    fn check(&self, operation: Operation, target: &Target, length: usize) -> Result<(), SendError> {
+    #[inline]
+    fn check(
+        &mut self,
+        operation: Operation,
+        target: &Target,
+        length: usize,
+    ) -> Result<(), SendError> {
         match (self.phase, operation) {
-            (Phase::Open, _) | (Phase::Draining, Operation::Reply(_)) => {
-                self.budget
-                    .check(target, length, matches!(operation, Operation::Reply(_)))
-            }
+            (Phase::Open, _) | (Phase::Draining, Operation::Reply(_)) => self.budget.check(
+                target,
+                length,
+                matches!(operation, Operation::Reply(_)),
+                || {
+                    self.slots
+                        .iter()
+                        .filter_map(|(_, slot)| Some((&slot.target, slot.charged_length?)))
+                },
+            ),
             _ => Err(SendError::Closed),
         }
     }
@@ -411,10 +431,11 @@ impl State {
         }
     }
 
+    #[inline(always)]
     fn complete(&mut self, index: usize, outcome: Outcome) -> Option<Waker> {
         let slot = &mut self.slots[index];
         if let Some(length) = slot.charged_length.take() {
-            self.budget.release(slot.target.clone(), length);
+            self.budget.release(&slot.target, length);
         }
         match &mut slot.progress {
             Progress::Pending(waker) => {
@@ -426,7 +447,7 @@ impl State {
             Progress::Abandoned => {
                 self.slots.remove(index);
                 if let Outcome::Replied(reply) = outcome {
-                    self.batch.commands.push(Command::Confirm(reply.id));
+                    self.batch.push_receipt(reply.id, reply.from);
                 }
                 None
             }

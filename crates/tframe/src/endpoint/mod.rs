@@ -69,6 +69,10 @@ struct Shared {
     /// Keeps `peer_changes` open while nobody has subscribed.
     _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
     monitor: Monitor,
+    /// The end of the start-up silence.
+    ready_time: Nanos,
+    /// Notified at `ready_time`, and when the endpoint has closed.
+    readiness: event_listener::Event,
 }
 
 impl Shared {
@@ -94,6 +98,8 @@ impl Shared {
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
             monitor: pollers[0].get_monitor(),
+            ready_time: pollers[0].engine.get_ready_time(),
+            readiness: event_listener::Event::new(),
         }
     }
 
@@ -209,6 +215,17 @@ impl Endpoint {
 
     fn get_shared(&self) -> &Shared {
         &self.threads.shared
+    }
+
+    /// Waits for the end of the start-up silence of about 300 ms, after which peers can connect.
+    /// Returns false if the endpoint has closed.
+    pub async fn wait_until_ready(&self) -> bool {
+        let shared = self.get_shared();
+        retry_on_event(&shared.readiness, || {
+            let is_closed = shared.inbox.is_closed();
+            (is_closed || read_clock() >= shared.ready_time).then_some(!is_closed)
+        })
+        .await
     }
 
     /// Returns a clone whose sends, calls and replies fail after `timeout` instead of 5 s.

@@ -18,6 +18,9 @@ const OWNER_SAMPLE_INTERVAL: u32 = 13;
 /// A longer interval between exchanges means that the application is saturated.
 const SATURATED_INTERVAL_NS: Nanos = 4_000;
 
+/// How far ahead the payloads of a batch are prefetched.
+const PREFETCH_BYTES: usize = 2048;
+
 pub(super) struct Worker {
     poller: Poller,
     shared: Arc<Shared>,
@@ -61,9 +64,14 @@ impl Worker {
 
     pub(super) fn run(mut self) {
         let mut interval_ns = 0;
+        let mut ready_deadline = self.shared.ready_time;
         loop {
             let channel = &self.shared.channels[self.index];
             let now = read_clock();
+            if now >= ready_deadline {
+                ready_deadline = Nanos::MAX;
+                self.shared.readiness.notify(usize::MAX);
+            }
             let exchange_deadline = channel.exchange(
                 now,
                 interval_ns > SATURATED_INTERVAL_NS,
@@ -73,8 +81,8 @@ impl Worker {
             let backlog = self.batch.backlog + std::mem::take(&mut self.inbox_backlog);
             interval_ns = self
                 .pacer
-                .compute_interval(now, self.batch.commands.len(), backlog);
-            if !self.batch.commands.is_empty() {
+                .compute_interval(now, self.batch.count_entries(), backlog);
+            if self.batch.count_entries() > 0 {
                 self.apply_commands();
                 self.collect_events();
             }
@@ -83,8 +91,11 @@ impl Worker {
             } else if self.poller.is_closed() {
                 return;
             } else {
-                self.poller
-                    .wait_until(exchange_deadline.min(self.get_watcher_deadline()));
+                self.poller.wait_until(
+                    exchange_deadline
+                        .min(ready_deadline)
+                        .min(self.get_watcher_deadline()),
+                );
             }
             while self.poller.get_last_poll_time() < now + interval_ns {
                 self.poller.poll();
@@ -105,6 +116,11 @@ impl Worker {
         let now = read_clock();
         self.poller.record_activity(now);
         let engine = &mut self.poller.engine;
+        tframe_io::prefetch(&self.batch.receipts);
+        tframe_io::prefetch(&self.batch.commands);
+        for (reply, _) in self.batch.receipts.drain(..) {
+            engine.confirm(now, reply);
+        }
         for command in self.batch.commands.drain(..) {
             match command {
                 Command::Submit {
@@ -115,7 +131,11 @@ impl Worker {
                 } => {
                     let destination = target.as_destination();
                     let payload = match &body {
-                        Body::Inline(range) => Payload::Slice(&self.batch.bytes[range.clone()]),
+                        Body::Inline(range) => {
+                            let ahead = range.start + PREFETCH_BYTES..range.end + PREFETCH_BYTES;
+                            tframe_io::prefetch(self.batch.bytes.get(ahead).unwrap_or_default());
+                            Payload::Slice(&self.batch.bytes[range.clone()])
+                        }
                         Body::Shared(bytes) => Payload::Shared(bytes),
                     };
                     let result = match operation {
@@ -136,7 +156,6 @@ impl Worker {
                     }
                 }
                 Command::Confirm(message) => engine.confirm(now, message),
-                Command::ConfirmReply(reply) => engine.confirm(now, reply.id),
                 Command::Requeue(message) => engine.requeue(now, message),
                 Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
                 // `connect` is a hint: the first send reports an unusable address.
@@ -236,6 +255,7 @@ impl Drop for CloseGuard {
         if self.shared.inbox.is_closed() {
             self.shared.cancellations.close();
             self.shared.peer_changes.close();
+            self.shared.readiness.notify(usize::MAX);
         }
     }
 }

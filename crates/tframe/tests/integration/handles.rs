@@ -344,3 +344,16 @@ fn outcomes_reach_a_waiter_while_other_futures_are_never_polled() {
         waiter.join().unwrap().unwrap();
     }
 }
+
+#[test]
+fn readiness_follows_the_start_up_silence_unless_the_endpoint_closes() {
+    let network = MemoryNetwork::new();
+    let start_time = tframe::read_clock();
+    let endpoint = bind_in_memory(&network, "192.0.2.1:7000", &Config::default());
+    assert!(tframe::block_on(endpoint.wait_until_ready()));
+    assert!(tframe::read_clock() - start_time >= tframe::LEASE_NS);
+
+    let endpoint = bind_in_memory(&network, "192.0.2.2:7000", &Config::default());
+    endpoint.shut_down_blocking(Duration::ZERO);
+    assert!(!tframe::block_on(endpoint.wait_until_ready()));
+}
