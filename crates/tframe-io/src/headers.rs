@@ -176,18 +176,21 @@ fn finish_segment(packet: &mut [u8]) {
 }
 
 /// Returns the Internet checksum of `bytes`. Unlike a chain of carries, this loop is vectorized.
+/// `bytes` has at least 8 bytes.
 #[inline]
 fn compute_checksum(bytes: &[u8]) -> [u8; 2] {
     let (words, rest) = bytes.as_chunks();
     let (mut low_sum, mut high_sum) = (0, 0);
-    for word in words.iter().map(|&word| u64::from_ne_bytes(word)) {
+    for word in words.iter().map(|&word| u64::from_le_bytes(word)) {
         low_sum += word & 0xffff_ffff;
         high_sum += word >> 32;
     }
-    let mut checksum = Checksum::new();
-    checksum.add_bytes(&(low_sum + high_sum).to_ne_bytes());
-    checksum.add_bytes(rest);
-    checksum.checksum()
+    let last_word = bytes
+        .last_chunk()
+        .map_or(0, |&word| u64::from_le_bytes(word));
+    let sum = low_sum + high_sum + (last_word >> 8 >> (56 - 8 * rest.len()));
+    let sum = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (!(sum.wrapping_add(sum.rotate_left(16)) >> 16) as u16).to_le_bytes()
 }
 
 /// Turns the pseudo-header sum in the checksum field of a TCP packet into its checksum.
