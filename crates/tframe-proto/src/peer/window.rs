@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use super::AmbientDelay;
 use crate::context::Context;
-use crate::path::Path;
+use crate::path::{Flow, Path};
 use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// Weight of a new sample of the delivery rate.
@@ -30,6 +30,11 @@ const MIN_SHARED_SIZE_WEIGHT: f64 = 0.9;
 /// fixed factor per round trip, and by at least a segment.
 const LONG_PATH_DELAY_DIVISOR: u64 = 16;
 const MIN_GROWTH_BYTES: f64 = 3000.0;
+/// The slack on a long path is half its bandwidth-delay product, up to this.
+const LONG_PATH_SLACK_BYTES: f64 = 65_536.0;
+/// Bounds the variation that a long path's target covers. A larger window causes more variation,
+/// which would raise the target again. See `journal/fleet-runs.md`.
+const MAX_JITTER_ROUND_TRIPS: u64 = 3;
 const STREAM_SLACK_BYTES: usize = 1 << 20;
 
 /// One peer's delay counts as ambient only at this multiple of the threshold for all peers.
@@ -45,6 +50,11 @@ const MAX_PAUSE_ROUND_TRIPS: f64 = 16.0;
 /// A longer grant latency comes from a descheduled process or a slow path, not from peers that
 /// share an uplink. It does not shrink the slack, and no pause is longer.
 const MAX_CONGESTION_LATENCY_NS: Nanos = MILLISECOND / 2;
+
+/// Returns whether a round trip is longer than a datacenter's switches and queues explain.
+fn is_long_round_trip(round_trip: Nanos, context: &Context) -> bool {
+    round_trip > MAX_CONGESTION_LATENCY_NS.max(4 * context.parameters.ambient_threshold_ns)
+}
 
 /// A grant whose last byte has not arrived.
 struct PendingGrant {
@@ -159,6 +169,27 @@ impl GrantWindow {
         self.active_at + STALE_ROUND_TRIPS * self.target_rtt_ns
     }
 
+    fn compute_target_rtt(&self, flow: &Flow, context: &Context) -> Nanos {
+        let (parameters, rtt) = (&context.parameters, flow.sender.rtt);
+        let ambient_delay = (self.ambient_delay.delay_ns).max(context.ambient_delay.delay_ns);
+        let max_jitter = MAX_JITTER_ROUND_TRIPS * rtt.minimum;
+        let mut jitter = 4 * rtt.variation;
+        if !parameters.is_paced() {
+            // Without a link rate, this link's queue is indistinguishable from ambient delay.
+            return 2 * rtt.minimum
+                + parameters.target_delay_ns
+                + ambient_delay.max(jitter).min(max_jitter);
+        }
+        // Scheduling delay varies from one round trip to the next, and a standing queue does not.
+        if !is_long_round_trip(rtt.smoothed, context) || context.is_link_saturated {
+            jitter = 0;
+        } else if is_long_round_trip(rtt.minimum, context) {
+            jitter = jitter.min(max_jitter);
+        }
+        let queue_delay = (parameters.target_delay_ns).max(rtt.minimum / LONG_PATH_DELAY_DIVISOR);
+        rtt.minimum + queue_delay + ambient_delay.max(jitter)
+    }
+
     /// Returns what may be granted to a message with `remaining_bytes`, or `None` during a pause.
     pub fn update_allowance(
         &mut self,
@@ -175,25 +206,13 @@ impl GrantWindow {
             .get_flow()
             .map_or(path.get_rtt(), |flow| flow.sender.rtt.minimum);
         self.target_rtt_ns = match path.get_flow() {
-            Some(flow) if parameters.is_paced() => {
-                let rtt = flow.sender.rtt;
-                // Scheduling delay varies from one round trip to the next, and a standing queue does not.
-                let is_descheduled = rtt.smoothed
-                    > MAX_CONGESTION_LATENCY_NS.max(4 * parameters.ambient_threshold_ns)
-                    && !context.is_link_saturated;
-                let jitter = if is_descheduled { 4 * rtt.variation } else { 0 };
-
-                self.base_rtt_ns
-                    + parameters
-                        .target_delay_ns
-                        .max(self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR)
-                    + self
-                        .ambient_delay
-                        .delay_ns
-                        .max(context.ambient_delay.delay_ns)
-                        .max(jitter)
+            Some(flow) => {
+                if is_long_round_trip(self.base_rtt_ns, context) {
+                    let path_bytes = parameters.bytes_per_ns * self.base_rtt_ns as f64;
+                    slack = slack.max((path_bytes / 2.0).min(LONG_PATH_SLACK_BYTES));
+                }
+                self.compute_target_rtt(flow, context)
             }
-            Some(_) => 2 * self.base_rtt_ns + parameters.target_delay_ns,
             None => {
                 slack = STREAM_SLACK_BYTES as f64;
                 2 * self.base_rtt_ns + MILLISECOND
