@@ -14,6 +14,8 @@ pub const REDUCED_SEGMENT_SIZES: [usize; 2] = [1200, 536];
 /// initiator can reuse the firewall entry.
 const RESPONDER_DELAY_NS: Nanos = 350 * MILLISECOND;
 const STEP_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+/// A new peer's round trip is unknown, and no stall has used part of the time until fallback.
+const FIRST_STEP_TIMEOUT_NS: Nanos = 300 * MILLISECOND;
 /// A flow that ends sooner than this counts against framing.
 const HEALTHY_FLOW_NS: Nanos = 700 * MILLISECOND;
 const TAG_PENALTY_NS: Nanos = 60 * SECOND;
@@ -147,11 +149,14 @@ impl Dialer {
     /// Returns how long one step of a handshake may take. For a peer that was never reached it
     /// grows with each round, so that a slow path is found eventually.
     pub fn get_step_timeout(&self, now: Nanos, context: &Context) -> Nanos {
-        self.last_rtt_ns
-            .map_or(STEP_TIMEOUT_NS << self.round_count.min(4), |rtt| {
-                (8 * rtt).min(SECOND)
-            })
-            .max(context.scale_timeout(now, STEP_TIMEOUT_NS))
+        let timeout = match self.last_rtt_ns {
+            None => (STEP_TIMEOUT_NS << self.round_count.min(4)).max(FIRST_STEP_TIMEOUT_NS),
+            // Round trips of milliseconds have a long tail, and get the timeout for overload.
+            Some(rtt) => (8 * rtt)
+                .min(SECOND)
+                .max((64 * rtt).min(2 * STEP_TIMEOUT_NS)),
+        };
+        timeout.max(context.scale_timeout(now, STEP_TIMEOUT_NS))
     }
 
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
