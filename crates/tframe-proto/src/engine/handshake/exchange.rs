@@ -7,7 +7,11 @@ use crate::peer::{Binding, DialState};
 use crate::wire::frame::{Frame, Hello, Reader, Rejection};
 use crate::wire::packet::{ACK, RST, SYN, Segment};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, tag};
-use crate::{LEASE_NS, Nanos};
+use crate::{LEASE_NS, MILLISECOND, Nanos};
+
+/// The wait for full-size records after a prompt hello. Overload does not extend it, because three
+/// such waits and a stall must fit in one second.
+const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
 
 impl Engine {
     /// Returns whether the segment must be dispatched again, to the flow's new owner.
@@ -290,6 +294,10 @@ impl Engine {
             return Ok(true);
         };
         if handshake.verifies_size {
+            if dial.is_some() {
+                let timeout = VERIFICATION_TIMEOUT_NS.max(8 * elapsed);
+                handshake.step_timeout_ns = handshake.step_timeout_ns.min(timeout);
+            }
             handshake.path.push_handshake_frame(
                 &Frame::Padding,
                 handshake.path.get_segment_size(),
