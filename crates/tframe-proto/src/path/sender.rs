@@ -379,6 +379,15 @@ impl Sender {
                     now,
                     now.saturating_sub(self.progress_at + span.ack_policy.get_fixed_delay()),
                 );
+                // If only timeouts make progress, the first copies are lost, however soon the
+                // acknowledgment came: a minimum that was measured behind a queue is too high.
+                if span.state == State::RetransmittedAfterTimeout
+                    && span.get_end() == position
+                    && self.retained_timeout_ns > 0
+                {
+                    let delivered = &mut self.classes[span.class as usize].delivered;
+                    *delivered = span.get_order().max(*delivered);
+                }
             }
             if self.timeout_count > 0 {
                 self.retained_timeout_ns =

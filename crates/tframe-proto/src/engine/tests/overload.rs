@@ -1,6 +1,6 @@
-//! The timeouts that end a path, with and without recent overload.
+//! Retransmission and stall timeouts, with and without recent overload.
 
-use super::Pair;
+use super::{Packets, Pair};
 use crate::{MILLISECOND, Nanos, SECOND};
 
 /// Sends a message whose packets are dropped for `outage`, and runs until it is confirmed.
@@ -57,4 +57,24 @@ fn a_stalled_reader_does_not_get_the_whole_backlog_at_every_query() {
     pair.run(600 * MILLISECOND);
     assert_eq!(pair.list_payloads(1).len() as u64, MESSAGE_COUNT);
     assert_eq!(pair.list_confirmed_tags().len() as u64, MESSAGE_COUNT);
+}
+
+#[test]
+fn lost_burst_is_repaired_after_the_round_trip_falls_below_its_minimum() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 64_000);
+    // Each direction takes 5 ms until the burst is sent, and the burst is lost.
+    while pair.engines[0].get_counters().bytes_sent < 64_000 {
+        for side in [1, 0] {
+            let mut packets = Packets::default();
+            pair.engines[side].handle_timers(pair.now);
+            pair.engines[side].transmit(pair.now, &mut packets);
+            pair.now += 5 * MILLISECOND;
+            for packet in packets.0.iter().filter(|packet| packet.len() < 500) {
+                pair.engines[1 - side].handle_packet(pair.now, packet, true);
+            }
+        }
+    }
+    pair.run(150 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
 }
