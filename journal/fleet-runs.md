@@ -21,3 +21,15 @@ reply, every session stayed framed, and `tframe fleet merge` found no broken pro
 | Sparse | `--endpoints 8 --rate 100` | 4.4 / 23.4 | 2.9 / 22.9 | 11.0 / 232 | 11.1 / 147 |
 | Incast | `--endpoints 14 --rate 20 --long-share 0 --incast-senders 200` | 6.9 / 27.5 | 3.6 / 21.0 | 95 / 183 | 88 / 161 |
 | Emulator | `--endpoints 4 --rate 200 --emulator` | 5.8 / 51.7 | 4.3 / 24.8 | 18.0 / 303 | 16.9 / 193 |
+
+## 16 machines with faults
+
+`--duration-s 30 --timeout-ms 3000 --endpoints 14 --rate 40 --incast-senders 200`. In each phase two
+machines, one of them the incast's receiver, were killed and restarted after 1 s; one was paused for
+4 s; two were partitioned for 2 s; and one lost its outgoing packets for 2 s. Both checkers found no
+broken promise in 269,921 calls. Of 52,554 session ends, 91.55% stayed framed and 3 ended on TCP.
+
+| | Short, failed | Short, p50 / replied p99 | Long, failed | Long, p50 / replied p99 |
+|---|---|---|---|---|
+| Framed | 2.4% | 3.6 / 2,146 | 3.9% | 26 / 1,884 |
+| `tcp-tuned` | 2.0% | 3.2 / 1,745 | 6.7% | 33 / 1,524 |
