@@ -34,7 +34,7 @@ MUTATIONS = {
         "exactly once",
     ),
     "checksum": Mutation(
-        [("tframe-proto/src/wire/checksum.rs", r"XxHash3_64::oneshot\(.*?\)", "0")],
+        [("tframe-proto/src/wire/checksum.rs", r"hash_bytes\(.*?\)", "0")],
         partial(test_faults.test_impaired_link_delivers_every_message_once, corruption=0.002),
         "integrity",
     ),
