@@ -33,3 +33,14 @@ broken promise in 269,921 calls. Of 52,554 session ends, 91.55% stayed framed an
 |---|---|---|---|---|
 | Framed | 2.4% | 3.6 / 2,146 | 3.9% | 26 / 1,884 |
 | `tcp-tuned` | 2.0% | 3.2 / 1,745 | 6.7% | 33 / 1,524 |
+
+## 16 machines, after the changes
+
+The same four workloads. Every call got its reply, and both checkers found no broken promise.
+
+| Workload | Stayed framed | Short, framed | Short, `tcp-tuned` | Long, framed | Long, `tcp-tuned` |
+|---|---|---|---|---|---|
+| Dense | 100% | 2.7 / 10.3 | 2.5 / 11.7 | 7.5 / 106 | 7.8 / 148 |
+| Sparse | 100% | 2.8 / 11.0 | 2.9 / 12.2 | 8.3 / 131 | 10.0 / 172 |
+| Incast | 100% | 3.6 / 19.6 | 3.1 / 15.7 | 31 / 104 | 36 / 87 |
+| Emulator | 99.24% | 3.9 / 35.1 | 2.9 / 15.9 | 14.5 / 276 | 11.7 / 117 |
