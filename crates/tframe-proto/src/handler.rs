@@ -111,22 +111,22 @@ impl<'a> MessageView<'a> {
 }
 
 /// Where the events of a packet go: to a handler if possible, and otherwise to the queues.
-pub(crate) struct Recipient<H> {
+pub(crate) struct Recipient<H, C> {
     pub handler: Option<H>,
-    /// A time after the packet's arrival, at which its messages count as dequeued.
-    pub dequeued_at: Nanos,
+    /// Returns the current time or a later one. The previous call of `handler` may have taken long.
+    pub read_clock: C,
 }
 
-impl Recipient<Infallible> {
+impl Recipient<Infallible, fn() -> Nanos> {
     pub fn without_handler() -> Self {
         Self {
             handler: None,
-            dequeued_at: Nanos::MAX,
+            read_clock: || Nanos::MAX,
         }
     }
 }
 
-impl<H> Recipient<H> {
+impl<H, C> Recipient<H, C> {
     /// Returns the handler, unless an event would overtake a queued one.
     #[inline(always)]
     pub fn get_handler(&mut self, context: &Context) -> Option<&mut H> {

@@ -7,6 +7,8 @@ use tframe_proto::Nanos;
 
 /// How many consecutive sends share one reading of the clock.
 const REUSE_LIMIT: u32 = 32;
+/// Two timer ticks at the lowest tick rate of Linux.
+const MAX_READING_AGE_NS: Nanos = 20_000_000;
 
 /// Returns the time on the clock of [`Message::valid_until`](crate::Message::valid_until) and of
 /// request deadlines. It is monotonic and keeps running during suspend.
@@ -24,19 +26,19 @@ pub(crate) fn get_deadline(timeout: Duration) -> Nanos {
     read_clock() + convert_to_nanos(timeout)
 }
 
-/// The time for a run of consecutive sends. It is never used for a lease.
+/// The time for a run of consecutive sends or deliveries.
 ///
 /// The coarse clock is several times cheaper than the precise one, and changes at each timer tick
 /// and after a suspend. So a reused reading is at most one tick old, even after a pause.
 #[derive(Default)]
-pub(crate) struct SendClock {
+pub(crate) struct CachedClock {
     now: Nanos,
     tick: Timespec,
     remaining_uses: u32,
 }
 
-impl SendClock {
-    #[inline]
+impl CachedClock {
+    #[inline(always)]
     pub(crate) fn read(&mut self) -> Nanos {
         let tick = clock_gettime(ClockId::RealtimeCoarse);
         if self.remaining_uses == 0 || tick != self.tick {
@@ -48,6 +50,12 @@ impl SendClock {
         }
         self.remaining_uses -= 1;
         self.now
+    }
+
+    /// Returns a time that is not before the current one, for comparison with a lease.
+    #[inline(always)]
+    pub(crate) fn read_upper_bound(&mut self) -> Nanos {
+        self.read() + MAX_READING_AGE_NS
     }
 
     /// Ends the run and returns the precise time, so that the engine's time never decreases.

@@ -123,7 +123,7 @@ impl EnginePeers {
                 });
                 let packets = std::iter::once((packet, is_verified));
                 peer.engine
-                    .handle_packets(now, packets, Some(&mut *echo), get_time);
+                    .handle_packets(now, packets, Some(&mut *echo), || now);
                 if !std::mem::replace(&mut peer.is_active, true) {
                     self.active.push(index);
                 }

@@ -20,22 +20,20 @@ impl Engine {
     /// busy peers.
     ///
     /// A `handler` gets short messages and receipts at once, while no event is queued. Follow with
-    /// [`dispatch_event`](Self::dispatch_event) for the rest. Their leases are compared with the
-    /// time from `read_clock`, which is read once for several packets and only with a `handler`.
+    /// [`dispatch_event`](Self::dispatch_event) for the rest. Before each message, its lease is
+    /// compared with `read_clock`, which must return the current time or a later one.
     #[inline]
     pub fn handle_packets<'a>(
         &mut self,
         now: Nanos,
         mut packets: impl Iterator<Item = ReceivedPacket<'a>>,
         handler: Option<impl Handler>,
-        mut read_clock: impl FnMut() -> Nanos,
+        read_clock: impl FnMut() -> Nanos,
     ) {
         let mut recipient = Recipient {
             handler,
-            dequeued_at: Nanos::MAX,
+            read_clock,
         };
-        // Packets that had arrived before `dequeued_at`.
-        let mut timed_count = 0;
         let mut pipeline: [ReceivedPacket<'a>; PIPELINE_LENGTH] = Default::default();
         let mut peer_indices = [NO_PEER; PIPELINE_LENGTH];
         let mut read_count = 0;
@@ -76,9 +74,6 @@ impl Engine {
             };
             if index == read_count {
                 return;
-            }
-            if recipient.handler.is_some() && index == timed_count {
-                (recipient.dequeued_at, timed_count) = (read_clock(), read_count);
             }
             let (packet, checksum_verified) = pipeline[index % PIPELINE_LENGTH];
             self.receive_packet(now, packet, checksum_verified, &mut recipient);

@@ -33,7 +33,7 @@ impl Engine {
         now: Nanos,
         packet: &[u8],
         checksum_verified: bool,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         let context = &mut self.context;
         context.counters.packets_received += 1;
@@ -83,7 +83,7 @@ impl Engine {
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         let must_dispatch_again = match self.flows.find_route(segment) {
             Some(Route::Peer(index)) => {
@@ -107,7 +107,7 @@ impl Engine {
         index: u32,
         segment: &Segment<'_>,
         arrival_engine: usize,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(index) else {
             return false;

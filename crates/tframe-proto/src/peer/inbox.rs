@@ -192,7 +192,7 @@ impl Peer {
         role: Role,
         data: &[u8],
         context: &mut Context,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         context.short_message_at = Some(now);
         if !self.is_acceptable(number, data.len() as u64, context) {
@@ -210,7 +210,8 @@ impl Peer {
         let Some(arrival) = self.record_arrival(now, now, number, role, context) else {
             return;
         };
-        if recipient.dequeued_at < self.lease.valid_until
+        if recipient.handler.is_some()
+            && (recipient.read_clock)() < self.lease.valid_until
             && let Some(handler) = recipient.get_handler(context)
             && arrival.ticket.is_none_or(|ticket| context.is_local(ticket))
         {

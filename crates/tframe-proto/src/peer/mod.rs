@@ -118,7 +118,7 @@ impl Peer {
         now: Nanos,
         segment: &Segment<'_>,
         context: &mut Context,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
         self.mark_ready(context);
         let Some(path) = &mut self.path else {
@@ -147,7 +147,7 @@ impl Peer {
         now: Nanos,
         mut cursor: Cursor<'_>,
         context: &mut Context,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
         while let Some(path) = &mut self.path
             && let Some(reader) = path.read_record(now, &mut cursor, context)?
@@ -165,7 +165,7 @@ impl Peer {
         mut reader: Reader<'_>,
         position: u64,
         context: &mut Context,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
         while !reader.is_empty() {
             match reader.read_frame() {

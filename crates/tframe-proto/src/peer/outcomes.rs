@@ -28,7 +28,7 @@ impl Peer {
         now: Nanos,
         mut numbers: Range<u64>,
         context: &mut Context,
-        recipient: &mut Recipient<impl Handler>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         while let Some(number) = self.outbox.messages.find_first(numbers.clone()) {
             numbers.start = number + 1;

@@ -11,8 +11,8 @@ use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
 
 use super::signal::Signal;
 use super::streams::Streams;
+use crate::clock::CachedClock;
 use crate::memory::MemoryDevice;
-use crate::read_clock;
 
 /// What carries framed packets.
 pub(crate) enum PacketDevice {
@@ -59,8 +59,9 @@ impl Backend {
         engine: &mut Engine,
         handler: &mut Option<impl Handler>,
     ) -> usize {
+        let mut clock = CachedClock::default();
         let mut handle_batch = |batch: PacketBatch<'_, '_>| {
-            engine.handle_packets(now, batch, handler.as_mut(), read_clock)
+            engine.handle_packets(now, batch, handler.as_mut(), || clock.read_upper_bound())
         };
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,

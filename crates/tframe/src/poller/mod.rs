@@ -20,7 +20,7 @@ use self::backend::Backend;
 pub use self::send_batch::SendBatch;
 use self::signal::Signal;
 use crate::bind::Resources;
-use crate::clock::{SendClock, convert_to_nanos, get_deadline};
+use crate::clock::{CachedClock, convert_to_nanos, get_deadline};
 use crate::monitor::Snapshot;
 use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
 
@@ -77,7 +77,7 @@ pub struct Poller {
     signal: Arc<Signal>,
     resources: Arc<Resources>,
     index: usize,
-    clock: SendClock,
+    clock: CachedClock,
     spin_ns: Nanos,
     /// Until then, `wait` polls instead of sleeping.
     spin_deadline: Nanos,
@@ -120,7 +120,7 @@ impl Poller {
             spin_ns: resources.config.spin_us * 1000,
             resources,
             index,
-            clock: SendClock::default(),
+            clock: CachedClock::default(),
             spin_deadline: 0,
             last_poll_time: read_clock(),
             last_input_time: 0,

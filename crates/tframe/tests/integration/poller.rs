@@ -3,7 +3,9 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tframe::{Config, Endpoint, Event, MemoryNetwork, Message, Poller, SendOptions};
+use tframe::{
+    Config, Endpoint, Event, Handler, MemoryNetwork, Message, MessageView, Poller, SendOptions,
+};
 
 use crate::support::*;
 
@@ -102,4 +104,51 @@ fn waker_ends_a_wait_and_an_idle_wait_times_out() {
             assert!(poller.wait(Some(TIMEOUT)));
         });
     }
+}
+
+#[test]
+fn pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet() {
+    struct PausingHandler {
+        message_count: usize,
+    }
+
+    impl Handler for PausingHandler {
+        fn handle_message(&mut self, message: MessageView<'_>) {
+            self.message_count += 1;
+            if message.data == b"pause" {
+                thread::sleep(LONGER_THAN_LEASE);
+            }
+        }
+
+        fn handle_event(&mut self, _: Event) {}
+    }
+
+    let network = MemoryNetwork::new();
+    let [mut sender, mut receiver] = ["192.0.2.1:7000", "192.0.2.2:7000"]
+        .map(|address| network.bind(address, &Config::default()).unwrap().remove(0));
+    let address = receiver.get_info().address;
+    let mut handler = PausingHandler { message_count: 0 };
+    sender
+        .send(address, b"first", SendOptions::default())
+        .unwrap();
+    wait_until("the first message arrives", || {
+        sender.poll();
+        receiver.poll_with(&mut handler);
+        handler.message_count == 1
+    });
+
+    for payload in [b"pause", b"later"] {
+        sender
+            .send(address, payload, SendOptions::default())
+            .unwrap();
+    }
+    sender.flush();
+    assert!(receiver.wait_with(Some(TIMEOUT), &mut handler));
+    assert_eq!(handler.message_count, 2);
+
+    wait_until("the lease is renewed", || {
+        sender.poll();
+        receiver.poll_with(&mut handler);
+        handler.message_count == 3
+    });
 }
