@@ -2,6 +2,7 @@
 //!
 //! A peer starts on the engine at which its packets arrive, unless that engine has far more peers
 //! than the others. After that, an engine with more than its share of the work gives peers away.
+//! A saturated engine takes none: it does less work only because its core is slower.
 
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
@@ -18,6 +19,10 @@ const MIN_MEAN_WORK: u64 = 10_000 * PACKET_WORK;
 /// An endpoint that takes longer than this to do that work is too idle to need balancing.
 const MAX_MEASUREMENT_NS: Nanos = 2 * SECOND;
 const MAX_MOVES_PER_CHECK: usize = 16;
+/// Consecutive polls with at least this many packets indicate a backlog of input.
+const BACKLOG_PACKETS: u64 = 16;
+/// An engine that had a backlog for half of a check interval counts as saturated for this long.
+const SATURATION_NS: Nanos = 20 * MILLISECOND;
 
 #[derive(Default)]
 pub(super) struct Balancer {
@@ -28,6 +33,12 @@ pub(super) struct Balancer {
     initial_totals: Vec<u64>,
     started_at: Nanos,
     check_at: Nanos,
+    /// Packets received up to the last poll.
+    packet_count: u64,
+    /// The time of the last poll, if it had `BACKLOG_PACKETS`.
+    backlogged_at: Option<Nanos>,
+    /// Time with a backlog since the last check.
+    backlog_ns: Nanos,
 }
 
 impl Balancer {
@@ -44,6 +55,15 @@ impl Balancer {
     #[inline(always)]
     pub fn prefetch_peer_work(&self, index: u32) {
         crate::collections::prefetch_element(&self.peer_work, index as usize);
+    }
+
+    fn record_poll(&mut self, now: Nanos, packet_count: u64) {
+        let batch_length = packet_count - std::mem::replace(&mut self.packet_count, packet_count);
+        let previous_time = self.backlogged_at.take();
+        if batch_length >= BACKLOG_PACKETS {
+            self.backlog_ns += now.saturating_sub(previous_time.unwrap_or(now));
+            self.backlogged_at = Some(now);
+        }
     }
 
     pub fn add_forwarding_work(&mut self, bytes: usize) {
@@ -85,7 +105,12 @@ impl Engine {
     pub(super) fn balance_load(&mut self, now: Nanos) {
         if self.context.group.get_engine_count() > 1 {
             self.context.group.publish_work(self.balancer.total_work);
+            self.balancer
+                .record_poll(now, self.context.counters.packets_received);
             if now >= self.balancer.check_at {
+                if std::mem::take(&mut self.balancer.backlog_ns) > CHECK_INTERVAL_NS / 2 {
+                    self.context.group.set_saturated_until(now + SATURATION_NS);
+                }
                 self.balancer.check_at = now + CHECK_INTERVAL_NS;
                 self.check_balance(now);
             }
@@ -109,10 +134,14 @@ impl Engine {
         if !is_measured && now < self.balancer.started_at + MAX_MEASUREMENT_NS {
             return;
         }
-        if is_measured && own_load > mean + mean / 10 {
-            let target = (0..loads.len())
+        if is_measured
+            && own_load > mean + mean / 10
+            && let Some(target) = (0..loads.len())
+                .filter(|&engine| {
+                    loads[engine] < mean && !self.context.group.is_saturated(now, engine)
+                })
                 .min_by_key(|&engine| loads[engine])
-                .unwrap_or(0);
+        {
             // Other engines may choose the same target, so only part of the difference moves.
             let difference = own_load - loads[target];
             let unmoved_work = self.give_away_peers(target, difference / 3, MAX_MOVES_PER_CHECK);

@@ -16,7 +16,7 @@ use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
 use crate::path::FlowKey;
 use crate::peer::{Binding, DialResult, HeldMessage, Peer, Submission};
 use crate::queues::Charge;
-use crate::{Event, MessageId, PeerId, StreamId};
+use crate::{Event, MessageId, Nanos, PeerId, StreamId};
 
 /// Packets are not forwarded to a mailbox that holds this much. Other mail is bounded by budgets.
 const MAX_MAILBOX_LENGTH: usize = 8192;
@@ -69,6 +69,7 @@ struct Mailbox {
 #[repr(align(128))]
 struct Progress {
     work: AtomicU64,
+    saturated_until: AtomicU64,
     is_drained: AtomicBool,
 }
 
@@ -243,6 +244,16 @@ impl Group {
 
     pub fn publish_work(&self, work: u64) {
         self.shared.progress[self.index].work.store(work, Relaxed);
+    }
+
+    pub fn set_saturated_until(&self, time: Nanos) {
+        self.shared.progress[self.index]
+            .saturated_until
+            .store(time, Relaxed);
+    }
+
+    pub fn is_saturated(&self, now: Nanos, engine: usize) -> bool {
+        now < self.shared.progress[engine].saturated_until.load(Relaxed)
     }
 
     pub fn iter_work(&self) -> impl Iterator<Item = u64> {
