@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use anyhow::{Result, bail, ensure};
 use tframe::{FailureReason, Nanos};
@@ -65,8 +66,34 @@ pub(super) struct Plan {
     pub interval: Option<Range<Nanos>>,
 }
 
+/// One core's channels for slots whose peer has moved between engines.
+pub(super) struct SlotExchange {
+    core: usize,
+    senders: Vec<Sender<u32>>,
+    receiver: Receiver<u32>,
+}
+
+impl SlotExchange {
+    pub(super) fn create_group(core_count: usize) -> impl Iterator<Item = Self> {
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            (0..core_count).map(|_| mpsc::channel()).unzip();
+        receivers
+            .into_iter()
+            .enumerate()
+            .map(move |(core, receiver)| Self {
+                core,
+                senders: senders.clone(),
+                receiver,
+            })
+    }
+}
+
 pub(super) struct CallLoop {
+    exchange: SlotExchange,
+    /// Whether the measured interval is over, or the plan has none.
+    is_ending: bool,
     plan: Plan,
+    /// The slots of all cores. Each is ready or outstanding on one of them.
     slots: Vec<Slot>,
     ready: VecDeque<u32>,
     outstanding_count: usize,
@@ -76,8 +103,9 @@ pub(super) struct CallLoop {
 }
 
 impl CallLoop {
-    pub(super) fn new(peers: &[SocketAddr], plan: Plan) -> Self {
-        let create_slot = |&peer| Slot {
+    /// `peers` holds the address of each peer and the core that starts to call it.
+    pub(super) fn new(peers: &[(SocketAddr, usize)], plan: Plan, exchange: SlotExchange) -> Self {
+        let create_slot = |&(peer, _): &(SocketAddr, usize)| Slot {
             peer: convert_to_ipv4(peer),
             sequence: 0,
             request: &[],
@@ -87,8 +115,12 @@ impl CallLoop {
             .flat_map(|_| peers.iter().map(create_slot))
             .collect();
         Self {
+            is_ending: plan.interval.is_none(),
             plan,
-            ready: (0..slots.len() as u32).collect(),
+            ready: (0..slots.len() as u32)
+                .filter(|&index| peers[index as usize % peers.len()].1 == exchange.core)
+                .collect(),
+            exchange,
             slots,
             outstanding_count: 0,
             outcome_time: tframe::read_clock(),
@@ -99,7 +131,7 @@ impl CallLoop {
 
     /// Returns how many calls can be outstanding at once.
     pub(super) fn get_concurrency(&self) -> usize {
-        self.slots.len().min(self.plan.max_outstanding)
+        self.ready.len().min(self.plan.max_outstanding)
     }
 
     #[inline(always)]
@@ -121,7 +153,7 @@ impl CallLoop {
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.outstanding_count == 0 && self.ready.is_empty()
+        self.is_ending && self.outstanding_count == 0 && self.ready.is_empty()
     }
 
     /// Returns the next request, if one is due.
@@ -134,6 +166,7 @@ impl CallLoop {
             .is_some_and(|interval| now >= interval.end)
         {
             self.ready.clear();
+            self.is_ending = true;
         }
         if self.outstanding_count >= self.plan.max_outstanding {
             return None;
@@ -151,6 +184,26 @@ impl CallLoop {
             payload: slot.request,
             tag: u64::from(slot.sequence) << 32 | u64::from(index),
         })
+    }
+
+    /// Passes each ready slot to the core that `get_owner` returns for its peer, and takes those
+    /// that other cores have passed.
+    pub(super) fn exchange_slots(
+        &mut self,
+        mut get_owner: impl FnMut(SocketAddr) -> Option<usize>,
+    ) {
+        let SlotExchange {
+            core,
+            senders,
+            receiver,
+        } = &self.exchange;
+        if senders.len() > 1 && !self.is_ending {
+            self.ready.retain(|&index| {
+                get_owner(self.slots[index as usize].peer.into())
+                    .is_none_or(|owner| owner == *core || senders[owner].send(index).is_err())
+            });
+            self.ready.extend(receiver.try_iter());
+        }
     }
 
     /// Takes back a request that the transport refused for backpressure.
@@ -203,7 +256,7 @@ mod tests {
     use super::*;
 
     fn create_loop(max_outstanding: usize) -> CallLoop {
-        let peers = ["10.0.0.1:1", "10.0.0.2:1"].map(|text| text.parse().unwrap());
+        let peers = ["10.0.0.1:1", "10.0.0.2:1"].map(|text| (text.parse().unwrap(), 0));
         let sizes = SizeRange {
             min: 200,
             max: 1000,
@@ -216,6 +269,7 @@ mod tests {
                 max_outstanding,
                 interval: Some(10..20),
             },
+            SlotExchange::create_group(1).next().unwrap(),
         )
     }
 

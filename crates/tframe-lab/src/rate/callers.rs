@@ -21,6 +21,8 @@ use crate::transport::{Event, MessageKind, Transport};
 const CALL_BATCH: usize = 32;
 /// Calls between two flushes, so that a single peer works in parallel with the host.
 const FLUSH_INTERVAL: usize = 256;
+/// How often calls follow the peers that have moved to other engines.
+const EXCHANGE_INTERVAL_NS: Nanos = 200_000;
 /// A poll without events that is shorter than this did no work.
 const IDLE_POLL_NS: Nanos = 1500;
 const UNEXPECTED_EVENT: &str = "the host received an event other than the outcome of a call";
@@ -95,6 +97,7 @@ impl<T: Transport + ?Sized> PollCaller<T> {
         mut start_calls: impl FnMut(&mut T, &mut CallLoop, Nanos, usize) -> Result<()>,
     ) -> Result<CallLoop> {
         let mut previous_time = read_clock();
+        let mut exchange_time = 0;
         while !calls.is_finished() {
             let previous_count = calls.totals.call_count;
             let now = poll_outcomes(&mut self.transport, &mut calls)?;
@@ -108,6 +111,10 @@ impl<T: Transport + ?Sized> PollCaller<T> {
                 }
             }
             previous_time = now;
+            if now >= exchange_time {
+                exchange_time = now + EXCHANGE_INTERVAL_NS;
+                calls.exchange_slots(|peer| self.transport.get_owner(peer));
+            }
             let call_limit = outcome_count + CALL_BATCH;
             for started_count in (0..call_limit).step_by(FLUSH_INTERVAL) {
                 let limit = FLUSH_INTERVAL.min(call_limit - started_count);

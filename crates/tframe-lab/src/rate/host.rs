@@ -1,7 +1,6 @@
 //! The process of the host under test: it builds the network, starts the peers and measures.
 
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::process::{Child, ChildStdout};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,7 +12,7 @@ use tframe::{Endpoint, Monitor, Nanos, read_clock};
 use tframe_io::lab::{self, Namespace};
 use tframe_io::ring::RingLink;
 
-use super::call_loop::{CallLoop, Plan, Totals};
+use super::call_loop::{CallLoop, Plan, SlotExchange, Totals};
 use super::callers::{BlockingCaller, Caller, HandlerCaller, PollCaller, TokioCaller};
 use super::report::IdleCost;
 use super::trial::{
@@ -269,23 +268,26 @@ impl<'a> Host<'a> {
         supervise: impl FnOnce() -> Result<T>,
     ) -> Result<(Totals, T)> {
         let core_count = self.callers.len();
-        let mut peers: Vec<Vec<SocketAddr>> = vec![Vec::new(); core_count];
+        let mut peers = Vec::new();
         for index in 0..self.trial.options.peers {
             let address = self.trial.get_peer_address(index);
             let owner = self.callers[0].get_owner(address);
-            peers[owner.unwrap_or(index as usize % core_count)].push(address);
+            peers.push((address, owner.unwrap_or(index as usize % core_count)));
         }
         // A core keeps polling until the others and the supervisor are done, as they may need it.
         let running_count = AtomicUsize::new(core_count + 1);
-        let run_core = |(caller, peers): (&mut Box<dyn Caller>, &Vec<SocketAddr>)| {
-            let result = caller.run_calls(CallLoop::new(peers, plan.clone()));
+        let run_core = |(caller, exchange): (&mut Box<dyn Caller>, SlotExchange)| {
+            let result = caller.run_calls(CallLoop::new(&peers, plan.clone(), exchange));
             running_count.fetch_sub(1, Ordering::Relaxed);
             while running_count.load(Ordering::Relaxed) > 0 {
                 caller.run_idle(Duration::from_millis(1))?;
             }
             Ok(result?.totals)
         };
-        let cores = self.callers.iter_mut().zip(&peers);
+        let cores = self
+            .callers
+            .iter_mut()
+            .zip(SlotExchange::create_group(core_count));
         let (results, supervision) = run_pinned(&self.trial.host_cpus, cores, run_core, || {
             let result = supervise();
             running_count.fetch_sub(1, Ordering::Relaxed);
