@@ -52,9 +52,8 @@ profile is flat: the two checksums 10%, the ring's send 8%, moving events throug
 `Bytes` and `Arc` reference counts 5%.
 
 A call of 32 bytes that shares its packet costs about 300 ns, a packet of its own adds about 210 ns in
-each direction, and 1,000 payload bytes add about 125 ns. 10 million calls a second would need events
-that borrow their payload and sender instead of owning a `Bytes` and an `Arc`, and one table entry per
-record instead of one per message. Neither was built.
+each direction, and 1,000 payload bytes add about 125 ns. [short-message-path.md](short-message-path.md)
+continues from there.
 
 ## Choosing the next long burst
 

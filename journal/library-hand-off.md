@@ -36,6 +36,24 @@ Wall-clock, in thousands of calls a second, from `tframe rate --device ring --pe
 
 The cost of 1: beyond the first four outcomes of a batch, a waiter is woken by the next application thread that uses the endpoint, or by the engine thread after 50 µs. With 800 peers, 250 µs gave tokio 489, 682, 854 against 443, 478, 753, and blocking 496, 525, 747 against 532, 704, 1069. That is within the noise, so the shorter bound stays.
 
+## The application thread's cost
+
+The application thread is the limit. Four changes were measured together, in thousands of calls a second:
+
+- Usage per target took three hash operations per call. No target can exceed its share while the total is within one share, so the map is now built from the slots only beyond that.
+- Receipts have a vector of their own, with entries a third the size of a command, and commands are built in place.
+- Prefetch instructions replace the writes of 5 and the loads of 6, and the engine thread prefetches too.
+- The harness reads its clock once per 8 outcomes while 256 calls are outstanding, as the poll loop does once per poll.
+
+| Case on `ring` | Before | After |
+|---|---|---|
+| tokio, 1 peer, 32 bytes | 2595, 2360, 2730 | 3421, 3300, 3500 |
+| Blocking, 1 peer, 32 bytes | 3176, 2653, 2579 | 3226, 4807, 5128 |
+| tokio, 800 peers | 1103, 1687, 895, 1593 | 1391, 1388, 1756, 1057 |
+| Blocking, 800 peers | 1370, 845, 1222, 1654 | 1295, 1186, 1797, 1523 |
+
 ## What remains
+
+A call still takes two or three acquisitions of the lock, a reference count on the channel and on the payload, and a reading of the clock for the lease. With 32-byte messages, that keeps both handles below half the rate of a `Handler`, whose whole call takes 100 ns.
 
 With one outstanding call the rate is the inverse of the latency: 3.0 µs for poll, 6.6 µs for a blocking handle, which spins for 50 µs, and 31 µs for tokio, whose thread parks at once. Half the poll API's rate is out of reach there without running the engine on the caller's thread, which is what `Poller` is for. Both handles use two cores where the poll API uses one.
