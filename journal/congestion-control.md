@@ -142,6 +142,19 @@ a burst arrives, when "recent arrivals" is a whole burst whatever the rate. Each
 queued. Bytes outstanding over the grant's latency has no such floor. The 40 ms runs understate the
 gap a little, since the first design's queue was still growing (99 µs at 20 ms).
 
+The 40 ms runs also hid a second problem: after 200 ms, p99 was 52 µs. The exponent was the first
+suspect, but 0.7 and 0.85 gave 59 to 69 µs. The cause was the ambient delay of the next section. Peers
+behind a full uplink accumulate, supplied most of its samples, and so raised their own target.
+
+| Core, measured CPU costs, from 60 to 110 or 130 ms | Short p99, µs |
+| --- | --- |
+| Unchanged | 54.8 |
+| No ambient delay | 36.6 |
+| Sample interval × waiting peers | 40.4 |
+| The same, and slack at most 2.5 × the rate | 34.3 |
+
+The factor 2.5 lowered `fan-out` from 0.783 to 0.775 delivered, so 3 was kept.
+
 ## Delay that is not congestion (wall-clock)
 
 A delay window shrinks under any delay. With rings at 10 Gb/s on a busy machine, utilization was

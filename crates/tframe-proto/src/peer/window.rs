@@ -19,6 +19,8 @@ const IDLE_ROUND_TRIPS: u64 = 64;
 const INITIAL_SHARE: f64 = 0.25;
 /// Below this share of the link, the slack falls with the square root of the rate.
 const FULL_SLACK_SHARE: f64 = 0.3;
+/// At the lowest rates it is proportional to the rate, which bounds the queue of any number of peers.
+const MAX_SLACK_PER_RATE: f64 = 3.0;
 /// The slack grows with the fourth root of this length over the remaining bytes, up to this factor.
 const REFERENCE_MESSAGE_BYTES: f64 = 1e6;
 const MAX_SIZE_WEIGHT: f64 = 2.0;
@@ -131,8 +133,11 @@ impl GrantWindow {
         );
         self.ambient_delay
             .add_sample(sample, PEER_THRESHOLD_FACTOR * threshold);
-        // A throttled peer yields a sample with every grant, and must not outvote the others.
-        if now >= self.sampled_at + SAMPLE_INTERVAL_ROUND_TRIPS * latency {
+        // A throttled peer yields a sample with every grant. All such peers together contribute
+        // at the rate of one, so that a congested uplink does not count as ambient delay.
+        let interval =
+            SAMPLE_INTERVAL_ROUND_TRIPS * context.waiting_peer_count.max(1) as u64 * latency;
+        if self.sampled_at == 0 || now >= self.sampled_at + interval {
             self.sampled_at = now;
             context.ambient_delay.add_sample(sample, threshold);
         }
@@ -233,9 +238,8 @@ impl GrantWindow {
                 // A shorter message queues more, which gives it a larger share.
                 // Ambient delay lowers the rate without such a bottleneck, so it is left out.
                 let ambient_bytes = parameters.bytes_per_ns * context.ambient_delay.delay_ns as f64;
-                slack *= (self.transit_bytes / (FULL_SLACK_SHARE * (link_bytes - ambient_bytes)))
-                    .min(1.0)
-                    .sqrt();
+                let rate = self.transit_bytes / (FULL_SLACK_SHARE * (link_bytes - ambient_bytes));
+                slack *= rate.sqrt().min(MAX_SLACK_PER_RATE * rate).min(1.0);
                 let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
                     .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
                 slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
