@@ -10,17 +10,24 @@ use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// How often peers that wait for reassembly memory are tried again.
 const MEMORY_RETRY_NS: Nanos = MILLISECOND;
+/// The link also counts as saturated if it was on average over this many burst times. A receiver
+/// that sleeps sees gaps of a round trip between batches, and must not take them for an empty queue.
+const SATURATION_BURSTS: u64 = 128;
 
 /// A sum whose terms decay, so that it settles at the input rate times the time constant.
 #[derive(Default)]
 struct DecayingSum {
     value: f64,
     updated_at: Nanos,
+    time_constant: Nanos,
 }
 
 impl DecayingSum {
     /// Adds what arrived since the last update, and returns the sum.
     fn add_amount(&mut self, now: Nanos, amount: f64, time_constant: Nanos) -> f64 {
+        let previous = std::mem::replace(&mut self.time_constant, time_constant);
+        // A longer time constant must not look like a lower rate.
+        self.value *= time_constant as f64 / previous.max(1) as f64;
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.value =
             (self.value + amount) * time_constant as f64 / (time_constant + elapsed) as f64;
@@ -35,6 +42,8 @@ pub(super) struct GrantScheduler {
     granted: Vec<u32>,
     arrival_totals: [u64; 2],
     wire_bytes: DecayingSum,
+    /// Like `wire_bytes`, over `SATURATION_BURSTS`.
+    sustained_bytes: DecayingSum,
     byte_delay: DecayingSum,
     /// The target round trip of the peer that was granted last.
     time_constant_ns: Nanos,
@@ -49,6 +58,7 @@ impl Default for GrantScheduler {
             granted: Vec::new(),
             arrival_totals: [0; 2],
             wire_bytes: DecayingSum::default(),
+            sustained_bytes: DecayingSum::default(),
             byte_delay: DecayingSum::default(),
             time_constant_ns: 1,
 
@@ -156,7 +166,13 @@ impl Engine {
         let link_bytes = parameters.bytes_per_ns * time_constant as f64;
         let unused_bytes =
             (link_bytes - grants.wire_bytes.add_amount(now, wire_bytes, time_constant)).max(0.0);
-        context.is_link_saturated = unused_bytes < link_bytes / 8.0;
+        let sustained_ns = SATURATION_BURSTS * parameters.burst_ns;
+        let sustained_rate = grants
+            .sustained_bytes
+            .add_amount(now, wire_bytes, sustained_ns)
+            / sustained_ns as f64;
+        context.is_link_saturated = unused_bytes < link_bytes / 8.0
+            || (parameters.is_paced() && sustained_rate > parameters.bytes_per_ns * 7.0 / 8.0);
         let slack =
             parameters.budget_slack_bytes * context.get_burst_bytes(now) / parameters.burst_bytes;
         match context.config.tuning.congestion_control {
