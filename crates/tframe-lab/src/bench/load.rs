@@ -15,9 +15,9 @@ use super::owners::OwnerSnapshots;
 use super::traffic::Traffic;
 use crate::report::{Distribution, Window};
 use crate::transport::{
-    Event, MessageKind, Transport, TransportConfig, TransportStats, open_transports,
+    Event, Payload, Responder, Transport, TransportConfig, TransportStats, open_transports,
 };
-use crate::workload::{Application, Arrival, Role, Schedule};
+use crate::workload::{Application, Arrival, Body, Role, Schedule};
 
 /// Most scheduled messages sent between two polls, so that a host that is late still receives.
 const SEND_BATCH: usize = 64;
@@ -196,16 +196,21 @@ impl LoadLoop {
     }
 
     fn run_iteration(&mut self) -> Result<()> {
-        self.transport.poll(&mut self.events)?;
-        let has_events = !self.events.is_empty();
-        let clock_ns = get_time();
-        if let Some(now_ns) = (self.origin_ns).and_then(|origin| clock_ns.checked_sub(origin)) {
-            self.handle_events(now_ns);
-            self.send_due_messages(now_ns);
+        let has_messages = match self.origin_ns {
+            Some(origin_ns) => self.exchange_messages(origin_ns)?,
+            None => {
+                // Messages of hosts that have started earlier wait in `events`.
+                self.transport.poll(&mut self.events)?;
+                false
+            }
+        };
+        if self.busy_poll && self.origin_ns.is_some() && !self.application.has_unverified_bytes() {
+            // The next poll flushes.
+            return Ok(());
         }
         self.transport.flush()?;
         let is_verifying = self.application.verify_pending(VERIFY_BYTES);
-        if !(self.busy_poll || has_events || is_verifying) {
+        if !(self.busy_poll || has_messages || is_verifying) {
             let next_send = self.origin_ns.zip(self.schedule.get_next_time());
             let timeout = next_send.map_or(MAX_SLEEP, |(origin_ns, time_ns)| {
                 Duration::from_nanos((origin_ns + time_ns).saturating_sub(get_time()))
@@ -215,6 +220,21 @@ impl LoadLoop {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a message arrived.
+    fn exchange_messages(&mut self, origin_ns: u64) -> Result<bool> {
+        let mut responder = TimedResponder {
+            application: &mut self.application,
+            origin_ns,
+            has_messages: false,
+        };
+        self.transport.poll_with(&mut responder, &mut self.events)?;
+        let has_messages = responder.has_messages;
+        if let Some(now_ns) = get_time().checked_sub(origin_ns) {
+            self.send_due_messages(now_ns);
+        }
+        Ok(has_messages)
     }
 
     fn send_due_messages(&mut self, now_ns: u64) {
@@ -255,30 +275,38 @@ impl LoadLoop {
         };
         owners.get_owners(arrival.time_ns, list_owners)[arrival.destination as usize]
     }
+}
 
-    fn handle_events(&mut self, now_ns: u64) {
-        for event in self.events.drain(..) {
-            let (source, kind, data) = match event {
-                Event::Message { source, kind, data } => (source, kind, data),
-                Event::Confirmed { .. } => continue,
-                Event::Failed { .. } => {
-                    self.application.record_failure();
-                    continue;
-                }
-            };
-            let role = match kind {
-                MessageKind::OneWay => Role::OneWay,
-                MessageKind::Request(_) => Role::Request,
-                MessageKind::Reply { .. } => Role::Reply,
-            };
-            if let Some(received) = self.application.receive_shared(now_ns, source, role, data)
-                && let MessageKind::Request(request) = kind
-            {
-                let reply = (self.application).create_reply(now_ns, source, received.reply_bytes);
-                if (self.transport.reply(request, reply.body.as_payload(), 0)).is_err() {
-                    self.application.record_refusal();
-                }
-            }
-        }
+/// Gives the messages of one poll to the application.
+struct TimedResponder<'a> {
+    application: &'a mut Application,
+    origin_ns: u64,
+    has_messages: bool,
+}
+
+impl Responder for TimedResponder<'_> {
+    fn handle_message(&mut self, source: u32, role: Role, data: Payload<'_>) -> Option<Body<'_>> {
+        self.has_messages = true;
+        let now_ns = get_time().saturating_sub(self.origin_ns);
+        let received = match data {
+            Payload::Slice(data) => self.application.receive(now_ns, source, role, data),
+            _ => self
+                .application
+                .receive_shared(now_ns, source, role, data.to_bytes()),
+        };
+        let reply_bytes = received.filter(|_| role == Role::Request)?.reply_bytes;
+        Some(
+            self.application
+                .create_reply(now_ns, source, reply_bytes)
+                .body,
+        )
+    }
+
+    fn handle_refusal(&mut self) {
+        self.application.record_refusal();
+    }
+
+    fn handle_failure(&mut self) {
+        self.application.record_failure();
     }
 }

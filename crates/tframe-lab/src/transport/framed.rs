@@ -7,9 +7,10 @@ use tframe::{Poller, SendOptions};
 use tframe_io::ring::Side;
 
 use super::{
-    Event, MessageKind, Payload, RequestId, RequestSource, SendError, Transport, TransportConfig,
-    TransportStats,
+    Event, MessageKind, Payload, RequestId, RequestSource, Responder, SendError, Transport,
+    TransportConfig, TransportStats,
 };
+use crate::workload::Role;
 
 /// Events dequeued by one poll.
 const EVENT_BATCH: usize = 256;
@@ -102,6 +103,40 @@ fn convert_event(event: tframe::Event, reports_source: bool) -> Option<Event> {
     }
 }
 
+struct ResponderAdapter<'a> {
+    responder: &'a mut dyn Responder,
+    reply_options: SendOptions,
+}
+
+impl tframe::Handler for ResponderAdapter<'_> {
+    #[inline]
+    fn handle_message(&mut self, mut message: tframe::MessageView<'_>) {
+        let source = message.get_sender().name.parse().unwrap_or(u32::MAX);
+        let role = match message.kind {
+            tframe::MessageKind::OneWay => Role::OneWay,
+            tframe::MessageKind::Request { .. } => Role::Request,
+            tframe::MessageKind::Reply { .. } => Role::Reply,
+        };
+        let reply = self
+            .responder
+            .handle_message(source, role, message.get_payload());
+        if let (Role::Request, Some(reply)) = (role, reply)
+            && message
+                .reply(reply.as_payload(), self.reply_options)
+                .is_err()
+        {
+            self.responder.handle_refusal();
+        }
+    }
+
+    #[inline]
+    fn handle_event(&mut self, event: tframe::Event) {
+        if matches!(event, tframe::Event::Failed { .. }) {
+            self.responder.handle_failure();
+        }
+    }
+}
+
 impl Transport for FramedTransport {
     fn connect(&mut self, peer: SocketAddr) -> Result<(), SendError> {
         self.poller.connect(peer)
@@ -144,6 +179,20 @@ impl Transport for FramedTransport {
                 .drain(..)
                 .filter_map(|event| convert_event(event, self.reports_source)),
         );
+        Ok(())
+    }
+
+    fn poll_with(
+        &mut self,
+        responder: &mut dyn Responder,
+        events: &mut Vec<Event>,
+    ) -> anyhow::Result<()> {
+        self.dispatch_events(responder, events);
+        let reply_options = self.get_options(0);
+        self.poller.poll_with(&mut ResponderAdapter {
+            responder,
+            reply_options,
+        });
         Ok(())
     }
 

@@ -19,6 +19,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use tframe_proto::{Delivery, FailureReason, Payload, SendError};
 
+use crate::workload::{Body, Role};
+
 /// The protocol under test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -167,6 +169,18 @@ pub struct TransportStats {
     pub bytes_retransmitted: u64,
 }
 
+/// An application that receives by callback.
+pub trait Responder {
+    /// Receives a message from host `source`. Returns the reply, which only a request gets.
+    fn handle_message(&mut self, source: u32, role: Role, data: Payload<'_>) -> Option<Body<'_>>;
+
+    /// Records that the transport refused a reply.
+    fn handle_refusal(&mut self);
+
+    /// Records that an accepted send, call or reply failed.
+    fn handle_failure(&mut self);
+}
+
 /// One core's share of a host's transport. No method blocks, except `wait`.
 ///
 /// Peers are named by the address at which they are reachable. A connection serves both directions,
@@ -194,6 +208,41 @@ pub trait Transport: Send {
 
     /// Reads a bounded batch of input, runs timers and appends the resulting events.
     fn poll(&mut self, events: &mut Vec<Event>) -> anyhow::Result<()>;
+
+    /// Flushes, polls and passes the new events and those in `events` to `responder`.
+    fn poll_with(
+        &mut self,
+        responder: &mut dyn Responder,
+        events: &mut Vec<Event>,
+    ) -> anyhow::Result<()> {
+        self.flush()?;
+        self.poll(events)?;
+        self.dispatch_events(responder, events);
+        Ok(())
+    }
+
+    /// Passes `events` to `responder` and queues its replies.
+    fn dispatch_events(&mut self, responder: &mut dyn Responder, events: &mut Vec<Event>) {
+        for event in events.drain(..) {
+            match event {
+                Event::Message { source, kind, data } => {
+                    let role = match kind {
+                        MessageKind::OneWay => Role::OneWay,
+                        MessageKind::Request(_) => Role::Request,
+                        MessageKind::Reply { .. } => Role::Reply,
+                    };
+                    let reply = responder.handle_message(source, role, Payload::Shared(&data));
+                    if let (MessageKind::Request(request), Some(reply)) = (kind, reply)
+                        && self.reply(request, reply.as_payload(), 0).is_err()
+                    {
+                        responder.handle_refusal();
+                    }
+                }
+                Event::Confirmed { .. } => {}
+                Event::Failed { .. } => responder.handle_failure(),
+            }
+        }
+    }
 
     /// Sleeps until `poll` has work, for at most `timeout`. Call `flush` first.
     fn wait(&mut self, timeout: Duration) -> anyhow::Result<()>;

@@ -247,6 +247,11 @@ impl Application {
                 self.unverified.pop_front();
             }
         }
+        self.has_unverified_bytes()
+    }
+
+    /// Returns whether [`verify_pending`](Self::verify_pending) has work.
+    pub fn has_unverified_bytes(&self) -> bool {
         !self.unverified.is_empty()
     }
 
