@@ -28,6 +28,13 @@ impl LinkWorkTable {
         Self((0..layout.shard_count).map(create_blocks).collect())
     }
 
+    /// Starts to load the totals, so that an exchange does not wait for other cores' caches.
+    pub fn prefetch_totals(&self) {
+        for block in self.0.iter().flatten() {
+            branches::prefetch_read_data::<_, 0>(block);
+        }
+    }
+
     fn get_totals(&self, shard: usize, host: usize) -> &[AtomicU64; 2] {
         &self.0[shard][host / HOSTS_PER_BLOCK].0[host % HOSTS_PER_BLOCK]
     }

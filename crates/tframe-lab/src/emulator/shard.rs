@@ -107,6 +107,9 @@ impl Shard {
     ) -> bool {
         let is_measured = self.shared.is_measured(now_ns);
         let mut has_packets = false;
+        if now_ns >= self.next_exchange_ns {
+            self.shared.link_work.prefetch_totals();
+        }
         // SYNs, and the packets of flows that are not yet steered to their shard.
         let mut forwarded = VecDeque::new();
         let ring_count = self.shared.layout.endpoint_count;
