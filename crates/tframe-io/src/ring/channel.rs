@@ -193,6 +193,27 @@ impl Consumer {
             != self.position
     }
 
+    #[inline]
+    pub(super) fn prefetch_position(&self) {
+        sys::prefetch_line(
+            self.channel
+                .get_position(WRITE_POSITION_OFFSET)
+                .as_ptr()
+                .cast(),
+        );
+    }
+
+    #[inline]
+    pub(super) fn prefetch_entries(&mut self) {
+        let end = self
+            .read_entries(0)
+            .limit
+            .min(self.position + PREFETCH_BYTES);
+        self.prefetched_position = self.prefetched_position.max(self.position);
+        self.channel
+            .prefetch(&mut self.prefetched_position, end, sys::prefetch_line);
+    }
+
     /// Returns at most `max_packets` packets, in place.
     #[inline]
     fn read_entries(&mut self, max_packets: usize) -> Entries<'_> {

@@ -121,6 +121,31 @@ impl RingQueue {
         is_sent
     }
 
+    /// Starts to load the queue's state. A thread that serves many queues calls this on each, and then
+    /// [`prefetch_packets`](Self::prefetch_packets) on each, so that their cache misses overlap.
+    #[inline]
+    pub fn prefetch_positions(&self) {
+        self.consumers.iter().for_each(Consumer::prefetch_position);
+    }
+
+    /// Starts to load the first waiting packets.
+    #[inline]
+    pub fn prefetch_packets(&mut self) {
+        self.consumers
+            .iter_mut()
+            .for_each(Consumer::prefetch_entries);
+    }
+
+    /// Makes the sent packets visible without a memory fence. A [`flush`](Self::flush) must follow.
+    #[inline]
+    pub fn publish_packets(&mut self) {
+        for producer in &mut self.producers {
+            if producer.count_unpublished_bytes() > 0 {
+                producer.publish();
+            }
+        }
+    }
+
     /// Makes the sent packets visible and wakes their receivers.
     #[inline]
     pub fn flush(&mut self) {
@@ -129,9 +154,7 @@ impl RingQueue {
             return;
         }
         let queues = (0..self.producers.len()).filter(|queue| unflushed_queues >> queue & 1 != 0);
-        queues
-            .clone()
-            .for_each(|queue| self.producers[queue].publish());
+        self.publish_packets();
         // With the fence in `prepare_sleep`, the receiver sees the packets or this sees its flag.
         fence(Ordering::SeqCst);
         let opposite = self.side.get_opposite();

@@ -114,12 +114,13 @@ impl RingPort {
         });
     }
 
+    /// Publishes the delivered packets. The caller must then flush the queues to wake their hosts.
     pub fn flush(&mut self, stats: &mut Stats) {
         for ring in self.rings.iter_mut().filter(|ring| ring.needs_flush) {
             for (index, coalescer) in ring.coalescers.iter_mut().enumerate() {
                 coalescer.flush(&mut |burst| write_burst(&mut ring.queue, index, burst, stats));
             }
-            ring.queue.flush();
+            ring.queue.publish_packets();
             ring.needs_flush = false;
         }
     }

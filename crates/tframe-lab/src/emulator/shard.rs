@@ -110,6 +110,10 @@ impl Shard {
         if now_ns >= self.next_exchange_ns {
             self.shared.link_work.prefetch_totals();
         }
+        self.iter_rings_mut()
+            .for_each(|ring| ring.queue.prefetch_positions());
+        self.iter_rings_mut()
+            .for_each(|ring| ring.queue.prefetch_packets());
         // SYNs, and the packets of flows that are not yet steered to their shard.
         let mut forwarded = VecDeque::new();
         let ring_count = self.shared.layout.endpoint_count;
@@ -224,6 +228,10 @@ impl Shard {
             if let Some(ring) = ring {
                 ring.flush(&mut result.stats);
             }
+        }
+        if has_packets {
+            // Only the first of these fences waits for the stores to the rings.
+            self.iter_rings_mut().for_each(|ring| ring.queue.flush());
         }
         has_packets
     }
