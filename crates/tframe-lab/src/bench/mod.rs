@@ -74,7 +74,7 @@ pub struct BenchOptions {
     /// Emulator threads [default: as many as are useful and have a core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_threads: Option<u16>,
-    /// How many of them run the network model [default: one per 12.5 Gb/s of rings]
+    /// How many of them run the network model [default: one per 8.5 Gb/s of rings]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_shards: Option<u16>,
     /// Write what one host sends and receives to a pcap file

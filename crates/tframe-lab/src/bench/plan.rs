@@ -11,7 +11,7 @@ use crate::transport::TransportKind;
 const GBPS_PER_HOST_CORE: f64 = 7.0;
 const MAX_DEFAULT_HOST_CORES: usize = 4;
 /// Sum of the ring-attached links' rates that one shard serves.
-const GBPS_PER_SHARD: f64 = 12.5;
+const GBPS_PER_SHARD: f64 = 8.5;
 const MAX_THREADS: usize = 64;
 
 #[derive(Debug)]
