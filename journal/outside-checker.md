@@ -115,4 +115,6 @@ to 40 segments a second for eight seconds, and missed a 10 s timeout in 17 of 20
 `test_short_messages_pass_a_hole`. Keeping the grant window open did not end that: 4 of 8 runs still failed.
 Setting `link_gbps` on one side at a time located the cause in the sender's pacer. The message took 4.6 to
 6.2 s with a paced sender, and 0.8 to 1.6 s with only a paced receiver, with neither, or on kernel TCP.
-`congestion-control.md` has the fix. The test was left unchanged.
+`congestion-control.md` has the fix. With it no message timed out, but 2 of 8 runs still failed: waiting for a
+core gives short messages a median of 26 to 40 ms, and the bound is 37.5 ms. Without the ten busy loops the
+quick run passes on two cores. The test was left unchanged.
