@@ -48,12 +48,12 @@ impl CostTable {
         let ring = Self {
             device,
             poll_ns: 20,
-            transmit_packet_ns: 190,
-            receive_packet_ns: 230,
+            transmit_packet_ns: 130,
+            receive_packet_ns: 180,
             forward_packet_ns: 100,
             forwarded_packet_ns: 190,
-            message_ns: 150,
-            kilobyte_ns: 125,
+            message_ns: 50,
+            kilobyte_ns: 70,
             stream_call_ns: 7000,
             handoff_ns: 300,
         };
@@ -61,13 +61,13 @@ impl CostTable {
             transmit_packet_ns,
             receive_packet_ns,
             forward_packet_ns: ring.forward_packet_ns + receive_packet_ns - ring.receive_packet_ns,
-            kilobyte_ns: 230,
+            kilobyte_ns: 200,
             ..ring
         };
         match device {
             Device::Ring => ring,
-            Device::Packet => add_kernel(5400, 600),
-            Device::Xdp => add_kernel(3350, 550),
+            Device::Packet => add_kernel(4000, 350),
+            Device::Xdp => add_kernel(3100, 350),
             Device::Free => Self {
                 device,
                 poll_ns: 0,
