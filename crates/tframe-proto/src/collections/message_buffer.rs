@@ -12,7 +12,7 @@ use bytes::Bytes;
 const MIN_POOLED_BYTES: usize = 64 << 10;
 /// Limit of the idle buffers of the whole process.
 const MAX_IDLE_BYTES: usize = 64 << 20;
-/// Buffer sizes per doubling, which bounds a buffer's unused part at a fifth.
+/// Buffer sizes per doubling, which bounds a new buffer's unused part at a fifth.
 const SIZES_PER_DOUBLING: usize = 4;
 
 /// Idle buffers, most recently used last. Messages are dropped on any thread.
@@ -22,7 +22,7 @@ fn lock_idle_buffers() -> MutexGuard<'static, Vec<Vec<u8>>> {
     IDLE_BUFFERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Returns an empty buffer with room for `length` bytes.
+/// Returns an empty buffer with room for `length` bytes, and for at most twice as many.
 pub fn allocate_buffer(length: usize) -> Vec<u8> {
     if length < MIN_POOLED_BYTES {
         return Vec::with_capacity(length);
@@ -31,7 +31,7 @@ pub fn allocate_buffer(length: usize) -> Vec<u8> {
     let mut idle = lock_idle_buffers();
     let position = idle
         .iter()
-        .rposition(|buffer| buffer.capacity() == capacity);
+        .rposition(|buffer| (length..=2 * length).contains(&buffer.capacity()));
     let reused = position.map(|position| idle.remove(position));
     drop(idle);
     reused.unwrap_or_else(|| Vec::with_capacity(capacity))
