@@ -55,3 +55,60 @@ did not help, because the kernel schedules sessions as groups; raising the sessi
   and completion took 1.8–1.9× the minimum. With late grants counted on a saturated link: 0.6 MB,
   0.05% and 1.03×.
 - Short packets waited behind bulk TCP in the host's own queue (see `emulator-threads.md`).
+
+## Reaching 25 Gb/s
+
+`tframe bench --hosts 4 --link-gbps 25 --attach ring` delivered 0.19 of the link and refused 60% of its
+messages. The first guess was that the load generator dominated. It was under a fifth of a host core.
+
+**Pinning.** The noise floor itself was 1.5 to 2.6 ms at p50 in most runs, because the scheduler was
+slow to spread 18 new threads. With one CPU per polling thread it is 1.3 µs.
+
+**One endpoint per core.** One engine serves a peer. Among four hosts the busiest peer has 55% of the
+traffic, against 14% among 800. That is 2.2 million messages and 10 Gb/s of long data a second on one
+core, whatever the number of cores. Striping a session over engines would remove this limit from the
+product, and was not built. The benchmark instead gives each core its own endpoint on a shared link,
+which takes 24 firewall entries instead of 6.
+
+Runs of 2 s on 32 vCPUs, in µs. Runs marked * shared CPUs with another program.
+
+| Link, endpoints, shards | Utilization | Refused | Short p50 | Short p99 | Noise p99 |
+|---|---|---|---|---|---|
+| 25 Gb/s, per host, 6 | 0.54 | 350,848 | 100 | infinite | 25 |
+| 15 Gb/s, per host, 5 | 0.77 | 16 | 25 | 69 | 15 |
+| 25 Gb/s, per core, 8 | 0.71, 0.80, 0.80 | 103,899, 0, 0 | 53, 27, 29 | 91,226, 94, 86 | 30, 18, 11 |
+| **25 Gb/s, per core, 12** | 0.80*, 0.80, 0.80 | 0, 0, 0 | 30*, 25, 23 | 1,810*, 101, 82 | 1,769*, 37, 13 |
+| 20, 15 and 10 Gb/s, per core, 12 | 0.80, 0.79, 0.79 | 0, 0, 0 | 23, 21, 19 | 118, 119, 76 | 40, 34, 29 |
+
+No rate reaches a p50 of 15 µs. The simulated 8 µs gains a wait and a batch at each of three polling
+loops, whose iterations take 2 to 3 µs, mostly in cache misses between cores. A slower link adds
+queueing instead.
+
+Short p50 in µs on 12 CPUs (4 hosts, 12.5 Gb/s, 2 cores each, 4 shards), alternating runs:
+
+| Change | Before | After |
+|---|---|---|
+| Hosts receive by callback, and flush once per iteration | 34, 44, 35 | 35, 36, 37 |
+| The same with 2 hosts at 25 Gb/s | 25, 24, 29 | 22, 18, 22 |
+| Shards prefetch each other's link work | 35, 36, 37 | 32, 28, 33 |
+| Shards prefetch all rings, and publish before any fence | 34, 35, 35, 34 | 26, 32, 29, 32 |
+
+## Grants in wall-clock time
+
+Under ambient delay a peer's rate fell, its slack fell with the rate, and long messages starved on a
+link with room. The slack now ignores ambient delay. With 2 hosts at 25 Gb/s, long slowdown p99 went
+from 922 and infinite to 84 and 144. Simulated short p99 on 16 hosts stayed at 17.2 µs.
+
+A 4 MiB incast filled the switch's buffer and resent 6 to 7% of its bytes. A sleeping receiver sees
+gaps between batches and took them for an idle link. It then granted to more peers, whose longer target
+round trips made the link look idle again. With 48 senders at 1 Gb/s, one run each:
+
+| Change | Peak queue | Resent | Simulated on 16 hosts: short p99, slowdown p50 / p99 |
+|---|---|---|---|
+| None | 8.0 MB | 1.9% | 16.0, 4.45 / 21.4 |
+| Rescale the arrival sums when their time constant changes | 6.3 MB | 0.04% | 15.9, 4.38 / 20.6 |
+| Also measure saturation over 128 burst times | 1.4 MB | 0 | 15.9, 4.48 / 22.0 |
+| **Both** | 0.18 MB | 0 | 15.9, 4.64 / 20.7 |
+
+A 1 KB incast at 1 Gb/s measures the machine: the link needs 1.7 ms, and 200 processes on 8 CPUs take
+3.5 to 9 ms to wake up.

@@ -83,4 +83,5 @@ A shard now reads the rings before it takes a kernel SYN, and eight of eight run
 
 The second row was measured together with the first change and with rarer progress queries. The
 scheduler wakes a thread on the CPU of its waker, which here is a polling emulator thread. Polling
-threads are not pinned one by one: two benchmarks on one machine would pick the same CPUs.
+threads were at first not pinned one by one, because two benchmarks could pick the same CPUs.
+`bench-method.md` shows why they now are, and how 12 shards carry 25 Gb/s.

@@ -29,3 +29,16 @@ Wall-clock, 4 hosts, `lanmark` at 80%, alternating runs, in µs:
 
 In the first ring run with the pool, a host overflowed its ring and long messages did not keep up.
 The machine was shared; the cause was not found.
+
+## Reuse across sizes
+
+At 25 Gb/s, one send in a thousand was again about 0.5 ms late. Four engines use more than 64 MiB of
+exact size classes. Send lateness p99.9 with 2 hosts, in µs:
+
+| Pool | Runs |
+|---|---|
+| Exact classes, 64 MiB | 317, 126, 594 |
+| Exact classes, 256 MiB | 182, 133, 97 |
+| **Any idle buffer of up to twice the length, 64 MiB** | 119, 80, 140 |
+
+A message can now hold twice its length instead of 1.25 times.
