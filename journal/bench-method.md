@@ -99,6 +99,17 @@ Under ambient delay a peer's rate fell, its slack fell with the rate, and long m
 link with room. The slack now ignores ambient delay. With 2 hosts at 25 Gb/s, long slowdown p99 went
 from 922 and infinite to 84 and 144. Simulated short p99 on 16 hosts stayed at 17.2 µs.
 
+Two later limits for congested uplinks (rarer samples, and slack proportional to the rate) brought the
+starvation back. Utilization with 2 hosts at 25 Gb/s, of 0.808 offered:
+
+| Change | Utilization | Simulated short p99 at 2:1, 64 hosts |
+|---|---|---|
+| None | 0.725, 0.729, 0.780 | 34.8 µs |
+| No proportional slack under ambient delay | 0.750, 0.794, 0.796 | |
+| The same, and slower decay of the estimate | 0.781, 0.793, 0.796 | |
+| The same, and an estimate of 2.5 times the excess instead of 1.5 | 0.798, 0.786, 0.768 | 37.6 µs |
+| **Neither limit while the engine runs a quarter of a burst late** | 0.802, 0.805, 0.803 | 35.8 µs |
+
 A 4 MiB incast filled the switch's buffer and resent 6 to 7% of its bytes. A sleeping receiver sees
 gaps between batches and took them for an idle link. It then granted to more peers, whose longer target
 round trips made the link look idle again. With 48 senders at 1 Gb/s, one run each:

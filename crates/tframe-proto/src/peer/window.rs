@@ -58,6 +58,12 @@ fn is_long_round_trip(round_trip: Nanos, context: &Context) -> bool {
     round_trip > MAX_CONGESTION_LATENCY_NS.max(4 * context.parameters.ambient_threshold_ns)
 }
 
+/// Returns whether this engine adds delay of its own. The limits that guard a congested uplink would
+/// then starve long messages. See `journal/bench-method.md`.
+fn is_engine_late(context: &Context) -> bool {
+    context.lateness_ns > context.parameters.burst_ns / 4
+}
+
 /// A grant whose last byte has not arrived.
 struct PendingGrant {
     /// The value of `arrived_bytes` at which it is complete.
@@ -135,8 +141,12 @@ impl GrantWindow {
             .add_sample(sample, PEER_THRESHOLD_FACTOR * threshold);
         // A throttled peer yields a sample with every grant. All such peers together contribute
         // at the rate of one, so that a congested uplink does not count as ambient delay.
-        let interval =
-            SAMPLE_INTERVAL_ROUND_TRIPS * context.waiting_peer_count.max(1) as u64 * latency;
+        let peer_count = if is_engine_late(context) {
+            1
+        } else {
+            context.waiting_peer_count.max(1)
+        };
+        let interval = SAMPLE_INTERVAL_ROUND_TRIPS * peer_count as u64 * latency;
         if self.sampled_at == 0 || now >= self.sampled_at + interval {
             self.sampled_at = now;
             context.ambient_delay.add_sample(sample, threshold);
@@ -239,7 +249,12 @@ impl GrantWindow {
                 // Ambient delay lowers the rate without such a bottleneck, so it is left out.
                 let ambient_bytes = parameters.bytes_per_ns * context.ambient_delay.delay_ns as f64;
                 let rate = self.transit_bytes / (FULL_SLACK_SHARE * (link_bytes - ambient_bytes));
-                slack *= rate.sqrt().min(MAX_SLACK_PER_RATE * rate).min(1.0);
+                let max_factor = if is_engine_late(context) {
+                    1.0
+                } else {
+                    MAX_SLACK_PER_RATE * rate
+                };
+                slack *= rate.sqrt().min(max_factor).min(1.0);
                 let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
                     .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
                 slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
