@@ -21,6 +21,8 @@ pub(super) const CHANNEL_BYTES: usize =
     (BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES).next_multiple_of(4096);
 /// How far each end prefetches beyond the current entry.
 const PREFETCH_BYTES: u64 = 2048;
+/// About one packet. A loop over single lines would end in a mispredicted branch for each packet.
+const PREFETCH_STEP_BYTES: usize = 12 * CACHE_LINE_BYTES;
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -61,14 +63,27 @@ impl Channel {
             .get_pointer(self.offset + BUFFER_OFFSET + index, MAX_ENTRY_BYTES)
     }
 
-    /// Prefetches from `*position` to `end` and advances `*position`.
-    #[inline]
-    fn prefetch(&self, position: &mut u64, end: u64, prefetch_line: impl Fn(*const u8)) {
+    /// Prefetches from `*position` to at least `end`, but not beyond `limit`, and advances `*position`.
+    #[inline(always)]
+    fn prefetch(
+        &self,
+        position: &mut u64,
+        end: u64,
+        limit: u64,
+        prefetch_line: impl Fn(*const u8),
+    ) {
         let buffer = self.get_entry(0);
-        while *position < end {
-            prefetch_line(buffer.wrapping_add((*position % BUFFER_BYTES) as usize));
-            *position += CACHE_LINE_BYTES as u64;
+        let mut next = *position;
+        for step_bytes in [PREFETCH_STEP_BYTES, CACHE_LINE_BYTES] {
+            while next < end && next + step_bytes as u64 <= limit {
+                let start = buffer.wrapping_add((next % BUFFER_BYTES) as usize);
+                for line in 0..step_bytes / CACHE_LINE_BYTES {
+                    prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
+                }
+                next += step_bytes as u64;
+            }
         }
+        *position = next;
     }
 }
 
@@ -127,10 +142,11 @@ impl Producer {
         let entry = self.channel.get_entry(self.position);
         self.position += get_entry_size(length) as u64;
         self.prefetched_position = self.prefetched_position.max(self.position);
-        let end = self.limit.min(self.position + PREFETCH_BYTES);
+        let end = self.position + PREFETCH_BYTES;
         self.channel.prefetch(
             &mut self.prefetched_position,
             end,
+            self.limit,
             sys::prefetch_line_for_write,
         );
         let header = EntryHeader {
@@ -211,7 +227,7 @@ impl Consumer {
             .min(self.position + PREFETCH_BYTES);
         self.prefetched_position = self.prefetched_position.max(self.position);
         self.channel
-            .prefetch(&mut self.prefetched_position, end, sys::prefetch_line);
+            .prefetch(&mut self.prefetched_position, end, end, sys::prefetch_line);
     }
 
     /// Returns at most `max_packets` packets, in place.
@@ -273,8 +289,8 @@ impl<'a> Iterator for Entries<'a> {
         }
         self.remaining_count = self.remaining_count.checked_sub(1)?;
         *prefetched_position = (*prefetched_position).max(*position);
-        let end = self.limit.min(*position + 2 * PREFETCH_BYTES);
-        channel.prefetch(prefetched_position, end, sys::prefetch_line);
+        let end = *position + 2 * PREFETCH_BYTES;
+        channel.prefetch(prefetched_position, end, self.limit, sys::prefetch_line);
         let entry = channel.get_entry(*position);
         // SAFETY: The producer has published the aligned entry and does not write to it before
         // it is released. The length is limited to the entry's room.

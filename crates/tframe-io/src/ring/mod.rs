@@ -283,6 +283,8 @@ pub(crate) struct RingDevice {
     pub(crate) queue: RingQueue,
     /// Whether the last capacity check failed. Nothing signals the return of capacity.
     is_full: bool,
+    /// Whether a packet is known to fit in every queue.
+    has_known_capacity: bool,
 }
 
 impl RingDevice {
@@ -290,6 +292,7 @@ impl RingDevice {
         Self {
             queue,
             is_full: false,
+            has_known_capacity: false,
         }
     }
 
@@ -329,8 +332,11 @@ impl RingDevice {
 
     #[inline]
     pub(crate) fn has_capacity(&mut self) -> bool {
-        self.is_full = !self.queue.producers.iter_mut().all(Producer::has_capacity);
-        !self.is_full
+        if !self.has_known_capacity {
+            self.has_known_capacity = self.queue.producers.iter_mut().all(Producer::has_capacity);
+            self.is_full = !self.has_known_capacity;
+        }
+        self.has_known_capacity
     }
 
     #[inline]
@@ -343,7 +349,11 @@ impl RingDevice {
             }),
         };
         let parts = [packet.headers, packet.payload.as_slice()];
-        queue.is_some_and(|queue| self.queue.send(queue, &parts, packet.segment_size, true))
+        queue.is_some_and(|queue| {
+            let is_sent = self.queue.send(queue, &parts, packet.segment_size, true);
+            self.has_known_capacity &= self.queue.producers[queue].has_capacity();
+            is_sent
+        })
     }
 
     pub(crate) fn prepare_sleep(&mut self) -> bool {
