@@ -15,5 +15,5 @@ pub use link::{
 pub use namespace::{
     Namespace, acquire_privileges, isolate_command, isolate_test, kill_with_parent,
 };
-pub use tcp::get_tcp_byte_counts;
+pub use tcp::{defer_port_selection, get_tcp_byte_counts};
 pub use tun::{TunLayer, TunPacket, TunQueue};

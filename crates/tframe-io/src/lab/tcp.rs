@@ -16,3 +16,9 @@ pub fn get_tcp_byte_counts(socket: impl AsFd) -> io::Result<(u64, u64)> {
         unsafe { sys::get_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO)? };
     Ok((info[BYTES_SENT], info[BYTES_RETRANSMITTED]))
 }
+
+/// Lets `connect` choose the port of a socket that is bound to port 0. Otherwise `bind` searches for
+/// a port that no connection uses, which is slow with thousands of connections.
+pub fn defer_port_selection(socket: impl AsFd) -> io::Result<()> {
+    sys::set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+}

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use socket2::{Domain, Socket, Type};
-use tframe_io::lab::get_tcp_byte_counts;
+use tframe_io::lab::{defer_port_selection, get_tcp_byte_counts};
 
 use self::framing::{FrameKind, Header, Hello, Reader, Writer};
 use self::tuning::{SHORT_CHANNEL, Tuning};
@@ -222,6 +222,7 @@ impl TcpTransport {
         let pair = &self.pairs[key];
         let socket = create_socket(pair.address)?;
         self.tuning.apply(&socket, channel)?;
+        defer_port_selection(&socket)?;
         socket.bind(&SocketAddr::new(self.address.ip(), 0).into())?;
         match rustix::net::connect(&socket, &pair.address) {
             Ok(()) | Err(Errno::INPROGRESS) => {}
