@@ -35,7 +35,8 @@ const MIN_GROWTH_BYTES: f64 = 3000.0;
 /// The slack on a long path is half its bandwidth-delay product, up to this.
 const LONG_PATH_SLACK_BYTES: f64 = 65_536.0;
 /// Bounds the variation that a long path's target covers. A larger window causes more variation,
-/// which would raise the target again. See `journal/fleet-runs.md`.
+/// which would raise the target again. The waiting peers divide it, so an incast gets almost none.
+/// See `journal/fleet-runs.md`.
 const MAX_JITTER_ROUND_TRIPS: u64 = 3;
 const STREAM_SLACK_BYTES: usize = 1 << 20;
 
@@ -187,7 +188,8 @@ impl GrantWindow {
     fn compute_target_rtt(&self, flow: &Flow, context: &Context) -> Nanos {
         let (parameters, rtt) = (&context.parameters, flow.sender.rtt);
         let ambient_delay = (self.ambient_delay.delay_ns).max(context.ambient_delay.delay_ns);
-        let max_jitter = MAX_JITTER_ROUND_TRIPS * rtt.minimum;
+        let max_jitter =
+            MAX_JITTER_ROUND_TRIPS * rtt.minimum / context.waiting_peer_count.max(1) as u64;
         let mut jitter = 4 * rtt.variation;
         if !parameters.is_paced() {
             // Without a link rate, this link's queue is indistinguishable from ambient delay.
