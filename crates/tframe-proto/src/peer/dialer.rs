@@ -85,8 +85,6 @@ pub struct Dialer {
     probe_interval_ns: Nanos,
     /// Round trip of the last path, if there was one.
     last_rtt_ns: Option<Nanos>,
-    /// Whether the last path was framed.
-    was_framed: bool,
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
     pub degradation: Option<&'static str>,
@@ -110,7 +108,6 @@ impl Dialer {
             tags_blocked_until: 0,
             probe_interval_ns: MIN_PROBE_INTERVAL_NS,
             last_rtt_ns: None,
-            was_framed: false,
             is_behind_nat: false,
             is_forced_tcp: false,
             degradation: None,
@@ -133,15 +130,10 @@ impl Dialer {
         now >= self.tags_blocked_until
     }
 
-    /// Returns whether a whole round has failed, unless the last path was a stream. Further rounds
-    /// send one SYN each.
+    /// Returns whether the peer was never reached and a whole round has failed. Further rounds send
+    /// one SYN each.
     pub fn is_unresponsive(&self) -> bool {
-        self.last_rtt_ns.is_none() && self.round_count > 0 || self.is_in_outage()
-    }
-
-    /// Returns whether the last path was framed and a whole round has failed since.
-    fn is_in_outage(&self) -> bool {
-        self.was_framed && self.round_count > 0
+        self.last_rtt_ns.is_none() && self.round_count > 0
     }
 
     pub fn is_required(&self, now: Nanos) -> bool {
@@ -210,7 +202,6 @@ impl Dialer {
         self.round_count = 0;
         self.required_until = 0;
         self.last_rtt_ns = Some(path.get_rtt());
-        self.was_framed = path.get_kind() == PathKind::Framed;
         self.set_idle(now, true);
         if path.get_kind() == PathKind::Framed {
             self.degradation =
@@ -329,11 +320,7 @@ impl Dialer {
                 self.degradation = Some(describe_failure(failure));
                 self.was_unanswered = failure == DialFailure::Unanswered;
                 self.uses_push_mark = false;
-                // Kernel TCP has failed too, so it gets only every second round.
-                let skips_tcp = self.was_unanswered
-                    && self.is_in_outage()
-                    && !self.round_count.is_multiple_of(2);
-                if !has_path && !skips_tcp {
+                if !has_path {
                     self.step = DialStep::Tcp;
                     if matches!(
                         failure,
