@@ -1,4 +1,4 @@
-# From 1.2 to 2 million calls a second
+# From 1.3 to 2 million calls a second
 
 **Problem.** With 800 peers on `ring`, a call cost 800 to 900 ns against a budget of 500. One peer
 with 32-byte messages cost 240 ns against 100. On veth the framed rate was 61% of the raw device's.
@@ -36,6 +36,9 @@ counts, and wide loads of enums that had just been written in parts.
 | | deep | 12.35, 10.84, 10.40, 10.04, failed | 10.58, 11.36, 10.79, two failed |
 | 8. 512 receipts leave without delay (not alternating) | deep | the previous cell | 11.04 to 15.08 in 8 runs |
 | 9. The lease is checked before each handler call | deep | 12.27, 11.44, 11.42, 11.80, 12.12 | 11.70, 9.73, 10.02, 10.98, 9.56 |
+| 10. Ring prefetch in steps of 12 lines; cached capacity check | ring | 1.85, 2.14, 1.85, 2.22, 2.43, 1.86, 1.88, 2.01, 2.26, 1.86, 1.79, 1.72 | 1.88, 2.88, 1.62, 3.05, 1.69, 2.01, 2.01, 2.58, 2.70, 1.82, 2.07, 2.24 |
+| All | ring | 1.34, 1.51, 1.34, 1.28, 1.37 | 2.00, 1.74, 1.91, 2.32, 2.01 |
+| | deep | 4.13, 3.85, 3.85, 3.93, 3.77 | 8.55, 9.28, 11.43, 9.38, 9.94 |
 
 - **1, 6.** The earlier batch copied its packets, and paid off only above 1,500 flows. Devices now
   lend an iterator, and the prefetches for later packets are spread between the work on earlier ones.
@@ -69,3 +72,16 @@ The four-core runs shared their CPUs with other work.
 |---|---|---|---|
 | Heap in huge pages (`glibc.malloc.hugetlb=1`), after 5 | ring, 10,000 peers | 0.63, 0.56, 0.63 | 0.74, 0.73, 0.61 |
 | The same, after 8 | ring, 10,000 peers | 1.05, 1.51, 1.15 | 0.85, 0.92, 1.01 |
+| Prefetch the next peer and record when transmitting | ring, median (range) of 8 | 1.95 (1.72-2.80) | 1.95 (1.81-2.67) |
+| Receive batches of 16, 32 or 256 instead of 64 | ring, of 7 | 1.84 (1.76-2.28) | 1.64 (1.59-1.84), 2.16 (1.72-2.66), 1.91 (1.63-2.59) |
+| Fat LTO, one codegen unit | ring, of 10 | 1.93 (1.54-2.01) | 1.88 (1.69-2.01) |
+| Cold-path hints | deep, of 7 | 9.55 (8.61-11.09) | 9.58 (8.24-9.87) |
+
+## What remains
+
+- On `ring` the profile is flat: the checksums take 13%, the device 12%, and copying and comparing 8%.
+- On veth the kernel takes 76%. Framed reached 79, 78, 78, 80 and 62% of the raw rate in the same run.
+- 10,000 peers on `ring` reach 1.01, 1.01, 1.09, against 1.99, 2.01, 1.69 for 1,000. Their 26 MB do not
+  stay in the cache. The first prefetch of a peer and of a record buffer take 19% of the samples, the
+  harness's own slot 8%, and the timer heap 7%. We took the first for TLB misses, but huge pages did
+  not remove the cost.
