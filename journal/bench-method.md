@@ -123,3 +123,16 @@ round trips made the link look idle again. With 48 senders at 1 Gb/s, one run ea
 
 A 1 KB incast at 1 Gb/s measures the machine: the link needs 1.7 ms, and 200 processes on 8 CPUs take
 3.5 to 9 ms to wake up.
+
+## Result
+
+Ten runs at 25 Gb/s delivered 0.80 and refused nothing, with a short p50 of 23 to 26 µs. In the five
+with a noise p99 of 14 to 33 µs, short p99 was 75, 102, 95, 87 and 75 µs. The other five shared their
+CPUs and had 0.5 to 2.1 ms.
+
+Incast of 200 senders at 1 Gb/s, one run each, as completion over the link's minimum and bytes resent:
+
+| Buffer | 1 KB | 64 KB | 4 MiB |
+|---|---|---|---|
+| 16 MB | 2.63, 0 | 1.03, 0 | 1.00, 0 |
+| 512 KB | 3.77, 0 | 1.07, 0 | 1.01, 1.1% (about as much as was dropped) |

@@ -54,3 +54,12 @@ it needs `unsafe`, which the protocol crate forbids.
 
 What remains at 700 bytes is cache misses on the session, about a tenth of the core. At 64 KB it is
 one hash and one copy on each side, which the baseline does not have.
+
+## Result
+
+Medians of five alternating runs of 0.8 s, as a share of `tcp`:
+
+| Peers | 32 bytes | 700 bytes | 64 KB | 4 MiB |
+|---|---|---|---|---|
+| 1 | 0.95 | 0.84 | 0.88 | 1.05 |
+| 1,000 | 0.97 | 0.94 | 0.89 | 1.35 |
