@@ -6,41 +6,89 @@ carries a few hundred Mb/s per machine. Speeds vary between runs, and processors
 of 2 between machines. Absolute latency here says nothing about the 50 µs target.
 
 One run on 1,000 machines was started and its records were lost, so nothing is claimed for it. The
-records and figures of earlier runs on 16 and 100 machines were lost too.
+records and figures of earlier runs on 16 and 100 machines were lost too. 205 machines could not be
+had, so no run had 200 incast senders on distinct machines.
 
-Latency cells are round trips in ms, as p50 / p99.
+Latency cells are round trips in ms, as p50 / p99. Each row is one run, and p99 varies by 30% or
+more between runs. Machines have two cores unless stated. [fleet-tuning.md](fleet-tuning.md) has the
+changes that these runs led to, and repeated comparisons.
 
-## 16 machines, before any change
+## Without faults
 
-Two cores each, no faults, `--duration-s 12 --timeout-ms 2000`, one run each. Every call got its
-reply, every session stayed framed, and `tframe fleet merge` found no broken promise.
+`tframe fleet merge` and the outside checker found no broken promise in any of these runs.
 
-| Workload | Options | Short, framed | Short, `tcp-tuned` | Long, framed | Long, `tcp-tuned` |
-|---|---|---|---|---|---|
-| Dense | `--rate 1000` | 2.1 / 9.8 | 1.9 / 7.9 | 6.0 / 124 | 5.8 / 91 |
-| Sparse | `--endpoints 8 --rate 100` | 4.4 / 23.4 | 2.9 / 22.9 | 11.0 / 232 | 11.1 / 147 |
-| Incast | `--endpoints 14 --rate 20 --long-share 0 --incast-senders 200` | 6.9 / 27.5 | 3.6 / 21.0 | 95 / 183 | 88 / 161 |
-| Emulator | `--endpoints 4 --rate 200 --emulator` | 5.8 / 51.7 | 4.3 / 24.8 | 18.0 / 303 | 16.9 / 193 |
+| Machines | Workload | Calls | Stayed framed | Short, framed | Short, `tcp-tuned` | Long, framed | Long, `tcp-tuned` |
+|---|---|---|---|---|---|---|---|
+| 16 | Dense | 192,749 | 100% | 2.7 / 10.3 | 2.5 / 11.7 | 7.5 / 106 | 7.8 / 148 |
+| 16 | Sparse | 153,471 | 100% | 2.8 / 11.0 | 2.9 / 12.2 | 8.3 / 131 | 10.0 / 172 |
+| 16 | Incast | 55,953 | 100% | 3.6 / 19.6 | 3.1 / 15.7 | 31 / 104 | 36 / 87 |
+| 16 | Emulator | 153,534 | 99.24% | 3.9 / 35.1 | 2.9 / 15.9 | 14.5 / 276 | 11.7 / 117 |
+| 100 | Mesh | 1,000,315 | 100% | 3.4 / 19.2 | 3.5 / 21.5 | 10.2 / 120 | 10.8 / 127 |
+| 100 | Incast | 804,885 | 100% | 2.3 / 9.3 | 2.1 / 9.4 | 110 / 354 | 175 / 283 |
+| 100 | Emulator | 639,271 | 100% | 2.6 / 10.3 | 2.5 / 11.1 | 8.5 / 109 | 8.6 / 97 |
 
-## 16 machines with faults
+| Machines | Workload | Options |
+|---|---|---|
+| 16 | All | `--duration-s 12 --timeout-ms 2000` |
+| | Dense | `--rate 1000` |
+| | Sparse | `--endpoints 8 --rate 100` |
+| | Incast | `--endpoints 14 --rate 20 --long-share 0 --incast-senders 200` |
+| | Emulator | `--endpoints 4 --rate 200 --emulator` |
+| 100 | All | `--duration-s 20 --timeout-ms 3000` |
+| | Mesh | `--endpoints 10 --rate 50` |
+| | Incast | `--endpoints 10 --rate 40 --fan-out 50 --long-share 0 --incast-senders 200` |
+| | Emulator | `--endpoints 4 --rate 80 --fan-out 100 --emulator` |
 
-`--duration-s 30 --timeout-ms 3000 --endpoints 14 --rate 40 --incast-senders 200`. In each phase two
-machines, one of them the incast's receiver, were killed and restarted after 1 s; one was paused for
-4 s; two were partitioned for 2 s; and one lost its outgoing packets for 2 s. Both checkers found no
-broken promise in 269,921 calls. Of 52,554 session ends, 91.55% stayed framed and 3 ended on TCP.
+- The sparse row is a favourable run: in three others framed was 10% to 16% slower at short p99, and
+  16% to 36% at long p99.
+- In the 16-machine emulator run, calls between one pair of machines stopped for about 1 s, which is
+  the likely cause of its 29 fallbacks. All recovered.
+- In the mesh run, the tunnel was down between three pairs of machines, and 436 measured calls failed
+  in each phase. Every call of the other runs got its reply.
+- The first mesh run gave `tcp-tuned` a short p99 of 397 ms against 22 ms framed. That was a defect of
+  the baseline: it chose its port at `bind`, which is slow with thousands of connections. The row is
+  the repeat with `IP_BIND_ADDRESS_NO_PORT`. The other runs on 16 and 100 machines precede that fix
+  and have under half as many connections per machine.
+- The incast runs precede the division of the tolerated variation, which lowered their long p99.
 
-| | Short, failed | Short, p50 / replied p99 | Long, failed | Long, p50 / replied p99 |
+The first 16-machine runs, before any change, were checked by `tframe fleet merge` only. Every call
+got its reply and every session stayed framed.
+
+| Workload | Short, framed | Short, `tcp-tuned` | Long, framed | Long, `tcp-tuned` |
 |---|---|---|---|---|
-| Framed | 2.4% | 3.6 / 2,146 | 3.9% | 26 / 1,884 |
-| `tcp-tuned` | 2.0% | 3.2 / 1,745 | 6.7% | 33 / 1,524 |
+| Dense | 2.1 / 9.8 | 1.9 / 7.9 | 6.0 / 124 | 5.8 / 91 |
+| Sparse | 4.4 / 23.4 | 2.9 / 22.9 | 11.0 / 232 | 11.1 / 147 |
+| Incast | 6.9 / 27.5 | 3.6 / 21.0 | 95 / 183 | 88 / 161 |
+| Emulator | 5.8 / 51.7 | 4.3 / 24.8 | 18.0 / 303 | 16.9 / 193 |
 
-## 16 machines, after the changes
+## With faults
 
-The same four workloads. Every call got its reply, and both checkers found no broken promise.
+All-to-all traffic and the incast run together, with `--duration-s 30 --timeout-ms 3000`. At the same
+times in each phase, two machines (one of them the incast's receiver) were killed and restarted
+after 1 to 1.5 s; one was paused for 4 s; two or three were partitioned for 2 s; and one lost its
+outgoing packets for 2 s. Neither checker found a broken promise.
 
-| Workload | Stayed framed | Short, framed | Short, `tcp-tuned` | Long, framed | Long, `tcp-tuned` |
+| Run | Options | Calls | Stayed framed | Session ends left on TCP |
+|---|---|---|---|---|
+| 16 | `--endpoints 14 --rate 40 --incast-senders 200` | 269,921 | 91.55% | 3 of 52,554 |
+| 100 | `--endpoints 10 --rate 40 --fan-out 200 --incast-senders 200` | 1,202,932 | 98.32% | 35 of 361,452 |
+| 100, emulator | `--endpoints 4 --rate 60 --fan-out 100 --incast-senders 200 --emulator` | 723,448 | 97.60% | 6 of 72,142 |
+
+Cells are p50 / p99 / p99 of the calls that got a reply. A failed call counts as infinite.
+
+| Run | Transport | Short, failed | Short | Long, failed | Long |
 |---|---|---|---|---|---|
-| Dense | 100% | 2.7 / 10.3 | 2.5 / 11.7 | 7.5 / 106 | 7.8 / 148 |
-| Sparse | 100% | 2.8 / 11.0 | 2.9 / 12.2 | 8.3 / 131 | 10.0 / 172 |
-| Incast | 100% | 3.6 / 19.6 | 3.1 / 15.7 | 31 / 104 | 36 / 87 |
-| Emulator | 99.24% | 3.9 / 35.1 | 2.9 / 15.9 | 14.5 / 276 | 11.7 / 117 |
+| 16 | Framed | 2.35% | 3.6 / ∞ / 2,146 | 3.9% | 26 / ∞ / 1,884 |
+| | `tcp-tuned` | 2.04% | 3.2 / ∞ / 1,745 | 6.7% | 33 / ∞ / 1,524 |
+| 100 | Framed | 0.75% | 2.5 / 2,114 / 106 | 3.6% | 18 / ∞ / 893 |
+| | `tcp-tuned` | 0.35% | 2.4 / 133 / 38 | 3.8% | 20 / ∞ / 305 |
+| 100, emulator | Framed | 0.36% | 2.9 / 979 / 195 | 2.3% | 30 / ∞ / 1,688 |
+| | `tcp-tuned` | 0.62% | 2.8 / 1,098 / 52 | 8.3% | 47 / ∞ / 253 |
+
+In the direct 100-machine run the one-way loss began just as the traffic ended. Framed loses that run
+for two reasons:
+
+- After the partition healed, the three machines took up to 3 s to restore their flows. Each has 3,600
+  sessions on two cores and redials from both sides, while kernel TCP keeps its connections.
+- A killed process sends no FIN on a flow. A caller learns of the restart from its next call, which
+  fails with `peer_restarted`: 1,398 calls, up to 6 s after the restart.

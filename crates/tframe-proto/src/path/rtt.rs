@@ -3,7 +3,7 @@
 use crate::{MILLISECOND, Nanos};
 
 /// Round trips of milliseconds have a longer tail than their variation predicts, so a retransmission
-/// waits for this many of them, up to `MAX_TAIL_TIMEOUT_NS`. See `journal/fleet-runs.md`.
+/// waits for this many of them, up to `MAX_TAIL_TIMEOUT_NS`. See `journal/fleet-tuning.md`.
 const TAIL_ROUND_TRIPS: u64 = 8;
 /// Four retransmissions must fit in the stall timeout.
 const MAX_TAIL_TIMEOUT_NS: Nanos = 24 * MILLISECOND;

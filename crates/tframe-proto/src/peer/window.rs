@@ -36,7 +36,7 @@ const MIN_GROWTH_BYTES: f64 = 3000.0;
 const LONG_PATH_SLACK_BYTES: f64 = 65_536.0;
 /// Bounds the variation that a long path's target covers. A larger window causes more variation,
 /// which would raise the target again. The waiting peers divide it, so an incast gets almost none.
-/// See `journal/fleet-runs.md`.
+/// See `journal/fleet-tuning.md`.
 const MAX_JITTER_ROUND_TRIPS: u64 = 3;
 const STREAM_SLACK_BYTES: usize = 1 << 20;
 
