@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import by_address, mix_lengths
 from tframe_checker.network import HOST_INTERFACE, PORT, Network
@@ -38,10 +39,10 @@ def test_interface_change_fails_no_message(lab: Lab, change: str, device: str) -
     cluster.check_promises()
 
 
-@pytest.mark.parametrize("config", ["", "engines = 3"], ids=["pipe", "three_engines"])
-def test_simultaneous_dials_leave_one_firewall_entry_per_pair(lab: Lab, config: str) -> None:
+@pytest.mark.parametrize("application", ["pipe", "three_engines"])
+def test_simultaneous_dials_leave_one_firewall_entry_per_pair(lab: Lab, application: str) -> None:
     network, cluster = lab.create_network(5), lab.cluster
-    pairs = list(itertools.permutations(cluster.start_processes(network.hosts, config), 2))
+    pairs = list(itertools.permutations(cluster.start_processes(network.hosts, APPLICATIONS[application]), 2))
     for index in [cluster.send(sender, by_address(receiver), 100) for sender, receiver in pairs]:
         cluster.wait_for_outcome(index)
     cluster.wait_until(lambda: count_established_entries(network) == len(pairs) // 2, 2, "entry per pair")

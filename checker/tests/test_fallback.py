@@ -96,7 +96,7 @@ def test_block_under_load(lab: Lab, kind: str, is_behind_nat: bool) -> None:
     assert stall_s < FALLBACK_LIMIT_S
 
 
-@pytest.mark.parametrize("config", ["", "engines = 2"], ids=["pipe", "two_engines"])
+@pytest.mark.parametrize("config", ["", "# example: endpoint_pipe\nengines = 2"], ids=["pipe", "two_engines"])
 @pytest.mark.parametrize("pause_s", [0.0, 0.15], ids=["running", "after_a_pause"])
 def test_block_of_a_full_mesh(lab: Lab, config: str, pause_s: float) -> None:
     """Each endpoint has nine sessions, so it probes one at a time. A pause lengthens its timeouts."""

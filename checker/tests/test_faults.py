@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.faults import BLOCK_FRAMING, PARTITIONS, PROCESS_FAULTS, FaultSchedule
 from tframe_checker.filters import Impair
 from tframe_checker.lab import Lab
@@ -12,14 +13,12 @@ from tframe_checker.measurements import ResourceMonitor, get_worst_overdue
 from tframe_checker.record import CONFIRMED_TCP
 
 FAULTS = PROCESS_FAULTS + PARTITIONS
-# `pipe` uses a `Poller` and one-way messages. The others use an `Endpoint`, and make calls too.
-CONFIGS = {"pipe": "", "endpoint": "engines = 1", "three_engines": "engines = 3"}
 
 
-@pytest.mark.parametrize("application", CONFIGS)
+@pytest.mark.parametrize("application", APPLICATIONS)
 def test_nothing_fails_without_faults(lab: Lab, application: str) -> None:
     network = lab.create_network(4)
-    nodes = lab.cluster.start_processes(network.hosts, CONFIGS[application])
+    nodes = lab.cluster.start_processes(network.hosts, APPLICATIONS[application])
     message_count = 100_000 if lab.is_full else 4_000
     loads = []
     for node in nodes:
@@ -33,7 +32,12 @@ def test_nothing_fails_without_faults(lab: Lab, application: str) -> None:
 
 @pytest.mark.parametrize(
     ("path", "application"),
-    [("framed", "pipe"), ("fallback", "pipe"), *(("flapping", name) for name in CONFIGS)],
+    [
+        ("framed", "pipe"),
+        ("fallback", "pipe"),
+        *(pytest.param(path, "handler", marks=pytest.mark.full) for path in ("framed", "fallback")),
+        *(("flapping", name) for name in APPLICATIONS),
+    ],
 )
 def test_promises_hold_under_faults(lab: Lab, path: str, application: str) -> None:
     """In the full run, each case has 2.5 million delivered messages and 500 faults."""
@@ -42,7 +46,7 @@ def test_promises_hold_under_faults(lab: Lab, path: str, application: str) -> No
         lab.select_path(network, path)
     kinds = (*FAULTS, BLOCK_FRAMING, BLOCK_FRAMING) if path == "flapping" else FAULTS
     message_count, fault_count, rate = (2_500_000, 500, 18_000) if lab.is_full else (20_000, 30, 4_000)
-    schedule = FaultSchedule(cluster, network, rate, CONFIGS[application])
+    schedule = FaultSchedule(cluster, network, rate, APPLICATIONS[application])
     deadline = time.monotonic() + (1200 if lab.is_full else 60)
 
     def is_done() -> bool:
@@ -59,7 +63,9 @@ def test_promises_hold_under_faults(lab: Lab, path: str, application: str) -> No
     assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
 
 
-@pytest.mark.parametrize("application", ["pipe", "three_engines"])
+@pytest.mark.parametrize(
+    "application", ["pipe", "three_engines", pytest.param("three_handlers", marks=pytest.mark.full)]
+)
 def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
     lab: Lab, application: str
 ) -> None:
@@ -68,7 +74,7 @@ def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
     impairment = Impair(cluster.seed, loss=0.01, duplication=0.02, delay=0.02, corruption=0.001)
     lab.insert_middlebox(network, network.hosts[0], impairment)
     limits = "flow_budget = 4\nreceive_short_messages = 16\nreceive_long_bytes = 4194304"
-    schedule = FaultSchedule(cluster, network, 3_000, f"{CONFIGS[application]}\n[limits]\n{limits}")
+    schedule = FaultSchedule(cluster, network, 3_000, f"{APPLICATIONS[application]}\n[limits]\n{limits}")
     fault_count = 300 if lab.is_full else 15
     schedule.inject_faults(
         (*FAULTS, BLOCK_FRAMING), 0.3, lambda: schedule.fault_counts.total() >= fault_count
@@ -79,11 +85,12 @@ def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
 
 
 @pytest.mark.parametrize("corruption", [0.0, 0.002], ids=["intact", "corrupted"])
-def test_impaired_link_delivers_every_message_once(lab: Lab, corruption: float) -> None:
+@pytest.mark.parametrize("application", ["pipe", pytest.param("handler", marks=pytest.mark.full)])
+def test_impaired_link_delivers_every_message_once(lab: Lab, corruption: float, application: str) -> None:
     network = lab.create_network()
     impairment = Impair(lab.cluster.seed, loss=0.01, duplication=0.02, delay=0.02, corruption=corruption)
     lab.insert_middlebox(network, network.hosts[0], impairment)
-    pair = lab.start_pair(network)
+    pair = lab.start_pair(network, APPLICATIONS[application])
     lab.connect_pair(pair)
 
     # A long message of n segments passes its checksum with probability (1 - corruption) ** n.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.filters import DelayAndReplay
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
@@ -34,10 +35,11 @@ def check_undelivered(lab: Lab, indices: list[int]) -> None:
 
 
 @PATHS
-def test_receiver_paused_across_sender_restart(lab: Lab, path: str) -> None:
+@pytest.mark.parametrize("application", ["pipe", "handler"])
+def test_receiver_paused_across_sender_restart(lab: Lab, path: str, application: str) -> None:
     network = lab.create_network()
     expected = lab.select_path(network, path)
-    pair = lab.start_pair(network)
+    pair = lab.start_pair(network, APPLICATIONS[application])
     lab.connect_pair(pair, expected)
     check_undelivered(lab, restart_sender_during_pause(lab, pair))
 

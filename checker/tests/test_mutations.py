@@ -35,7 +35,9 @@ MUTATIONS = {
     ),
     "checksum": Mutation(
         [("tframe-proto/src/wire/checksum.rs", r"hash_bytes\(.*?\)", "0")],
-        partial(test_faults.test_impaired_link_delivers_every_message_once, corruption=0.002),
+        partial(
+            test_faults.test_impaired_link_delivers_every_message_once, corruption=0.002, application="pipe"
+        ),
         "integrity",
     ),
     "receipt": Mutation(
@@ -55,7 +57,16 @@ MUTATIONS = {
     ),
     "lease": Mutation(
         [("tframe-proto/src/peer/inbox.rs", r"self\.lease\.valid_until", "u64::MAX")],
-        partial(test_incarnations.test_receiver_paused_across_sender_restart, path="framed"),
+        partial(
+            test_incarnations.test_receiver_paused_across_sender_restart, path="framed", application="pipe"
+        ),
+        "no previous incarnation",
+    ),
+    "lease_of_a_lent_message": Mutation(
+        [("tframe-proto/src/peer/inbox.rs", r"\(recipient\.read_clock\)\(\)", "0")],
+        partial(
+            test_incarnations.test_receiver_paused_across_sender_restart, path="framed", application="handler"
+        ),
         "no previous incarnation",
     ),
 }
@@ -76,11 +87,15 @@ def build_mutant(mutation: Mutation, directory: Path) -> Path:
         "--offline",
         "--package",
         "tframe-cli",
+        "--bins",
+        "--example=handler_pipe",
         "--target-dir",
         str(TARGET_DIRECTORY),
     ]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stderr
+    (directory / "examples").mkdir()
+    shutil.move(TARGET_DIRECTORY / "debug/examples/handler_pipe", directory / "examples")
     return Path(shutil.move(TARGET_DIRECTORY / "debug/tframe", directory))
 
 

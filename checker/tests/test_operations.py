@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import PORT
@@ -143,9 +144,13 @@ def test_messages_too_short_for_an_index_and_too_long_for_the_limit(lab: Lab, bi
 
 
 @PATHS
-@pytest.mark.parametrize("config", ["", "engines = 3"], ids=["pipe", "three_engines"])
-def test_rolling_restart_with_draining_gives_no_unknown_outcome(lab: Lab, path: str, config: str) -> None:
-    network, cluster = lab.create_network(4), lab.cluster
+@pytest.mark.parametrize(
+    "application", ["pipe", "three_engines", pytest.param("three_handlers", marks=pytest.mark.full)]
+)
+def test_rolling_restart_with_draining_gives_no_unknown_outcome(
+    lab: Lab, path: str, application: str
+) -> None:
+    network, cluster, config = lab.create_network(4), lab.cluster, APPLICATIONS[application]
     lab.select_path(network, path)
     nodes = cluster.start_processes(network.hosts, config)
     loads = [

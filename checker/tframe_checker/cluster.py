@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import select
 import threading
 import time
@@ -25,6 +26,15 @@ OUTCOME_WAIT_S = 5.0
 # A load sends nothing while this much input waits for the process, and then does not catch up.
 MAX_UNWRITTEN_BYTES = 1 << 20
 MAX_CATCH_UP_S = 0.1
+
+# The config that selects each application. `pipe` has one engine and makes no calls.
+APPLICATIONS = {
+    "pipe": "",
+    "endpoint": "# example: endpoint_pipe\nengines = 1",
+    "three_engines": "# example: endpoint_pipe\nengines = 3",
+    "handler": "# example: handler_pipe\nengines = 1",
+    "three_handlers": "# example: handler_pipe\nengines = 3",
+}
 
 
 class Cluster:
@@ -50,13 +60,13 @@ class Cluster:
     ) -> PipeProcess:
         """Starts `tframe pipe` with the TOML text config, as an argument of the command wrapper.
 
-        `pipe` always has one engine, so a config that sets `engines` starts the example `endpoint_pipe`.
+        A config that begins with `# example: NAME` starts that example of tframe-cli instead.
         """
         stem = self.output_directory / f"{len(self.processes)}-{name}"
         wrapper = wrapper or self.default_wrapper
         program = [str(self.binary), "pipe"]
-        if "engines" in config:
-            program = [str(self.binary.parent / "examples/endpoint_pipe")]
+        if example := re.match(r"# example: (\w+)", config):
+            program = [str(self.binary.parent / "examples" / example[1])]
         command = [*wrapper, *program, "--bind", f"{host.address}:{port}", "--name", name]
         if self.device != "auto" and not any(key in config for key in ("tcp_only", "device")):
             config = f'device = "{self.device}"\n{config}'

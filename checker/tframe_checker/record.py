@@ -21,6 +21,7 @@ class Outcome(NamedTuple):
 PENDING = Outcome("pending")
 CONFIRMED_FRAMED = Outcome("confirmed", "framed")
 CONFIRMED_TCP = Outcome("confirmed", "tcp")
+CONFIRMED_REPLY = Outcome("confirmed", "reply")
 REFUSED = Outcome("failed", "backpressure", "no")
 
 

@@ -1,60 +1,27 @@
-//! The application through which the outside checker tests what `tframe pipe` does not use:
-//! [`Endpoint`], several engines, and calls.
-//!
-//! It reads and writes the send, `ready`, `received` and outcome lines of `tframe pipe`. Half of the
-//! sends are calls, which the receiver echoes; their `confirmed` line has the path `reply`.
-//! SIGTERM drains the endpoint.
+//! The application through which the outside checker tests [`Endpoint`], several engines, and calls.
+
+mod common;
 
 use std::future::{Future, poll_fn};
-use std::io::Write;
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clap::Parser;
-use rustix::time::{ClockId, clock_gettime};
-use serde_json::{Value, json};
 use signal_hook::{consts::SIGTERM, iterator::Signals};
-use tframe::{Bytes, Config, Destination, Endpoint, Failure, block_on};
+use tframe::{Endpoint, Failure, block_on};
 use tokio::runtime::{Builder, Handle};
 
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+use common::{DRAIN_TIMEOUT, SendLine};
+
 const RECEIVER_THREAD_COUNT: usize = 2;
 
-#[derive(Parser)]
-struct Args {
-    #[arg(long)]
-    bind: SocketAddr,
-    #[arg(long)]
-    name: String,
-    #[arg(long)]
-    config: PathBuf,
-}
-
-#[derive(serde::Deserialize)]
-struct SendLine {
-    id: u64,
-    to: String,
-    data: String,
-    timeout_ms: u64,
-}
-
 fn main() -> anyhow::Result<()> {
-    // The checker detects a panic in any thread as the exit of the process.
-    std::panic::set_hook(Box::new(|panic| {
-        eprintln!("{panic}");
-        std::process::abort();
-    }));
-    let args = Args::parse();
-    let mut config = Config::load(&args.config)?;
-    config.name = Some(args.name);
+    common::install_panic_hook();
+    let (address, config) = common::parse_arguments()?;
     let mut signals = Signals::new([SIGTERM])?;
-    let endpoint = Endpoint::bind(args.bind, &config)?;
-    // The documented silence after a bind, with the protocol's 2% allowance for clock drift.
-    std::thread::sleep(Duration::from_nanos(tframe::LEASE_NS).mul_f64(1.02));
-    print_line(json!({"event": "ready"}));
+    let endpoint = Endpoint::bind(address, &config)?;
+    anyhow::ensure!(block_on(endpoint.wait_until_ready()), "endpoint closed");
+    common::print_ready();
 
     let runtime = Builder::new_current_thread().build()?;
     let receivers = [(); RECEIVER_THREAD_COUNT].map(|()| {
@@ -82,62 +49,36 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_line(fields: Value) {
-    let line = format!("{fields}\n");
-    (std::io::stdout().write_all(line.as_bytes())).expect("the checker reads standard output");
-}
-
 fn submit_lines(endpoint: &Endpoint, runtime: &Handle, unresolved: &Arc<()>) {
-    for text in std::io::stdin().lines() {
-        let text = text.expect("the checker writes UTF-8");
-        let line: SendLine = serde_json::from_str(&text).expect("the checker writes only sends");
+    for line in common::read_lines() {
         let endpoint = endpoint.with_timeout(Duration::from_millis(line.timeout_ms));
         let unresolved = unresolved.clone();
         runtime.spawn(async move {
-            print_line(match send_message(&endpoint, &line).await {
-                Ok(path) => json!({"event": "confirmed", "id": line.id, "path": path}),
-                Err(failure) => json!({
-                    "event": "failed",
-                    "id": line.id,
-                    "reason": failure.reason.as_str(),
-                    "delivery": failure.delivery.as_str(),
-                }),
-            });
+            common::print_outcome(line.id, send_message(&endpoint, &line).await);
             drop(unresolved);
         });
     }
 }
 
 async fn send_message(endpoint: &Endpoint, line: &SendLine) -> Result<&'static str, Failure> {
-    let data = base64_simd::STANDARD.decode_to_vec(&line.data);
-    let data = Bytes::from(data.expect("the checker writes base64"));
-    let destination = (line.to.parse()).map_or(Destination::Name(&line.to), Destination::Address);
-    // The lowest bit alone would be constant for each of an even number of loads.
-    if line.id.count_ones().is_multiple_of(2) {
-        return Ok(endpoint.send(destination, &data)?.await?.as_str());
+    let destination = line.get_destination();
+    if line.is_call() {
+        Ok(line.check_reply(&endpoint.call(destination, &line.data)?.await?))
+    } else {
+        Ok(endpoint.send(destination, &line.data)?.await?.as_str())
     }
-    let reply = endpoint.call(destination, &data)?.await?;
-    assert!(reply == data, "call {} got a wrong reply", line.id);
-    Ok("reply")
 }
 
-/// Prints each message with `time`, a reading of `CLOCK_MONOTONIC` just before its dequeue, because
-/// the line itself can wait for standard output past the sender's lease.
+/// Prints each message with a reading of the clock from just before its dequeue.
 fn receive_messages(endpoint: &Endpoint) {
     loop {
         let mut receive = pin!(endpoint.recv_deferred());
         let (time, message) = block_on(poll_fn(|context| {
-            let time = clock_gettime(ClockId::Monotonic);
+            let time = common::read_monotonic_seconds();
             (receive.as_mut().poll(context)).map(|message| (time, message))
         }));
         let Some(message) = message else { return };
-        print_line(json!({
-            "event": "received",
-            "from": message.from.name,
-            "incarnation": format!("{:016x}", message.from.incarnation),
-            "data": base64_simd::STANDARD.encode_to_string(&message.data),
-            "time": time.tv_sec as f64 + time.tv_nsec as f64 / 1e9,
-        }));
+        common::print_message(&message.from, &message.data, time);
         if !message.is_request() || endpoint.reply(&message, &message.data).is_err() {
             endpoint.confirm(&message);
         }
