@@ -55,7 +55,7 @@ The choice is 3 round trips and 64 KB. Alternating with the old code:
 The window was a wrong guess for the rest of the gap, which is CPU. With almost no short calls, a
 call over 2 MiB takes 74 to 79 ms under every window, against 64 for `tcp-tuned`; with them, 100 to 170
 against 72 to 84. An isolated framed call costs four packets (request, reply, receipt, ACK) and
-11 context switches, against 3 switches for kernel TCP. Short calls alone used 4.6 s of CPU against
+11 context switches, against 3 for kernel TCP (counted on loopback). Short calls alone used 4.6 s of CPU against
 about 2.8 s. Discarding outdated timers before a sleep saved 12% of the switches and 1% of the CPU, and
 was not kept.
 
@@ -77,7 +77,7 @@ incast's long p99 from 161, 113, 287 to 122, 90, 99.
 
 ## Handshakes
 
-A busy machine answered SYNs after more than 100 ms, and three of eight fault-free emulator runs had 6 to
+A busy machine answered SYNs after more than 100 ms, and three of one series of eight fault-free emulator runs had 6 to
 32 fallbacks. A step with a new peer now has 300 ms, and with a known peer 64 round trips up to 200 ms.
 Three later runs each with and without the change had no fallback, so its gain is not measured. It
 costs 200 ms on the first message where framed SYNs are dropped.
