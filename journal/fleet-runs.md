@@ -6,11 +6,12 @@ carries a few hundred Mb/s per machine. Speeds vary between runs, and processors
 of 2 between machines. Absolute latency here says nothing about the 50 µs target.
 
 One run on 1,000 machines was started and its records were lost, so nothing is claimed for it. The
-records and figures of earlier runs on 16 and 100 machines were lost too. 205 machines could not be
-had, so no run had 200 incast senders on distinct machines.
+records and figures of earlier runs on 16 and 100 machines were lost too. The largest run with
+records has 205 machines, and is the only one whose 200 incast senders are distinct machines.
 
 Latency cells are round trips in ms, as p50 / p99. Each row is one run, and p99 varies by 30% or
-more between runs. Machines have two cores unless stated. [fleet-tuning.md](fleet-tuning.md) has the
+more between runs. Machines have two cores; of the 205, all but the incast's receiver have one.
+[fleet-tuning.md](fleet-tuning.md) has the
 changes that these runs led to, and repeated comparisons.
 
 ## Without faults
@@ -26,6 +27,7 @@ changes that these runs led to, and repeated comparisons.
 | 100 | Mesh | 1,000,315 | 100% | 3.4 / 19.2 | 3.5 / 21.5 | 10.2 / 120 | 10.8 / 127 |
 | 100 | Incast | 804,885 | 100% | 2.3 / 9.3 | 2.1 / 9.4 | 110 / 354 | 175 / 283 |
 | 100 | Emulator | 639,271 | 100% | 2.6 / 10.3 | 2.5 / 11.1 | 8.5 / 109 | 8.6 / 97 |
+| 205 | Mesh and incast | 822,233 | 100% | 2.0 / 16.1 | 2.0 / 13.3 | 4.4 / 165 | 4.5 / 270 |
 
 | Machines | Workload | Options |
 |---|---|---|
@@ -38,6 +40,7 @@ changes that these runs led to, and repeated comparisons.
 | | Mesh | `--endpoints 10 --rate 50` |
 | | Incast | `--endpoints 10 --rate 40 --fan-out 50 --long-share 0 --incast-senders 200` |
 | | Emulator | `--endpoints 4 --rate 80 --fan-out 100 --emulator` |
+| 205 | Mesh and incast | `--duration-s 20 --timeout-ms 3000 --rate 200 --max-long-bytes 65536 --incast-senders 200` |
 
 - The sparse row is a favourable run: in three others framed was 10% to 16% slower at short p99, and
   16% to 36% at long p99.
@@ -49,7 +52,7 @@ changes that these runs led to, and repeated comparisons.
   the baseline: it chose its port at `bind`, which is slow with thousands of connections. The row is
   the repeat with `IP_BIND_ADDRESS_NO_PORT`. The other runs on 16 and 100 machines precede that fix
   and have under half as many connections per machine.
-- The incast runs precede the division of the tolerated variation, which lowered their long p99.
+- The incast runs on 16 and 100 machines precede the division of the tolerated variation, which lowered their long p99.
 
 The first 16-machine runs, before any change, were checked by `tframe fleet merge` only. Every call
 got its reply and every session stayed framed.
@@ -73,6 +76,7 @@ outgoing packets for 2 s. Neither checker found a broken promise.
 | 16 | `--endpoints 14 --rate 40 --incast-senders 200` | 269,921 | 91.55% | 3 of 52,554 |
 | 100 | `--endpoints 10 --rate 40 --fan-out 200 --incast-senders 200` | 1,202,932 | 98.32% | 35 of 361,452 |
 | 100, emulator | `--endpoints 4 --rate 60 --fan-out 100 --incast-senders 200 --emulator` | 723,448 | 97.60% | 6 of 72,142 |
+| 205 | `--rate 200 --max-long-bytes 65536 --incast-senders 200` | 1,233,474 | 97.26% | 0 of 42,227 |
 
 Cells are p50 / p99 / p99 of the calls that got a reply. A failed call counts as infinite.
 
@@ -84,6 +88,11 @@ Cells are p50 / p99 / p99 of the calls that got a reply. A failed call counts as
 | | `tcp-tuned` | 0.35% | 2.4 / 133 / 38 | 3.8% | 20 / ∞ / 305 |
 | 100, emulator | Framed | 0.36% | 2.9 / 979 / 195 | 2.3% | 30 / ∞ / 1,688 |
 | | `tcp-tuned` | 0.62% | 2.8 / 1,098 / 52 | 8.3% | 47 / ∞ / 253 |
+| 205 | Framed | 0.21% | 2.0 / 37 / 29 | 3.0% | 4.4 / ∞ / 418 |
+| | `tcp-tuned` | 0.12% | 2.0 / 23 / 20 | 3.0% | 4.4 / ∞ / 375 |
+
+On 205 machines a partition took 1.3 to 2.8 s to reach every machine, so its length differed between
+the phases.
 
 In the direct 100-machine run the one-way loss began just as the traffic ended. Framed loses that run
 for two reasons:
