@@ -20,7 +20,9 @@ pub(super) const GATEWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2));
 pub(super) const PEER_SUBNET: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 0);
 pub(super) const PEER_PREFIX_LENGTH: u8 = 16;
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const PEER_THREADS_PER_CORE: usize = 8;
+/// More peer threads only spin, and give the host more rings to poll.
+const PEER_THREADS_PER_CORE: usize = 3;
+const MIN_PEER_THREADS: usize = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Role {
@@ -51,7 +53,10 @@ impl Trial {
             2 * cores
         };
         let spare_cpus = cpus.len().saturating_sub(host_threads);
-        let default_threads = spare_cpus.clamp(1, (PEER_THREADS_PER_CORE * cores).min(64));
+        let default_threads = spare_cpus.clamp(
+            1,
+            (PEER_THREADS_PER_CORE * cores).clamp(MIN_PEER_THREADS, 64),
+        );
         let peer_threads = options
             .peer_threads
             .map_or(default_threads, |count| count as usize)
