@@ -90,6 +90,30 @@ prints the header fields of such packets.
 | One hole, and no timeout case, in the quick run | CI lost both cases. | An engine test makes three holes in messages that time out, in virtual time. |
 | Memory sampled from the first long refusal; short load first | As strict: the bounds and the measured duration are unchanged. | Kept. |
 
+## Handlers, and the check after the speed work
+
+No fault test used `poll_with` or `SendBatch`, whose short messages bypass the event queue and have their
+own lease check. `handler_pipe` now does, with one and three pollers. Input lines go to the pollers in
+turn, so most sends of three pollers are handed to another engine. To show that messages are really
+lent, a fifth mutant removes only that path's lease check: the checker reports 20 stale deliveries, as
+many as the test has short messages.
+
+The transport of `8b0f222` passed all 206 cases of the full run and the soak; `docs/guarantees.md` has the
+figures. The fault runs were built at `47cd1cd`, which has the same transport. Handlers received 12.0 of
+their 27.2 million messages. The only failures were in the new test code: `connect_pair` expected a path
+in the outcome of a call, which has none.
+
+Left open:
+
+- The two processes that the soak never kills grew from 36.5 to 39.6 MiB and from 37.0 to 43.7 MiB, of
+  which 0.2 and 1.0 MiB in the last ten minutes. That fits a buffer pool that fills, but 30 minutes cannot
+  exclude a slow leak.
+- Fault-free meshes of four count 0 to 4 INVALID packets. In the one run that was examined they were a
+  SYN-ACK and the ACK and RST that close a flow, so simultaneous dials are the likely cause.
+- A lent message's lease is compared with a cached clock plus 20 ms. That assumes that the kernel's coarse
+  clock advances at least every 20 ms.
+- `tframe faults` still uses no handler.
+
 ## A firewall that queues out-of-order segments
 
 Short messages sent in the first half of a 150 ms hole in a 4 MiB message (wall-clock, ten holes):
