@@ -11,3 +11,24 @@ three alternating runs of 10 s (wall-clock):
 | `framed` | 305, 293 and 469 µs |
 | `tcp-tuned` | 7.6, 7.7 and 7.8 ms |
 | `tcp` | 129, 131 and 135 ms |
+
+`tcp-tuned` was later improved to 1.1 ms (`baselines.md`), so the row above overstates the lead.
+
+## Total gain at 2583e27
+
+`tframe rate` in calls/s, three alternating runs on an idle machine. `short-message-path.md`,
+`fallback-speed.md`, `slow-peers.md` and `host-cost.md` have each change's own gain.
+
+| Case | Baseline | 2583e27 | Ratio of medians |
+| --- | --- | --- | --- |
+| Ring, millions | 0.77, 1.12, 1.02 | 1.94, 2.03, 2.05 | 1.98 |
+| Ring, four cores and 28 peer threads, millions | 1.86, 2.00, 1.87 | 4.02, 4.42, 4.26 | 2.27 |
+| Ring, 32 bytes pipelined, millions | 3.33, 3.11, 3.43 | 10.86, 10.34, 10.86 | 3.26 |
+| Ring, 10,000 peers, millions | 0.02, 0.11, 0.05 | 1.13, 1.16, 1.12 | 23 |
+| Ring, tokio handle, millions | 0.58, 0.87, 0.84 | 0.99, 1.26, 0.87 | 1.17 |
+| Ring, blocking handle, millions | 0.67, 0.84, 0.95 | 0.78, 1.13, 0.77 | 0.93 |
+| veth, thousands | 277, 324, 254 | 365, 395, 363 | 1.32 |
+| veth, 4 MiB | 509, 447, 458 | 588, 539, 565 | 1.23 |
+
+Short p99 at 1 Gb/s got 5% worse: 272, 276 and 281 µs against 291, 287 and 293, while long slowdown at
+p50 fell from 4.2 to 3.6. Four cores reach 5.9 million with 12 peer threads, which became the default.

@@ -80,6 +80,11 @@ Runs of 2 s on 32 vCPUs, in µs. Runs marked * shared CPUs with another program.
 | **25 Gb/s, per core, 12** | 0.80*, 0.80, 0.80 | 0, 0, 0 | 30*, 25, 23 | 1,810*, 101, 82 | 1,769*, 37, 13 |
 | 20, 15 and 10 Gb/s, per core, 12 | 0.80, 0.79, 0.79 | 0, 0, 0 | 23, 21, 19 | 118, 119, 76 | 40, 34, 29 |
 
+The result did not carry over to two other idle machines of the same size. Six runs there delivered
+0.78, 0.77, 0.80, 0.77, 0.72 and 0.53, left 0, 21, 0, 6, 18,759 and 566,653 messages undelivered, and had a
+short p99 of 68 ms or more. Eight shards were no better. At 15 Gb/s, two of three runs had a p99 of 122 and
+143 µs. A likely cause is that 28 busy vCPUs share physical cores.
+
 No rate reaches a p50 of 15 µs. The simulated 8 µs gains a wait and a batch at each of three polling
 loops, whose iterations take 2 to 3 µs, mostly in cache misses between cores. A slower link adds
 queueing instead.

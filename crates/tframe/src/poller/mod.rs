@@ -142,6 +142,8 @@ impl Poller {
 
     /// Like [`poll`](Self::poll), and passes every event to `handler`. This is the fastest way to
     /// receive: a short message is lent from its packet, with no copy and no queue.
+    ///
+    /// After 50 ms without a poll, it can block for up to 50 ms while senders renew their leases.
     pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
         let is_busy = self.run_engine(&mut Some(&mut *handler));
         self.dispatch_events(handler);
