@@ -53,6 +53,10 @@ Stating the free room in `Missing` was rejected on paper: all peers share that r
 
 One earlier seed (98054: a firewall that queues 3 segments, a priority switch and a 1 ms round trip) delayed a short message by 1.025 s. It passes now, but no change was aimed at it, so that combination remains near the bound.
 
+## A segment acknowledged under another tag
+
+After later changes, seed 29215 stalled all long messages of a pair for 10 s. The receiver had acknowledged segment 31 of a 4 MiB message without placing it; LRO had probably merged it with segments of a cancelled message, whose slot discards its bytes. A query detects such a hole, but only after the last byte, and grants stop 512 segments past the hole. A repeated announcement now serves as the same evidence, and the path restarts with chunks.
+
 ## Checks that were wrong
 
 - An early timeout by a few microseconds was the skew between simulated cores. The check allows 50 µs.

@@ -131,6 +131,14 @@ impl Reassembly {
         Ok(())
     }
 
+    /// Returns whether a message lacks granted tagged bytes, and no long data came after `cutoff`.
+    pub(super) fn is_stalled(&self, number: u64, cutoff: Nanos) -> bool {
+        self.progress_at < cutoff
+            && self.messages.get(&number).is_some_and(|message| {
+                message.slot != 0 && message.received_bytes < message.granted_bytes
+            })
+    }
+
     pub fn has_bound_slots(&self) -> bool {
         self.slots.iter().any(|&slot| slot != Slot::Free)
     }

@@ -178,7 +178,10 @@ impl Peer {
                     role,
                     length,
                     unscheduled,
-                }) => self.handle_announce(now, number, role, length, unscheduled, context),
+                }) => {
+                    self.check_announcement(now, number)?;
+                    self.handle_announce(now, number, role, length, unscheduled, context)
+                }
                 Some(Frame::Chunk {
                     number,
                     offset,

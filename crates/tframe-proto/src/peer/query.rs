@@ -169,6 +169,23 @@ impl Peer {
         Ok(())
     }
 
+    /// A sender repeats an announcement once all that it sent of the message is acknowledged. If it
+    /// has the grants too and bytes are still missing, some other packet has claimed their positions,
+    /// as when LRO merges them with a cancelled message's segments. No query would ever follow.
+    pub(super) fn check_announcement(&self, now: Nanos, number: u64) -> Result<(), PathLoss> {
+        let cutoff = now.saturating_sub(MAX_QUERY_INTERVAL_NS);
+        if let Some(reassembly) = &self.reassembly
+            && reassembly.is_stalled(number, cutoff)
+            && let Some(flow) = self.path.as_ref().and_then(|path| path.get_flow())
+            && flow
+                .sender
+                .is_acknowledged_until(cutoff + MAX_QUERY_INTERVAL_NS / 2)
+        {
+            return Err(PathLoss::TagsFailed);
+        }
+        Ok(())
+    }
+
     pub(super) fn handle_missing(
         &mut self,
         now: Nanos,

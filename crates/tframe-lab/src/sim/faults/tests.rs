@@ -6,7 +6,8 @@ use tframe_proto::{Delivery, FailureReason};
 #[test]
 fn seeded_schedules_keep_every_promise() {
     let mut kinds = std::collections::BTreeSet::new();
-    for seed in 0..300 {
+    // In seed 29215, a segment is acknowledged without being placed.
+    for seed in (0..300).chain([29_215]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(
             result.violations.is_empty(),
