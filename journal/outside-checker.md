@@ -114,6 +114,12 @@ Left open:
   clock advances at least every 20 ms.
 - `tframe faults` still uses no handler.
 
+## A new peer during a SYN flood
+
+A later full run failed `test_syn_flood_costs_bounded_memory[framed]`: a new peer was unreachable for 5 s.
+Forged SYNs can fill the handshake table, and fallback connections had the same limit. They now have twice
+that limit, because the kernel has already verified their source.
+
 ## A firewall that queues out-of-order segments
 
 Short messages sent in the first half of a 150 ms hole in a 4 MiB message (wall-clock, ten holes):

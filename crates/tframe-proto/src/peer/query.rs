@@ -176,7 +176,8 @@ impl Peer {
         let cutoff = now.saturating_sub(MAX_QUERY_INTERVAL_NS);
         if let Some(reassembly) = &self.reassembly
             && reassembly.is_stalled(number, cutoff)
-            && let Some(flow) = self.path.as_ref().and_then(|path| path.get_flow())
+            && let Some(path) = self.path.as_ref().filter(|path| !path.has_control())
+            && let Some(flow) = path.get_flow()
             && flow
                 .sender
                 .is_acknowledged_until(cutoff + MAX_QUERY_INTERVAL_NS / 2)

@@ -26,6 +26,9 @@ use crate::{MILLISECOND, Nanos, Output, PeerId, SECOND, StreamId};
 
 /// Incoming handshakes beyond this number are refused, which bounds the cost of a SYN flood.
 const MAX_HANDSHAKES: usize = 4096;
+/// The limit for a stream, whose source the kernel has verified. Forged SYNs cannot reach it, so a
+/// new peer can fall back during a flood.
+const MAX_STREAM_HANDSHAKES: usize = 2 * MAX_HANDSHAKES;
 const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
 const GREETING_DELAY_NS: Nanos = 20 * MILLISECOND;
 const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
@@ -198,15 +201,15 @@ impl Engine {
         }
     }
 
-    fn can_accept(&mut self, key: FlowKey) -> bool {
+    fn can_accept(&mut self, key: FlowKey, max_handshakes: usize) -> bool {
         let is_allowed =
-            self.is_ip_allowed(key.remote_ip) && self.handshakes.get_count() < MAX_HANDSHAKES;
+            self.is_ip_allowed(key.remote_ip) && self.handshakes.get_count() < max_handshakes;
         self.context.counters.dropped_handshake += u64::from(!is_allowed);
         is_allowed
     }
 
     pub(super) fn accept_syn(&mut self, now: Nanos, key: FlowKey, segment: &Segment<'_>) {
-        if !self.can_accept(key)
+        if !self.can_accept(key, MAX_HANDSHAKES)
             || *self
                 .context
                 .group
@@ -234,7 +237,7 @@ impl Engine {
     }
 
     pub(super) fn begin_stream_handshake(&mut self, now: Nanos, key: FlowKey) -> Option<StreamId> {
-        if !self.can_accept(key) {
+        if !self.can_accept(key, MAX_STREAM_HANDSHAKES) {
             return None;
         }
         let mut directory = self.context.group.lock_directory();
