@@ -74,7 +74,10 @@ section! {
     /// A network interface card.
     NicConfig {
         /// Delay of one crossing, in either direction.
-        delay_ns: u64 = 1000,
+        delay_ns: u64 = 3500,
+        /// Least time between two receive interrupts. A packet waits for the next one, and raises
+        /// one at once if this time has passed.
+        interrupt_interval_us: u64 = 0,
         /// The NIC drops packets while this many bytes wait for the link.
         tx_queue_bytes: u64 = 4 << 20,
         /// Receive queues.
@@ -133,7 +136,9 @@ section! {
         alpha: f64 = 1.0,
         /// On `priority` switches, the lowest DSCP of the high class.
         priority_dscp: u8 = 32,
-        /// On `priority` switches, the queue length above which ECN-capable packets are marked.
+        /// Whether ECN-capable packets are marked. By default only `priority` switches mark.
+        ecn: Option<bool> = None,
+        /// The queue length above which they are marked.
         ecn_threshold_bytes: u64 = 150_000,
     }
 }
@@ -337,6 +342,8 @@ pub enum Change {
     Firewall(FirewallConfig),
     /// Replace the load balancer's backends. Connections to a removed backend move to another.
     Backends(Vec<usize>),
+    /// Set the rate of every host's link. Uplinks keep theirs.
+    LinkGbps(f64),
     /// Forget every dynamic NAT mapping, so that outbound connections continue from new ports.
     RebindNat,
     /// Forget every firewall entry, as a restarted firewall does.

@@ -34,7 +34,7 @@ impl<P: Payload> Middleboxes<P> {
             Change::FlushFirewall => self.firewall.flush(),
             Change::RebindNat => self.nat.rebind(),
             Change::Backends(hosts) => self.load_balancer.set_backends(hosts),
-            Change::Faults(_) => {}
+            Change::Faults(_) | Change::LinkGbps(_) => {}
         }
     }
 

@@ -42,6 +42,8 @@ pub(crate) struct Port<P> {
     /// Packets whose TOS byte is below this value are in the low class. 0 on a FIFO port.
     min_high_tos: u8,
     is_service_scheduled: bool,
+    /// On a downlink, the time of the host's latest receive interrupt.
+    interrupt_time: u64,
     waiting_bytes: u64,
     /// Low-class packets with their arrival times.
     waiting: VecDeque<(u64, Packet<P>)>,
@@ -59,6 +61,7 @@ impl<P> Port<P> {
                 SwitchKind::Priority => config.switch.priority_dscp << 2,
             },
             is_service_scheduled: false,
+            interrupt_time: 0,
             waiting_bytes: 0,
             waiting: VecDeque::new(),
         }
@@ -107,6 +110,23 @@ impl<P> Port<P> {
         self.work_ps += duration_ps;
         self.busy_until_ps = start_ps + duration_ps;
         self.busy_until_ps.div_ceil(PS_PER_NS)
+    }
+
+    /// Changes the rate if this port is an end of a host's link. Committed packets keep their
+    /// departure times.
+    pub(crate) fn set_host_rate(&mut self, rate: Rate) {
+        if matches!(self.stage, Stage::Nic | Stage::Downlink) {
+            self.rate = rate;
+        }
+    }
+
+    /// Returns the time of the interrupt for a packet that reaches the host's NIC at `arrival`.
+    #[inline]
+    pub(crate) fn schedule_interrupt(&mut self, arrival: u64, interval_ns: u64) -> u64 {
+        if arrival > self.interrupt_time {
+            self.interrupt_time = arrival.max(self.interrupt_time + interval_ns);
+        }
+        self.interrupt_time
     }
 
     pub(crate) fn get_work_ps(&self) -> u64 {

@@ -21,9 +21,10 @@ impl SharedBuffer {
         Self {
             capacity_bytes: config.buffer_bytes,
             scaled_alpha: (config.alpha * 65_536.0) as u64,
-            ecn_threshold_bytes: match config.kind {
-                SwitchKind::Fifo => u64::MAX,
-                SwitchKind::Priority => config.ecn_threshold_bytes,
+            ecn_threshold_bytes: if config.ecn.unwrap_or(config.kind == SwitchKind::Priority) {
+                config.ecn_threshold_bytes
+            } else {
+                u64::MAX
             },
             used_bound_bytes: 0,
         }

@@ -7,6 +7,7 @@ use crate::{Change, FaultConfig, FirewallConfig, NetworkConfig};
 
 const SECOND_NS: u64 = 1_000_000_000;
 const DAY_MS: u64 = 86_400_000;
+const LINK_GBPS: RangeInclusive<f64> = 0.001..=1600.0;
 
 /// An unusable network configuration.
 #[derive(Debug, thiserror::Error)]
@@ -78,7 +79,7 @@ impl NetworkConfig {
     pub(crate) fn validate(&self, host_count: usize) -> Result<(), ConfigError> {
         check_range("the host count", host_count, 1..=MAX_HOST_COUNT)?;
         check_keys!("", self, {
-            link_gbps in 0.001..=1600.0,
+            link_gbps in LINK_GBPS,
             link_delay_ns in 1..=SECOND_NS,
             mtu in 576..=65_535,
             rack_size in host_count.div_ceil(250)..=250,
@@ -86,6 +87,7 @@ impl NetworkConfig {
             oversubscription in 0.01..=100.0,
             inside_hosts in 0..=host_count.min(MAX_INSIDE_HOSTS),
             nic.delay_ns in 0..=SECOND_NS,
+            nic.interrupt_interval_us in 0..=1_000_000,
             nic.tx_queue_bytes in self.mtu as u64 + 38..=1 << 30,
             nic.rss_queues in 1..=128,
             switch.delay_ns in 1..=SECOND_NS,
@@ -126,6 +128,7 @@ impl NetworkConfig {
             Change::Backends(hosts) => {
                 check_indexes(format!("{prefix}backends"), hosts, host_count)
             }
+            Change::LinkGbps(gbps) => check_range(format!("{prefix}link_gbps"), *gbps, LINK_GBPS),
             Change::RebindNat | Change::FlushFirewall => Ok(()),
         }
     }

@@ -355,7 +355,10 @@ impl<P: Payload> Partition<P> {
             self.stats.delivered_packets += 1;
             self.stats.delivered_wire_bytes += packet.get_wire_len();
             return Hop::Host {
-                arrival: departure + topology.get_downlink_delay_ns(),
+                arrival: self.nodes[node].ports[port_index].schedule_interrupt(
+                    departure + topology.get_downlink_delay_ns(),
+                    topology.config.nic.interrupt_interval_us * 1000,
+                ),
             };
         };
         let arrival = departure + topology.get_hop_delay_ns();

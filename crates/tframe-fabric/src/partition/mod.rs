@@ -17,7 +17,7 @@ use crate::event_queue::{Batch, EventQueue};
 use crate::faults::Faults;
 use crate::middlebox::Middleboxes;
 use crate::network::Topology;
-use crate::port::Port;
+use crate::port::{Port, Rate};
 use crate::switch::SharedBuffer;
 use crate::{
     Change, DropReason, Network, Output, Packet, Payload, Scope, Stage, Stats, Transit,
@@ -266,6 +266,8 @@ impl<P: Payload> Partition<P> {
         match &change {
             Change::Faults(config) => self.faults = Faults::new(config.clone(), &self.network),
             Change::Firewall(config) => self.is_firewall_global = config.scope == Scope::All,
+            Change::LinkGbps(gbps) => (self.nodes.iter_mut().flat_map(|node| &mut node.ports))
+                .for_each(|port| port.set_host_rate(Rate::from_gbps(*gbps))),
             _ => {}
         }
         if let Some(middleboxes) = &mut self.middleboxes {

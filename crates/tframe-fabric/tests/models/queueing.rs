@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use tframe_fabric::DropReason::*;
-use tframe_fabric::{FloorMessage, Stage, compute_floor, get_wire_bytes};
+use tframe_fabric::{Change, FloorMessage, Stage, compute_floor, get_wire_bytes};
 
 use crate::harness::Harness;
 
@@ -13,8 +13,8 @@ const SEGMENT_NS: f64 = 1538.0 * 0.32;
 fn idle_latency_is_the_sum_of_the_reference_delays() {
     let mut harness = Harness::new(128, "");
     // 1,078 bytes take 345 ns at 25 Gb/s and 86 ns at 100 Gb/s.
-    let in_rack_ns = 2 * 1000 + 2 * 250 + 800 + 2 * 345;
-    let across_racks_ns = 2 * 1000 + 4 * 250 + 3 * 800 + 2 * 345 + 2 * 87;
+    let in_rack_ns = 2 * 3500 + 2 * 250 + 800 + 2 * 345;
+    let across_racks_ns = 2 * 3500 + 4 * 250 + 3 * 800 + 2 * 345 + 2 * 87;
     for (from, to, expected) in [
         (64, 65, in_rack_ns),
         (64, 127, across_racks_ns),
@@ -55,6 +55,27 @@ fn idle_time_formula_matches_the_models() {
             );
         }
     }
+}
+
+#[test]
+fn a_rate_change_applies_to_later_packets() {
+    let mut harness = Harness::new(2, OPEN);
+    harness.apply(Change::LinkGbps(12.5));
+    let deliveries = harness.exchange(harness.create_end(0, 1, 1), 1460 * 26);
+    let duration_ns = deliveries[25].time_ns - deliveries[0].time_ns;
+    assert!(duration_ns.abs_diff((50.0 * SEGMENT_NS) as u64) <= 1);
+}
+
+#[test]
+fn interrupt_moderation_delays_all_but_the_first_packet() {
+    let mut harness = Harness::new(2, &format!("{OPEN}nic.interrupt_interval_us = 50"));
+    harness.run_for(1_000_000);
+    let first_time = harness.now + harness.network.get_idle_time_ns(0, 1, 1460);
+    let deliveries = harness.exchange(harness.create_end(0, 1, 1), 1460 * 150);
+    let delays_us: BTreeSet<u64> = (deliveries.iter())
+        .map(|delivery| (delivery.time_ns + 500 - first_time) / 1000)
+        .collect();
+    assert_eq!(delays_us, [0, 50, 100].into());
 }
 
 #[test]

@@ -7,8 +7,8 @@ mod recorder;
 mod summary;
 
 pub use distribution::Distribution;
-pub(crate) use options::get_default_args;
 pub use options::{RunOptions, SwitchKind};
+pub(crate) use options::{get_default_args, parse_number};
 pub use plot::{PlotKind, PlotSeries, draw_plot};
 pub use recorder::{Envelope, Recorder, Window};
 pub use summary::{

@@ -80,7 +80,7 @@ pub(crate) fn get_default_args<T: clap::Args>() -> T {
     T::from_arg_matches(&matches).expect("every option has a default")
 }
 
-fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+pub(crate) fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
     (text.parse().ok())
         .filter(|value| range.contains(value))
         .ok_or_else(|| {

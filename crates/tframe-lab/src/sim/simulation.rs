@@ -2,19 +2,19 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use tframe_fabric::{Change, Network, NetworkConfig};
-use tframe_proto::{CongestionControl, Limits, Nanos, Tuning};
+use tframe_proto::{CongestionControl, Limits, Link, Nanos, Tuning};
 
-use super::endpoint::{Control, Endpoint, EndpointSetup, MAX_ENGINES, create_link};
+use super::endpoint::{Control, Endpoint, EndpointSetup, MAX_ENGINES};
 use super::floor::compute_floor_p99;
 use super::host::Host;
 use super::runner::{Cluster, StopRule};
 use super::traffic::{TrafficProgram, get_endpoint_address};
 use super::{CostTable, Device, MILLISECOND, SECOND, START_NS, SimReport};
-use crate::report::{RunOptions, Window};
-use crate::workload::{Workload, derive_seed};
+use crate::report::{RunOptions, Window, parse_number};
+use crate::workload::{Parameters, Workload, derive_seed};
 
 /// Transport cores of a host in the reference network.
 const REFERENCE_CORE_COUNT: usize = 4;
@@ -50,6 +50,15 @@ pub struct SimOptions {
     /// Endpoints that share each host's link and divide its traffic
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=16))]
     pub endpoints_per_host: u32,
+    /// Run a host's endpoints as separate processes, which share no pacing and no grant budget
+    #[arg(long)]
+    pub separate_processes: bool,
+    /// Link rate that the endpoints are told; 0 for none [default: the true rate]
+    #[arg(long, value_name = "G", value_parser = |text: &str| parse_number(text, 0.0..=16_000.0))]
+    pub stated_gbps: Option<f64>,
+    /// Precede the run by this much time at twice the link rate and twice the traffic
+    #[arg(long, value_name = "T", value_parser = |text: &str| parse_number(text, 0.001..=86_400_000.0))]
+    pub halve_after_ms: Option<f64>,
     /// Let the device steer each flow to its engine; otherwise engines forward packets
     #[arg(long)]
     pub steering: bool,
@@ -122,7 +131,7 @@ impl Simulation {
                 CongestionControlName::Homa => CongestionControl::Homa,
             };
         }
-        Ok(Self {
+        let mut simulation = Self {
             network,
             options: options.clone(),
             seed: run.seed,
@@ -138,7 +147,47 @@ impl Simulation {
             excluded: 0..0,
             observed: 0..u32::MAX,
             cancellation: None,
-        })
+        };
+        if let Some(duration_ms) = options.halve_after_ms {
+            simulation.prepend_double_rate(run, (duration_ms * 1e6) as Nanos)?;
+        }
+        Ok(simulation)
+    }
+
+    /// Delays the workload and its measurement by `duration_ns`, in which the links and the
+    /// traffic have twice their rate.
+    fn prepend_double_rate(&mut self, run: &RunOptions, duration_ns: Nanos) -> Result<()> {
+        ensure!(
+            self.network.get_host_count() <= self.network.get_config().rack_size,
+            "--halve-after-ms changes only the hosts' links; lower --hosts to one rack"
+        );
+        ensure!(
+            run.trace.is_none(),
+            "--halve-after-ms doubles a generated workload; remove --trace"
+        );
+        let parameters = *self.workloads[0].1.get_parameters();
+        for index in 0..2 {
+            let parameters = Parameters {
+                duration_ns,
+                seed: derive_seed(run.seed, index),
+                ..parameters
+            };
+            let workload = Workload::generate(run.workload, parameters)?;
+            self.workloads.push((0, workload));
+        }
+        self.workloads[0].0 = duration_ns;
+        self.window.start_ns += duration_ns;
+        self.window.end_ns += duration_ns;
+        let gbps = parameters.link_gbps;
+        self.options.stated_gbps.get_or_insert(2.0 * gbps);
+        self.changes.push((0, Change::LinkGbps(2.0 * gbps)));
+        self.changes.push((duration_ns, Change::LinkGbps(gbps)));
+        Ok(())
+    }
+
+    fn create_link(&self) -> Link {
+        let gbps = (self.options.stated_gbps).unwrap_or(self.network.get_config().link_gbps);
+        Link::new(Some((gbps * 1e9) as u64))
     }
 
     pub(super) fn get_endpoint_count(&self) -> u32 {
@@ -212,7 +261,7 @@ impl Simulation {
 
     fn create_host(&self, host: usize) -> Host<TrafficProgram> {
         let endpoint_count = self.options.endpoints_per_host as usize;
-        let link = create_link(&self.network);
+        let link = self.create_link();
         let endpoints = (0..endpoint_count).map(|local_index| {
             let index = (host * endpoint_count + local_index) as u32;
             let mut setup = EndpointSetup::new(
@@ -220,7 +269,11 @@ impl Simulation {
                 host,
                 local_index,
                 index.to_string(),
-                link.clone(),
+                if self.options.separate_processes {
+                    self.create_link()
+                } else {
+                    link.clone()
+                },
             );
             setup.config.engine_count = self.get_engine_count();
             setup.config.limits = self.limits.clone();
@@ -254,8 +307,9 @@ impl Simulation {
             latest: end + 2 * self.timeout_ns + SECOND,
         };
         std::thread::scope(|scope| {
-            let floor =
-                scope.spawn(|| compute_floor_p99(&self.network, &self.workloads[0].1, self.window));
+            let (origin, workload) = &self.workloads[0];
+            let window = workload.get_window(Some(self.window.start_ns.saturating_sub(*origin)));
+            let floor = scope.spawn(move || compute_floor_p99(&self.network, workload, window));
             let (hosts, stats, _) = cluster.run(rule, self.get_thread_count(), &|time| {
                 report_progress(time.saturating_sub(START_NS));
             });
