@@ -62,9 +62,9 @@ impl StopFlag {
         Ok(flag)
     }
 
-    /// Sets the flag as a signal does.
-    pub fn set(&self) {
-        self.0.store(true, Ordering::Relaxed);
+    /// Returns the flag that the signal handlers set.
+    pub fn into_inner(self) -> Arc<AtomicBool> {
+        self.0
     }
 
     /// Returns whether a signal has arrived.

@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use etherparse::{IpNumber, Ipv4Header, TcpHeader};
-use tframe_io::lab::{self, Namespace};
 use tframe_io::ring::{RingLink, Side};
 use tframe_io::{Device, DeviceChoice, Ports, get_time, open_devices};
+use tframe_lab::namespace::{self, Namespace};
 use tframe_proto::{Packet, PacketPayload};
 
 const ADDRESSES: [Ipv4Addr; 2] = [Ipv4Addr::new(10, 0, 0, 1), Ipv4Addr::new(10, 0, 0, 2)];
@@ -37,8 +37,8 @@ impl Endpoint {
         payload_bytes: usize,
     ) -> Result<Self, Box<dyn Error>> {
         let (source, destination) = (ADDRESSES[index], ADDRESSES[1 - index]);
-        lab::set_link_up("eth0", 1500)?;
-        lab::add_address("eth0", source.into(), 24)?;
+        namespace::set_link_up("eth0", 1500)?;
+        namespace::add_address("eth0", source.into(), 24)?;
         let ports = Ports::reserve(SocketAddr::new(source.into(), PORT), 1)?;
         let (mut devices, info) = open_devices(&ports, choice, 1)?;
         eprintln!("{source}: {}", info.description);
@@ -118,7 +118,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let reply_bytes: usize = rest.first().unwrap_or(payload_bytes).parse()?;
     let (payload_bytes, window): (usize, usize) = (payload_bytes.parse()?, window.parse()?);
-    lab::acquire_privileges()?;
+    namespace::acquire_privileges()?;
     let link = RingLink::create(1, 1)?;
     let choices = match device.as_str() {
         "auto" => [DeviceChoice::Auto, DeviceChoice::Auto],
@@ -134,7 +134,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let peer = Namespace::create()?;
     Namespace::create()?.enter()?;
-    lab::create_veth("eth0", "eth0", &peer, 1)?;
+    namespace::create_veth("eth0", "eth0", &peer, 1)?;
     let mut server = peer.run(|| Endpoint::open(1, &choices[1], reply_bytes))??;
     let mut client = Endpoint::open(0, &choices[0], payload_bytes)?;
     let [client_cpu, server_cpu, ..] = tframe_io::list_allowed_cpus()?[..] else {

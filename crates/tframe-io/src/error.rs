@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-/// Why a socket, device or namespace could not be set up.
+/// Why a socket or device could not be set up.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -50,13 +50,6 @@ pub enum Error {
         /// The kernel's answer.
         cause: io::Error,
     },
-    /// The kernel refused to create a user or network namespace.
-    #[error(
-        "cannot create a network namespace ({0}); run as root, or allow user namespaces \
-         (sysctl user.max_user_namespaces, kernel.unprivileged_userns_clone or \
-         kernel.apparmor_restrict_unprivileged_userns)"
-    )]
-    NamespacesUnavailable(io::Error),
     /// A parameter is outside its range.
     #[error("{0}")]
     InvalidParameter(String),

@@ -69,7 +69,8 @@ pub(crate) fn get_offloads(interface: &str) -> io::Result<Offloads> {
     })
 }
 
-pub(crate) fn set_offloads(interface: &str, offloads: Offloads) -> io::Result<()> {
+/// Turns the offloads of `interface` on or off.
+pub fn set_offloads(interface: &str, offloads: Offloads) -> io::Result<()> {
     let other_flags = run_command(interface, GET_FLAGS, 0)?[1] & !FLAG_LRO;
     for (command, value) in [
         (GET_TRANSMIT_CHECKSUM, offloads.transmit_checksum.into()),

@@ -3,8 +3,6 @@
 //! An endpoint reserves its [`Ports`], calls [`open_devices`], and drives each engine with one
 //! [`Device`]. Everything that this crate creates in the kernel is owned by a descriptor, so
 //! nothing outlives the process. `docs/devices.md` describes the devices.
-//!
-//! This is the only crate of the workspace that contains `unsafe` code.
 #![allow(unsafe_code)]
 
 mod bpf;
@@ -14,25 +12,29 @@ mod ethtool;
 mod filter;
 mod headers;
 mod interface;
-pub mod lab;
-mod netlink;
+pub mod netlink;
 mod packet;
 mod ports;
 pub mod ring;
 mod route;
 mod sys;
+mod tcp;
 mod thread;
+mod tun;
 mod xdp;
 
 pub use device::{
     Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, PacketBatch, open_devices,
+    open_subnet_devices,
 };
 pub use error::Error;
-pub use ethtool::Offloads;
+pub use ethtool::{Offloads, set_offloads};
 pub use interface::Interface;
 pub use ports::{Ports, limit_stream_window, reset_stream};
 pub use sys::{prefetch, prefetch_for_write};
+pub use tcp::{defer_port_selection, get_tcp_byte_counts};
 pub use thread::{drop_capabilities, list_allowed_cpus, pin_thread};
+pub use tun::{TunLayer, TunPacket, TunQueue};
 
 /// Returns the time on `CLOCK_BOOTTIME`, which is monotonic, counts suspend, and is the same in
 /// all processes of a machine. It makes no system call.

@@ -12,10 +12,11 @@ use netlink_sys::Socket;
 const HEADER_BYTES: usize = 16;
 
 /// A request socket in the network namespace of the thread that opened it.
-pub(crate) struct Netlink(Socket);
+pub struct Netlink(Socket);
 
 impl Netlink {
-    pub(crate) fn open() -> io::Result<Self> {
+    /// Opens an rtnetlink socket.
+    pub fn open() -> io::Result<Self> {
         Ok(Self(Socket::new(libc::NETLINK_ROUTE)?))
     }
 
@@ -28,7 +29,7 @@ impl Netlink {
     }
 
     /// Sends `message` and returns the replies that precede its acknowledgement.
-    pub(crate) fn request(
+    pub fn request(
         &self,
         message: RouteNetlinkMessage,
         flags: u16,
@@ -78,7 +79,8 @@ pub(crate) fn parse_messages(
     })
 }
 
-pub(crate) fn get_family(address: IpAddr) -> AddressFamily {
+/// Returns the address family of `address`.
+pub fn get_family(address: IpAddr) -> AddressFamily {
     if address.is_ipv4() {
         AddressFamily::Inet
     } else {

@@ -134,7 +134,7 @@ fn main() -> Result<()> {
         queues: 1,
         endpoints: 1,
     };
-    tframe_io::lab::acquire_privileges()?;
+    tframe_lab::namespace::acquire_privileges()?;
     let emulator = Emulator::start(EmulatorConfig {
         layout: ThreadLayout::new(&network, Attachment::Ring, counts, true),
         network: network.clone(),

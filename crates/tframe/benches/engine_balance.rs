@@ -9,8 +9,8 @@ use anyhow::{Result, bail, ensure};
 use tframe::{
     Config, EndpointStatus, EngineStatus, Event, LEASE_NS, Monitor, Poller, SendOptions, read_clock,
 };
-use tframe_io::lab::{self, Namespace};
 use tframe_io::{Device, DeviceChoice};
+use tframe_lab::namespace::{self, Namespace};
 use tframe_proto::{Engine, Output, Packet, StreamId};
 
 const ENGINE_COUNT: usize = 4;
@@ -175,13 +175,13 @@ fn serve_echoes(mut poller: Poller, is_stopped: &AtomicBool) {
 fn run_scenario(name: &str, address_count: usize) -> Result<()> {
     let (server_host, peer_host) = (Namespace::create()?, Namespace::create()?);
     server_host.enter()?;
-    lab::create_veth("eth0", "eth0", &peer_host, 1)?;
+    namespace::create_veth("eth0", "eth0", &peer_host, 1)?;
     for (host, address) in [(&peer_host, GATEWAY), (&server_host, SERVER.ip())] {
         host.enter()?;
-        lab::set_link_up("eth0", 1500)?;
-        lab::add_address("eth0", address, 24)?;
+        namespace::set_link_up("eth0", 1500)?;
+        namespace::add_address("eth0", address, 24)?;
     }
-    lab::add_route("eth0", PEER_SUBNET.into(), 16, Some(GATEWAY))?;
+    namespace::add_route("eth0", PEER_SUBNET.into(), 16, Some(GATEWAY))?;
     let pollers = Poller::bind(
         SERVER,
         &Config {
@@ -192,7 +192,8 @@ fn run_scenario(name: &str, address_count: usize) -> Result<()> {
     let monitor = pollers[0].get_monitor();
     peer_host.enter()?;
     let subnet = tframe::IpNet::new(PEER_SUBNET.into(), 16)?;
-    let (mut devices, _) = lab::open_subnet_devices(GATEWAY, subnet, &DeviceChoice::Packet, 1)?;
+    let (mut devices, _) =
+        tframe_io::open_subnet_devices(GATEWAY, subnet, &DeviceChoice::Packet, 1)?;
     let mut peers = Peers::new(devices.remove(0), address_count);
 
     let is_stopped = AtomicBool::new(false);
@@ -217,7 +218,7 @@ fn run_scenario(name: &str, address_count: usize) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    lab::acquire_privileges()?;
+    namespace::acquire_privileges()?;
     run_scenario("one address per peer", PEER_COUNT)?;
     run_scenario("all peers on one address", 1)
 }

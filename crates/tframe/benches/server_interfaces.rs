@@ -8,8 +8,8 @@ use anyhow::{Result, bail, ensure};
 use tframe::{
     Config, Endpoint, Event, MessageKind, Poller, Received, SendOptions, block_on, read_clock,
 };
-use tframe_io::lab::{self, Namespace};
 use tframe_io::ring::{RingLink, Side};
+use tframe_lab::namespace::{self, Namespace};
 
 const DURATION_NS: u64 = 300_000_000;
 const EVENT_BATCH_LENGTH: usize = 128;
@@ -101,7 +101,7 @@ fn measure_calls(client: &mut Poller, depth: usize, length: usize) -> Result<(u6
 }
 
 fn main() -> Result<()> {
-    lab::acquire_privileges()?;
+    namespace::acquire_privileges()?;
     Namespace::create()?.enter()?;
     let servers: [(&str, Server); 3] = [
         ("poll", serve_polling),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tframe::{Config, Event, MessageKind, Poller, SendOptions};
-use tframe_io::lab;
+use tframe_lab::namespace;
 
 const DEPTH: u64 = 16;
 
@@ -44,7 +44,7 @@ fn exchange_messages(client: &mut Poller, server: &mut Poller, round_count: u64)
 
 #[test]
 fn short_messages_cause_no_allocation() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     for tcp_only in [false, true] {

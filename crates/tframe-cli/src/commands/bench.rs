@@ -17,7 +17,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_json = args.options.run.json;
     let bench = Bench::new(args.options)?;
     crate::privileges::drop_file_capabilities()?;
-    tframe_io::lab::acquire_privileges()
+    tframe_lab::namespace::acquire_privileges()
         .context("bench needs network namespaces; `tframe sim` runs without them")?;
     let report = bench.run()?;
     let mut output = std::io::stdout().lock();

@@ -1,7 +1,7 @@
 //! `tframe ping`, `tframe doctor` and `tframe stat`.
 
 use serde_json::Value;
-use tframe_io::lab::isolate_test;
+use tframe_lab::namespace::isolate_test;
 
 use crate::process::{Pipe, assert_contains, run_command};
 
@@ -45,7 +45,7 @@ fn doctor_prints_fixes() {
     if !isolate_test() {
         return;
     }
-    tframe_io::lab::set_link_up("lo", 1000).unwrap();
+    tframe_lab::namespace::set_link_up("lo", 1000).unwrap();
     let (output, _) = run_command("doctor 127.0.0.1:7000", 1);
     assert_contains(
         &output,

@@ -1,6 +1,6 @@
 //! Each error names its cause and the fix.
 
-use tframe_io::lab::isolate_test;
+use tframe_lab::namespace::isolate_test;
 
 use crate::process::{Pipe, assert_contains, run_command};
 

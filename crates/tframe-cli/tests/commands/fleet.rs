@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tframe_io::lab::isolate_test;
+use tframe_lab::namespace::isolate_test;
 
 use crate::process::{assert_contains, create_command, run_command, send_signal};
 

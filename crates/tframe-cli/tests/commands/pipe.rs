@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tframe_io::lab::isolate_test;
+use tframe_lab::namespace::isolate_test;
 
 use crate::process::{Pipe, create_command, encode_data, send_signal};
 

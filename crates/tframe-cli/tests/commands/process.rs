@@ -19,7 +19,7 @@ pub fn create_command(arguments: &str) -> Command {
     command
         .args(arguments.split_whitespace())
         .stdin(Stdio::null());
-    tframe_io::lab::kill_with_parent(&mut command);
+    tframe_lab::namespace::kill_with_parent(&mut command);
     command
 }
 

@@ -6,7 +6,8 @@ use std::net::Ipv4Addr;
 use fastrand::Rng;
 use tframe_fabric::flags::{ACK, FIN, PSH, RST, SYN};
 use tframe_fabric::{DropReason, Firewall, FirewallConfig, Header, Packet, Stats, TcpOptions};
-use tframe_io::lab::{self, TunQueue};
+use tframe_io::TunQueue;
+use tframe_lab::namespace;
 
 use crate::common::{
     ENCODINGS, SYN_OPTIONS, build_packet, build_sack_option, count_passed_segments, get_endpoints,
@@ -28,7 +29,7 @@ struct Router {
 impl Router {
     fn create() -> Self {
         create_link(false);
-        lab::add_route(FAR_END, Ipv4Addr::new(10, 0, 0, 0).into(), 8, None).unwrap();
+        namespace::add_route(FAR_END, Ipv4Addr::new(10, 0, 0, 0).into(), 8, None).unwrap();
         run_program("nft", &[RULES]);
         for (key, value) in [
             ("ipv4/ip_forward", "1"),
@@ -213,7 +214,7 @@ impl Conversation {
 
 #[test]
 fn seeded_conversations_get_the_kernels_verdicts() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let mut router = Router::create();
@@ -275,7 +276,7 @@ fn seeded_conversations_get_the_kernels_verdicts() {
 
 #[test]
 fn kernel_passes_as_much_of_each_encoding_as_the_model() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let mut router = Router::create();

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use tframe_fabric::{Checksum, Packet};
 use tframe_io::Offloads;
-use tframe_io::lab::{self, Namespace, TunPacket, TunQueue};
+use tframe_io::{TunPacket, TunQueue};
+use tframe_lab::namespace::{self, Namespace};
 
 const NEAR_END: &str = "near";
 const FAR_END: &str = "far";
@@ -29,8 +30,8 @@ fn run_program(program: &str, arguments: &[&str]) {
 
 /// Creates a veth pair that segments and checksums in software.
 fn create_link(far_end_gro: bool) {
-    lab::create_veth(NEAR_END, FAR_END, &Namespace::get_current().unwrap(), 1).unwrap();
-    lab::set_hardware_address(FAR_END, ETHERNET_HEADER[..6].try_into().unwrap()).unwrap();
+    namespace::create_veth(NEAR_END, FAR_END, &Namespace::get_current().unwrap(), 1).unwrap();
+    namespace::set_hardware_address(FAR_END, ETHERNET_HEADER[..6].try_into().unwrap()).unwrap();
     for (name, gro) in [(NEAR_END, false), (FAR_END, far_end_gro)] {
         let offloads = Offloads {
             transmit_checksum: false,
@@ -38,9 +39,9 @@ fn create_link(far_end_gro: bool) {
             gro,
             lro: false,
         };
-        lab::set_offloads(name, offloads).unwrap();
-        lab::disable_arp(name).unwrap();
-        lab::set_link_up(name, 1500).unwrap();
+        namespace::set_offloads(name, offloads).unwrap();
+        namespace::disable_arp(name).unwrap();
+        namespace::set_link_up(name, 1500).unwrap();
     }
     wait_for_carrier();
 }

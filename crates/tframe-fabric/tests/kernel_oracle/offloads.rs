@@ -8,7 +8,8 @@ use tframe_fabric::flags::{ACK, CWR, ECE, FIN, PSH, RST, SYN, URG};
 use tframe_fabric::{
     Burst, Checksum, Coalescer, Header, Packet, ReceiveOffload, TcpOptions, segment_packet,
 };
-use tframe_io::lab::{self, TunQueue};
+use tframe_io::TunQueue;
+use tframe_lab::namespace;
 
 use crate::common::{build_packet, get_endpoints};
 use crate::{FAR_END, build_frame, create_link, open_sockets, receive_packet, run_program};
@@ -37,7 +38,7 @@ fn create_random_header(rng: &mut Rng, flow_index: u32) -> Header {
 
 #[test]
 fn segments_equal_the_kernels() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     create_link(false);
@@ -154,7 +155,7 @@ fn merge_in_kernel(
 
 #[test]
 fn merged_packets_equal_the_kernels() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     create_link(true);

@@ -3,13 +3,14 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use tframe_io::{DeviceChoice, Ports, lab, open_devices};
+use tframe_io::{DeviceChoice, Ports, open_devices};
+use tframe_lab::namespace;
 
 use crate::support::*;
 
 #[test]
 fn framed_packets_skip_the_ip_layer() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
@@ -52,21 +53,21 @@ pub fn check_plain_client(addresses: [&str; 2], choice: &DeviceChoice) {
 
 #[test]
 fn kernel_connections_pass_over_ipv4() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_plain_client(IPV4, &DeviceChoice::Auto);
     }
 }
 
 #[test]
 fn kernel_connections_pass_over_ipv6() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_plain_client(IPV6, &DeviceChoice::Auto);
     }
 }
 
 #[test]
 fn steered_flows_reach_their_engine() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     for address in ["127.0.0.1", "::1"] {

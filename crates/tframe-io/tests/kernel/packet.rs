@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 
 use etherparse::TcpOptionElement;
-use tframe_io::lab::{self, TunLayer, TunQueue};
 use tframe_io::{DeviceChoice, DeviceKind, Error, Interface, Offloads, Ports, open_devices, ring};
+use tframe_io::{TunLayer, TunQueue};
+use tframe_lab::namespace;
 
 use crate::support::*;
 
@@ -58,7 +59,7 @@ fn check_veth(addresses: [&str; 2], mtu: u32) {
         tso: false,
         ..ALL_OFFLOADS
     };
-    lab::set_offloads("eth0", no_offloads).unwrap();
+    namespace::set_offloads("eth0", no_offloads).unwrap();
     assert_eq!(
         Interface::find_by_name("eth0")
             .unwrap()
@@ -70,7 +71,7 @@ fn check_veth(addresses: [&str; 2], mtu: u32) {
     assert_eq!(receive_burst(&mut receiver.device, &burst), segment_count);
 
     peer.run(|| {
-        lab::set_offloads(
+        namespace::set_offloads(
             "eth0",
             Offloads {
                 gro: true,
@@ -87,32 +88,32 @@ fn check_veth(addresses: [&str; 2], mtu: u32) {
 
 #[test]
 fn carries_ipv4_over_veth() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_veth(IPV4, 1500);
     }
 }
 
 #[test]
 fn carries_ipv6_over_veth() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_veth(IPV6, 1500);
     }
 }
 
 #[test]
 fn carries_jumbo_frames() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_veth(IPV4, 9000);
     }
 }
 
 #[test]
 fn connects_endpoints_on_one_machine() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let _peer = create_link(IPV4, 1500);
-    lab::add_address("eth0", parse_address(IPV6[0]), 64).unwrap();
+    namespace::add_address("eth0", parse_address(IPV6[0]), 64).unwrap();
     for addresses in [
         &["127.0.0.1", "127.0.0.1", "127.0.0.9"][..],
         &[IPV4[0], IPV4[0], "127.0.0.1"],
@@ -143,7 +144,7 @@ fn connects_endpoints_on_one_machine() {
 
 #[test]
 fn carries_packets_over_a_layer_3_interface() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let queue = match TunQueue::create_all("tun0", TunLayer::Ip, 1) {
@@ -189,7 +190,7 @@ fn carries_packets_over_a_layer_3_interface() {
 
 #[test]
 fn receives_only_its_own_packets() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
@@ -199,7 +200,7 @@ fn receives_only_its_own_packets() {
         .unwrap()
         .unwrap();
     let own_address = [2, 0, 0, 0, 0, 1];
-    lab::set_hardware_address("eth0", own_address).unwrap();
+    namespace::set_hardware_address("eth0", own_address).unwrap();
     let send_frame = |destination: [u8; 6], tag: &[u8], packet: &[u8]| {
         let frame = [
             &destination[..],
@@ -262,7 +263,7 @@ fn receives_only_its_own_packets() {
 
 #[test]
 fn counts_drops_when_the_ring_is_full_and_recovers() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let (mut sender, mut receiver) = (Host::open("127.0.0.1"), Host::open("127.0.0.1"));
@@ -285,7 +286,7 @@ fn counts_drops_when_the_ring_is_full_and_recovers() {
 
 #[test]
 fn holds_more_than_the_ring_while_the_engine_is_behind() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let (mut sender, mut receiver) = (Host::open("127.0.0.1"), Host::open("127.0.0.1"));
@@ -316,7 +317,7 @@ fn holds_more_than_the_ring_while_the_engine_is_behind() {
 
 #[test]
 fn holds_what_arrives_during_a_long_transmission() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let mut host = Host::open("127.0.0.1");
@@ -331,14 +332,14 @@ fn holds_what_arrives_during_a_long_transmission() {
 
 #[test]
 fn reports_no_capacity_while_the_interface_queue_is_full() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
     let mut sender = Host::open(IPV4[0]);
     let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
     sender.resolve_next_hop(&mut receiver);
-    lab::set_rate_limit("eth0", 8_000, 100_000, 24).unwrap();
+    namespace::set_rate_limit("eth0", 8_000, 100_000, 24).unwrap();
     let burst = create_burst(&sender, &receiver, 60_000);
     let mut sent_count = 0;
     while sender.device.has_capacity() {
@@ -347,7 +348,7 @@ fn reports_no_capacity_while_the_interface_queue_is_full() {
         assert!(sent_count < 100, "the device queues without limit");
     }
     assert!(!sender.device.prepare_sleep());
-    lab::set_rate_limit("eth0", 100_000_000, 100_000, 24).unwrap();
+    namespace::set_rate_limit("eth0", 100_000_000, 100_000, 24).unwrap();
     let mut received_count = 0;
     wait_until(|| {
         sender.device.flush();
@@ -359,11 +360,11 @@ fn reports_no_capacity_while_the_interface_queue_is_full() {
 
 #[test]
 fn packets_with_a_dscp_pass_the_interface_queue() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
-    lab::set_rate_limit("eth0", 80_000, 3000, 24).unwrap();
+    namespace::set_rate_limit("eth0", 80_000, 3000, 24).unwrap();
     let mut sender = Host::open(IPV4[0]);
     let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
     sender.resolve_next_hop(&mut receiver);
@@ -382,7 +383,7 @@ fn packets_with_a_dscp_pass_the_interface_queue() {
 
 #[test]
 fn spreads_flows_over_engines() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let ports = Ports::reserve("127.0.0.1:0".parse().unwrap(), 1).unwrap();
@@ -409,11 +410,11 @@ fn spreads_flows_over_engines() {
 
 #[test]
 fn divides_a_subnet_between_generator_devices() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
-    lab::add_route(
+    namespace::add_route(
         "eth0",
         parse_address("10.9.0.0"),
         16,
@@ -422,7 +423,7 @@ fn divides_a_subnet_between_generator_devices() {
     .unwrap();
     let mut host = Host::open(IPV4[0]);
     let open = || {
-        lab::open_subnet_devices(
+        tframe_io::open_subnet_devices(
             parse_address(IPV4[1]),
             "10.9.0.0/16".parse().unwrap(),
             &DeviceChoice::Auto,
@@ -446,7 +447,7 @@ fn divides_a_subnet_between_generator_devices() {
 
 #[test]
 fn needs_a_capability_only_to_open() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);

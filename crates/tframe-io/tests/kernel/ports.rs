@@ -3,8 +3,9 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use tframe_io::lab::{self, TunQueue};
+use tframe_io::TunQueue;
 use tframe_io::{Error, Ports, limit_stream_window, reset_stream};
+use tframe_lab::namespace;
 use tframe_proto::wire::SYN_WINDOW;
 
 use crate::support::*;
@@ -21,7 +22,7 @@ fn disable_kernel_option(name: &str) {
 
 #[test]
 fn kernel_does_not_answer_framed_packets() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
@@ -126,14 +127,14 @@ fn transfer_over_fallback(disabled_options: &[&str]) -> u16 {
 
 #[test]
 fn fallback_window_does_not_look_like_a_tag() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         assert!((1..32_768).contains(&transfer_over_fallback(&[])));
     }
 }
 
 #[test]
 fn fallback_works_without_tcp_options() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         assert!((1..32_768).contains(&transfer_over_fallback(&[
             "tcp_timestamps",
             "tcp_window_scaling"
@@ -143,7 +144,7 @@ fn fallback_works_without_tcp_options() {
 
 #[test]
 fn health_checks_succeed_and_restart_is_immediate() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     for address in ["127.0.0.1:7000", "[::1]:7000", "127.0.0.1:7000"] {
@@ -158,7 +159,7 @@ fn health_checks_succeed_and_restart_is_immediate() {
 
 #[test]
 fn waits_for_an_exiting_holder_of_the_port() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let address = "127.0.0.1:7000".parse().unwrap();
@@ -172,7 +173,7 @@ fn waits_for_an_exiting_holder_of_the_port() {
 
 #[test]
 fn errors_name_the_cause() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let reserve = |address: &str| Ports::reserve(address.parse().unwrap(), 1);
@@ -208,7 +209,7 @@ fn errors_name_the_cause() {
 
 #[test]
 fn baseline_counters_match_the_transfer() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let ports = Ports::reserve("127.0.0.1:0".parse().unwrap(), 0).unwrap();
@@ -216,6 +217,6 @@ fn baseline_counters_match_the_transfer() {
     let (mut server, _) = accept_blocking(&ports);
     client.write_all(&[0; 1234]).unwrap();
     server.read_exact(&mut [0; 1234]).unwrap();
-    let (sent_bytes, retransmitted_bytes) = lab::get_tcp_byte_counts(&client).unwrap();
+    let (sent_bytes, retransmitted_bytes) = tframe_io::get_tcp_byte_counts(&client).unwrap();
     assert_eq!(sent_bytes - retransmitted_bytes, 1234);
 }

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 
+use tframe_io::Device;
 use tframe_io::ring::{RingLink, RingQueue, Side, select_queue};
-use tframe_io::{Device, lab};
+use tframe_lab::namespace;
 
 use crate::support::*;
 
@@ -117,7 +118,7 @@ fn loses_nothing_when_full_and_resumes_after_reopening() {
 
 #[test]
 fn refuses_a_second_user_and_other_files() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let link = RingLink::create(2, 1).unwrap();

@@ -1,12 +1,12 @@
 //! Routes and neighbours that change while a device is open.
 
-use tframe_io::lab::{self, Namespace};
+use tframe_lab::namespace::{self, Namespace};
 
 use crate::support::*;
 
 #[test]
 fn follows_a_change_of_hardware_addresses() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
@@ -14,7 +14,7 @@ fn follows_a_change_of_hardware_addresses() {
     let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
     sender.resolve_next_hop(&mut receiver);
     // The change empties the peer's neighbour table, and its next ARP request tells the sender.
-    peer.run(|| lab::set_hardware_address("eth0", [2, 0, 0, 0, 0, 7]))
+    peer.run(|| namespace::set_hardware_address("eth0", [2, 0, 0, 0, 0, 7]))
         .unwrap()
         .unwrap();
     receiver.check_delivery(&mut sender, 10);
@@ -23,20 +23,20 @@ fn follows_a_change_of_hardware_addresses() {
 
 #[test]
 fn follows_a_change_of_route() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let service = "10.5.0.1";
     let first = create_link(IPV4, 1500);
     let second = Namespace::create().unwrap();
-    lab::create_veth("eth1", "eth0", &second, 1).unwrap();
+    namespace::create_veth("eth1", "eth0", &second, 1).unwrap();
     configure_interface("eth1", "10.0.1.1", 1500);
     second
         .run(|| configure_interface("eth0", "10.0.1.2", 1500))
         .unwrap();
     // The service address is on the loopback interface of both peers.
     let open_service = || {
-        lab::add_address("lo", parse_address(service), 32).unwrap();
+        namespace::add_address("lo", parse_address(service), 32).unwrap();
         Host::open_at((parse_address(service), 7000).into(), &Default::default())
     };
     let mut receivers = [&first, &second].map(|namespace| namespace.run(open_service).unwrap());
@@ -50,7 +50,7 @@ fn follows_a_change_of_route() {
         (1, "eth1", "10.0.1.2"),
         (0, "eth0", IPV4[1]),
     ] {
-        lab::add_route(
+        namespace::add_route(
             interface,
             parse_address(service),
             32,
@@ -63,7 +63,7 @@ fn follows_a_change_of_route() {
 
 #[test]
 fn serves_live_peers_beside_dead_ones() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let peer = create_link(IPV4, 1500);
@@ -76,7 +76,7 @@ fn serves_live_peers_beside_dead_ones() {
     }
     sender.check_delivery(&mut receiver, 10);
     // A new destination must get through although the unanswered packets are still queued.
-    peer.run(|| lab::add_address("eth0", parse_address("10.0.0.3"), 24))
+    peer.run(|| namespace::add_address("eth0", parse_address("10.0.0.3"), 24))
         .unwrap()
         .unwrap();
     let mut newcomer = peer.run(|| Host::open("10.0.0.3")).unwrap();

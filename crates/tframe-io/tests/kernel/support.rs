@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TcpHeader, TransportSlice};
 use rustix::event::{PollFd, PollFlags, poll};
-use tframe_io::lab::{self, Namespace};
 use tframe_io::{Device, DeviceChoice, DeviceInfo, Ports, open_devices};
+use tframe_lab::namespace::{self, Namespace};
 use tframe_proto::{Packet, PacketPayload};
 
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -34,15 +34,15 @@ pub fn wait_until<T>(mut condition: impl FnMut() -> Option<T>) -> T {
 }
 
 pub fn configure_interface(name: &str, address: &str, mtu: u32) {
-    lab::set_link_up(name, mtu).unwrap();
+    namespace::set_link_up(name, mtu).unwrap();
     let address = parse_address(address);
-    lab::add_address(name, address, if address.is_ipv4() { 24 } else { 64 }).unwrap();
+    namespace::add_address(name, address, if address.is_ipv4() { 24 } else { 64 }).unwrap();
 }
 
 /// Joins this namespace to a new one. The interface is `eth0` in both.
 pub fn create_link(addresses: [&str; 2], mtu: u32) -> Namespace {
     let peer = Namespace::create().unwrap();
-    lab::create_veth("eth0", "eth0", &peer, 1).unwrap();
+    namespace::create_veth("eth0", "eth0", &peer, 1).unwrap();
     configure_interface("eth0", addresses[0], mtu);
     peer.run(|| configure_interface("eth0", addresses[1], mtu))
         .unwrap();

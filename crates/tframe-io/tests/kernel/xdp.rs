@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 
-use tframe_io::lab::{self, Namespace, TunQueue};
+use tframe_io::TunQueue;
 use tframe_io::{DeviceChoice, DeviceKind, Error, Ports, open_devices};
+use tframe_lab::namespace::{self, Namespace};
 
 use crate::bypass::check_plain_client;
 use crate::support::*;
@@ -60,33 +61,33 @@ fn check_traffic(addresses: [&str; 2]) {
 
 #[test]
 fn carries_ipv4() {
-    if lab::isolate_test() && check_permission() {
+    if namespace::isolate_test() && check_permission() {
         check_traffic(IPV4);
     }
 }
 
 #[test]
 fn carries_ipv6() {
-    if lab::isolate_test() && check_permission() {
+    if namespace::isolate_test() && check_permission() {
         check_traffic(IPV6);
     }
 }
 
 #[test]
 fn passes_kernel_connections() {
-    if lab::isolate_test() && check_permission() {
+    if namespace::isolate_test() && check_permission() {
         check_plain_client(IPV4, &DeviceChoice::Xdp);
     }
 }
 
 #[test]
 fn takes_only_slot_0_and_checks_its_checksum() {
-    if !lab::isolate_test() || !check_permission() {
+    if !namespace::isolate_test() || !check_permission() {
         return;
     }
     let peer = create_link(IPV4, 1500);
     let own_address = [2, 0, 0, 0, 0, 1];
-    lab::set_hardware_address("eth0", own_address).unwrap();
+    namespace::set_hardware_address("eth0", own_address).unwrap();
     let mut host = open_xdp(IPV4[0]);
     let wire = peer
         .run(|| TunQueue::open_packet_socket("eth0"))
@@ -119,11 +120,11 @@ fn takes_only_slot_0_and_checks_its_checksum() {
 
 #[test]
 fn serves_every_queue_with_any_engine_count() {
-    if !lab::isolate_test() || !check_permission() {
+    if !namespace::isolate_test() || !check_permission() {
         return;
     }
     let peer = Namespace::create().unwrap();
-    lab::create_veth("eth0", "eth0", &peer, 3).unwrap();
+    namespace::create_veth("eth0", "eth0", &peer, 3).unwrap();
     configure_interface("eth0", IPV4[0], 1500);
     peer.run(|| configure_interface("eth0", IPV4[1], 1500))
         .unwrap();

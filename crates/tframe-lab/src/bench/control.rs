@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tframe_fabric::NetworkConfig;
-use tframe_io::lab::{self, Namespace};
 
 use super::traffic::Traffic;
+use crate::namespace::{self, Namespace};
 use crate::report::{Distribution, Recorder};
 use crate::transport::TransportStats;
 
@@ -121,7 +121,7 @@ impl HostProcesses {
         let mut command = ProcessCommand::new(std::env::current_exe()?);
         command.arg(HOST_SUBCOMMAND);
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
-        lab::kill_with_parent(&mut command);
+        namespace::kill_with_parent(&mut command);
         let mut child = (namespace.run(|| command.spawn())?)
             .with_context(|| format!("cannot start the process of host {}", config.host))?;
         let input = child.stdin.take().expect("standard input is a pipe");

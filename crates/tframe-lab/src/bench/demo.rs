@@ -3,9 +3,9 @@
 use std::io::Write;
 
 use anyhow::{Result, ensure};
-use tframe_io::lab::{Namespace, acquire_privileges};
 
 use super::{Bench, BenchOptions, count_cores};
+use crate::namespace::{Namespace, acquire_privileges};
 use crate::report::{Report, RunOptions};
 use crate::sim::{SimOptions, Simulation};
 use crate::transport::TransportKind;

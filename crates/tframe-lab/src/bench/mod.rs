@@ -19,11 +19,13 @@ use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tframe_fabric::Network;
 
+use control::{Command, HostConfig, HostProcesses, Progress};
+use cpus::{CpuAssignment, list_cpus_by_idle_time, run_on_cpus};
+
 use crate::emulator::{Attachment, Emulator, EmulatorConfig, ThreadLayout};
 use crate::report::RunOptions;
 use crate::transport::TransportKind;
-use control::{Command, HostConfig, HostProcesses, Progress};
-use cpus::{CpuAssignment, list_cpus_by_idle_time, run_on_cpus};
+
 pub use demo::{DemoOptions, run_demo};
 pub use host::run_host;
 pub use report::{BenchReport, BulkSummary, EmulatorSummary, Quantiles};
@@ -151,7 +153,7 @@ impl Bench {
     }
 
     /// Runs the traffic and shows its progress on a terminal. The process needs the capabilities
-    /// that [`tframe_io::lab::acquire_privileges`] provides, and its executable must pass the
+    /// that [`crate::namespace::acquire_privileges`] provides, and its executable must pass the
     /// subcommand `bench-host` to [`run_host`].
     pub fn run(&self) -> Result<BenchReport> {
         let main = &self.traffic[0];

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use rustix::io::Errno;
 use tframe_fabric::{Burst, Checksum, Coalescer, Delivery, Header, Network, ParseError, Protocol};
-use tframe_io::lab::{self, Namespace, TunLayer, TunQueue};
+use tframe_io::{TunLayer, TunQueue};
 
 use super::ingress::{PayloadArena, Transmission};
+use crate::namespace::{self, Namespace};
 
 const INTERFACE: &str = "eth0";
 /// The emulator's end, if the interface is a veth pair.
@@ -63,27 +64,27 @@ impl KernelPort {
             let queues = TunQueue::create_all(INTERFACE, TunLayer::Ethernet, queue_count)?;
             ("tap", queues)
         } else {
-            lab::create_veth(INTERFACE, VETH_PEER, &Namespace::get_current()?, 1)?;
-            lab::set_link_up(VETH_PEER, mtu)?;
+            namespace::create_veth(INTERFACE, VETH_PEER, &Namespace::get_current()?, 1)?;
+            namespace::set_link_up(VETH_PEER, mtu)?;
             ("veth", vec![TunQueue::open_packet_socket(VETH_PEER)?])
         };
-        lab::set_hardware_address(INTERFACE, HARDWARE_ADDRESS)?;
-        lab::disable_arp(INTERFACE)?;
-        lab::set_queue_length(INTERFACE, QUEUE_PACKETS)?;
+        namespace::set_hardware_address(INTERFACE, HARDWARE_ADDRESS)?;
+        namespace::disable_arp(INTERFACE)?;
+        namespace::set_queue_length(INTERFACE, QUEUE_PACKETS)?;
         // The kernel adds the overhead once per burst, not per segment. Scaling the rate makes
         // bursts exact, and half the overhead then brings single packets within 1%.
         let frame_bytes = (config.mtu + ETHERNET_HEADER.len()) as f64;
         let gbps = config.link_gbps * frame_bytes / (frame_bytes + f64::from(FRAMING_BYTES));
         let bucket_bytes = (gbps / 8.0 * BUCKET_NS).max(MIN_BUCKET_BYTES) as u32;
-        lab::set_rate_limit(
+        namespace::set_rate_limit(
             INTERFACE,
             (gbps * 1e9) as u64,
             bucket_bytes,
             FRAMING_BYTES / 2,
         )?;
-        lab::set_link_up(INTERFACE, mtu)?;
-        lab::add_address(INTERFACE, network.get_host_address(host).into(), 32)?;
-        lab::add_route(INTERFACE, Ipv4Addr::UNSPECIFIED.into(), 0, None)?;
+        namespace::set_link_up(INTERFACE, mtu)?;
+        namespace::add_address(INTERFACE, network.get_host_address(host).into(), 32)?;
+        namespace::add_route(INTERFACE, Ipv4Addr::UNSPECIFIED.into(), 0, None)?;
         let queues: Vec<_> = queues.into_iter().map(Arc::new).collect();
         let add_coalescer = |queue| (queue, Coalescer::new(config.nic.receive_offload));
         Ok(Self {

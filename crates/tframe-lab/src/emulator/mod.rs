@@ -25,11 +25,13 @@ use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tframe_fabric::{Network, Stats};
-use tframe_io::lab::Namespace;
 use tframe_io::ring::RingLink;
 
-use crate::report::Distribution;
 use capture::Capture;
+
+use crate::namespace::Namespace;
+use crate::report::Distribution;
+
 pub use ingress::Transmission;
 pub use kernel::{KernelPort, KernelReader, KernelWriter};
 pub use layout::{ThreadCounts, ThreadLayout};
@@ -130,7 +132,7 @@ pub struct Emulator {
 
 impl Emulator {
     /// Creates the hosts' namespaces and starts to forward packets. The process needs the
-    /// capabilities that [`tframe_io::lab::acquire_privileges`] provides.
+    /// capabilities that [`crate::namespace::acquire_privileges`] provides.
     pub fn start(config: EmulatorConfig) -> Result<Self> {
         let EmulatorConfig {
             network, layout, ..

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tframe::{Endpoint, Monitor, Nanos, read_clock};
-use tframe_io::lab::{self, Namespace};
 use tframe_io::ring::RingLink;
 
 use super::call_loop::{CallLoop, Plan, SlotExchange, Totals};
@@ -19,6 +18,7 @@ use super::trial::{
     GATEWAY, HOST_ADDRESS, PEER_PREFIX_LENGTH, PEER_SUBNET, Role, Trial, run_pinned,
 };
 use super::{Device, Interface, Measurement, SizeRange, raw};
+use crate::namespace::{self, Namespace};
 use crate::transport::framed::{FramedTransport, bind_pollers};
 use crate::transport::{TransportConfig, TransportKind, open_transports};
 use crate::workload::get_expected_content;
@@ -43,15 +43,15 @@ impl Peers {
     fn start(trial: &Trial) -> Result<Self> {
         let namespace = Namespace::create()?;
         let queue_count = trial.options.cores.max(trial.peer_cpus.len() as u32);
-        lab::create_veth(HOST_INTERFACE, PEER_INTERFACE, &namespace, queue_count)?;
-        lab::set_link_up(HOST_INTERFACE, 1500)?;
-        lab::add_address(HOST_INTERFACE, HOST_ADDRESS.ip(), 24)?;
+        namespace::create_veth(HOST_INTERFACE, PEER_INTERFACE, &namespace, queue_count)?;
+        namespace::set_link_up(HOST_INTERFACE, 1500)?;
+        namespace::add_address(HOST_INTERFACE, HOST_ADDRESS.ip(), 24)?;
         let mut child = namespace.run(|| -> Result<Child> {
-            lab::set_link_up(PEER_INTERFACE, 1500)?;
-            lab::add_address(PEER_INTERFACE, GATEWAY, 24)?;
+            namespace::set_link_up(PEER_INTERFACE, 1500)?;
+            namespace::add_address(PEER_INTERFACE, GATEWAY, 24)?;
             Ok(trial.build_command(Role::Peers)?.spawn()?)
         })??;
-        lab::add_route(
+        namespace::add_route(
             HOST_INTERFACE,
             PEER_SUBNET.into(),
             PEER_PREFIX_LENGTH,

@@ -48,7 +48,7 @@ pub fn measure_rate(
 
 fn run_trial(trial: &Trial) -> Result<Measurement> {
     let mut command = trial.build_command(Role::Host)?;
-    tframe_io::lab::isolate_command(&mut command);
+    crate::namespace::isolate_command(&mut command);
     let output = command.stderr(Stdio::inherit()).output().context(
         "cannot start a process in a new network namespace; run as root, or allow unprivileged user namespaces",
     )?;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, bail};
 use tframe::IpNet;
 use tframe_io::ring::{RingQueue, Side};
-use tframe_io::{Device, DeviceChoice, lab};
+use tframe_io::{Device, DeviceChoice};
 
 use super::engine_peers::EnginePeers;
 use super::raw;
@@ -60,7 +60,7 @@ fn open_groups(trial: &Trial) -> Result<Vec<Box<dyn PeerGroup>>> {
                     DeviceChoice::Xdp => DeviceChoice::Auto,
                     choice => choice,
                 };
-                lab::open_subnet_devices(GATEWAY, subnet, &choice, thread_count)?.0
+                tframe_io::open_subnet_devices(GATEWAY, subnet, &choice, thread_count)?.0
             }
         })
     };

@@ -76,7 +76,7 @@ impl Trial {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["rate", "--trial", &serde_json::to_string(&(role, self))?]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
-        tframe_io::lab::kill_with_parent(&mut command);
+        crate::namespace::kill_with_parent(&mut command);
         Ok(command)
     }
 

@@ -1,7 +1,7 @@
 //! The configuration file and the errors of a bind.
 
 use tframe::{BindError, Config, DeviceChoice, Endpoint, MemoryNetwork, Poller};
-use tframe_io::lab;
+use tframe_lab::namespace;
 
 use crate::support::*;
 
@@ -170,7 +170,7 @@ fn host_names_resolve_to_the_endpoints_ip_version() {
 
 #[test]
 fn framing_survives_dropped_capabilities_and_a_later_bind_names_the_fix() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let client = Endpoint::bind("127.0.0.1:0", &Config::default()).unwrap();

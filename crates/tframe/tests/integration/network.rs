@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use tframe::{Config, Delivery, Destination, DeviceChoice, Endpoint, PathKind, PeerEvent, Poller};
-use tframe_io::lab;
 use tframe_io::ring::{RingLink, Side};
+use tframe_lab::namespace;
 
 use crate::support::*;
 
@@ -40,7 +40,7 @@ fn check_traffic(pair: Pair, path: PathKind) -> Pair {
 
 #[test]
 fn ipv4_is_framed_on_each_device() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     for device in [DeviceChoice::Auto, DeviceChoice::Packet] {
@@ -57,7 +57,7 @@ fn ipv4_is_framed_on_each_device() {
 
 #[test]
 fn ipv6_is_framed_and_has_fallback() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(["2001:db8::1", "2001:db8::2"], 1500, 1);
@@ -71,7 +71,7 @@ fn ipv6_is_framed_and_has_fallback() {
 
 #[test]
 fn jumbo_frames_carry_larger_segments() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 9000, 1);
@@ -81,7 +81,7 @@ fn jumbo_frames_carry_larger_segments() {
 
 #[test]
 fn endpoints_on_one_host_are_framed() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
@@ -96,7 +96,7 @@ fn endpoints_on_one_host_are_framed() {
 
 #[test]
 fn ring_carries_framed_traffic() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
@@ -132,7 +132,7 @@ fn tcp_only_endpoints_need_no_privileges() {
 
 #[test]
 fn framed_endpoint_reaches_a_tcp_only_one() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
@@ -145,7 +145,7 @@ fn framed_endpoint_reaches_a_tcp_only_one() {
 
 #[test]
 fn endpoint_listens_only_on_its_address_and_answers_health_checks() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let endpoint = Endpoint::bind("127.0.0.1:7000", &Config::default()).unwrap();
@@ -155,7 +155,7 @@ fn endpoint_listens_only_on_its_address_and_answers_health_checks() {
 
 #[test]
 fn peers_outside_the_allowed_subnets_are_refused() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let config = Config {
@@ -184,7 +184,7 @@ fn peers_outside_the_allowed_subnets_are_refused() {
 
 #[test]
 fn forced_tcp_moves_a_loaded_session_and_reports_it() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 2);
@@ -226,7 +226,7 @@ fn forced_tcp_moves_a_loaded_session_and_reports_it() {
 
 #[test]
 fn several_engines_share_the_peers() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     for (port, config) in [(7000, Config::default()), (7001, create_tcp_config())] {
@@ -264,19 +264,20 @@ fn several_engines_share_the_peers() {
 
 #[test]
 fn route_changes_are_followed() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
     let routed_address = "198.51.100.2".parse().unwrap();
     let set_gateway = |gateway: &str| {
         hosts.run(0, || {
-            lab::add_route("eth0", routed_address, 32, Some(gateway.parse().unwrap())).unwrap()
+            namespace::add_route("eth0", routed_address, 32, Some(gateway.parse().unwrap()))
+                .unwrap()
         });
     };
     set_gateway("192.0.2.2");
     let server = hosts.run(1, || {
-        lab::add_address("eth0", routed_address, 32).unwrap();
+        namespace::add_address("eth0", routed_address, 32).unwrap();
         Endpoint::bind((routed_address, 7000), &Config::default()).unwrap()
     });
     let pair = check_traffic(
@@ -307,14 +308,14 @@ fn route_changes_are_followed() {
 
 #[test]
 fn neighbour_changes_are_followed() {
-    if !lab::isolate_test() {
+    if !namespace::isolate_test() {
         return;
     }
     let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
     let pair = check_traffic(hosts.bind_pair(&Config::default()), PathKind::Framed);
     hosts.run(1, || {
         std::fs::write("/proc/sys/net/ipv4/conf/eth0/arp_notify", "1").unwrap();
-        lab::set_hardware_address("eth0", [2, 0, 0, 0, 0, 7]).unwrap();
+        namespace::set_hardware_address("eth0", [2, 0, 0, 0, 0, 7]).unwrap();
     });
     check_echoes(&pair.client, pair.address, MIXED_LENGTHS);
     wait_for_path(&pair.client, PathKind::Framed);

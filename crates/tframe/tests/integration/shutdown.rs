@@ -9,7 +9,7 @@ use std::time::Duration;
 use tframe::{
     Config, Delivery, Endpoint, Failure, FailureReason, MemoryNetwork, SendError, block_on,
 };
-use tframe_io::lab;
+use tframe_lab::namespace;
 
 use crate::support::*;
 
@@ -176,14 +176,14 @@ impl Drop for StopGuard<'_> {
 
 #[test]
 fn rolling_restart_gives_no_unknown_outcome() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_rolling_restart(&Config::default());
     }
 }
 
 #[test]
 fn rolling_restart_of_several_engines_gives_no_unknown_outcome() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_rolling_restart(&Config {
             engines: 2,
             ..Config::default()
@@ -193,7 +193,7 @@ fn rolling_restart_of_several_engines_gives_no_unknown_outcome() {
 
 #[test]
 fn rolling_restart_on_tcp_gives_no_unknown_outcome() {
-    if lab::isolate_test() {
+    if namespace::isolate_test() {
         check_rolling_restart(&create_tcp_config());
     }
 }

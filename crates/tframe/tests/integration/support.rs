@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tframe::{Bytes, Config, Endpoint, LEASE_NS, MemoryNetwork, block_on};
-use tframe_io::lab::{self, Namespace};
+use tframe_lab::namespace::{self, Namespace};
 
 /// Long enough for a loaded machine. No passing test waits for it.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -132,12 +132,13 @@ impl Hosts {
             addresses: addresses.map(|address| address.parse().unwrap()),
         };
         hosts.run(0, || {
-            lab::create_veth("eth0", "eth0", &hosts.namespaces[1], queue_count).unwrap()
+            namespace::create_veth("eth0", "eth0", &hosts.namespaces[1], queue_count).unwrap()
         });
         for (index, address) in hosts.addresses.into_iter().enumerate() {
             hosts.run(index, || {
-                lab::set_link_up("eth0", mtu).unwrap();
-                lab::add_address("eth0", address, if address.is_ipv4() { 24 } else { 64 }).unwrap();
+                namespace::set_link_up("eth0", mtu).unwrap();
+                namespace::add_address("eth0", address, if address.is_ipv4() { 24 } else { 64 })
+                    .unwrap();
             });
         }
         hosts

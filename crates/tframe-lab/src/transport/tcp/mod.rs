@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use socket2::{Domain, Socket, Type};
-use tframe_io::lab::{defer_port_selection, get_tcp_byte_counts};
+use tframe_io::{defer_port_selection, get_tcp_byte_counts};
 
 use self::framing::{FrameKind, Header, Hello, Reader, Writer};
 use self::tuning::{SHORT_CHANNEL, Tuning};

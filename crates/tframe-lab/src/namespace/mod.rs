@@ -1,4 +1,9 @@
-//! User and network namespaces.
+//! Namespaces and virtual interfaces for tests and benchmarks, without external programs.
+//!
+//! Functions that take an interface name act on the calling thread's network namespace.
+#![allow(unsafe_code)]
+
+mod link;
 
 use std::fs::File;
 use std::io;
@@ -7,14 +12,25 @@ use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use anyhow::{Context, anyhow};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{self, Signal};
 use rustix::thread::{self, CapabilitySet, LinkNameSpaceType, UnshareFlags};
 
-use crate::error::{Context, Error};
-use crate::{ethtool, sys};
+pub use link::{
+    add_address, add_route, create_veth, disable_arp, set_hardware_address, set_link_up,
+    set_offloads, set_queue_length, set_rate_limit,
+};
 
 const ISOLATED_TEST_VARIABLE: &str = "TFRAME_ISOLATED_TEST";
+
+fn explain_refusal(cause: io::Error) -> anyhow::Error {
+    anyhow!(
+        "cannot create a network namespace ({cause}); run as root, or allow user namespaces \
+         (sysctl user.max_user_namespaces, kernel.unprivileged_userns_clone or \
+         kernel.apparmor_restrict_unprivileged_userns)"
+    )
+}
 
 fn has_privileges() -> bool {
     let required = CapabilitySet::SYS_ADMIN | CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW;
@@ -48,21 +64,28 @@ fn unshare_network(maps: Option<&IdentityMaps>) -> io::Result<()> {
             rustix::io::write(file, line.as_bytes())?;
         }
     }
-    let mut request = ethtool::build_interface_request("lo");
+    let mut request = libc::ifreq {
+        ifr_name: [0; libc::IFNAMSIZ],
+        // SAFETY: All zeros are valid for every field of the union.
+        ifr_ifru: unsafe { std::mem::zeroed() },
+    };
+    request.ifr_name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
     request.ifr_ifru.ifru_flags = libc::IFF_UP as _;
     let socket = UnixDatagram::unbound()?;
     // SAFETY: `SIOCSIFFLAGS` reads one `ifreq`.
-    sys::check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &request) })
-        .map(drop)
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &request) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Makes the process able to create network namespaces and interfaces.
 ///
 /// A process that lacks the capabilities becomes root of a new user namespace and enters a new
 /// network namespace. It must still have only one thread.
-pub fn acquire_privileges() -> Result<(), Error> {
+pub fn acquire_privileges() -> anyhow::Result<()> {
     match IdentityMaps::prepare() {
-        Some(maps) => unshare_network(Some(&maps)).map_err(Error::NamespacesUnavailable),
+        Some(maps) => unshare_network(Some(&maps)).map_err(explain_refusal),
         None => Ok(()),
     }
 }
@@ -114,7 +137,7 @@ pub fn isolate_test() -> bool {
     kill_with_parent(&mut command);
     let output = command
         .output()
-        .unwrap_or_else(|error| panic!("{}", Error::NamespacesUnavailable(error)));
+        .unwrap_or_else(|error| panic!("{}", explain_refusal(error)));
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     print!("{stdout}{stderr}");
@@ -143,9 +166,9 @@ impl Drop for ReturnGuard {
 
 impl Namespace {
     /// Creates a namespace with `lo` up. See [`acquire_privileges`].
-    pub fn create() -> Result<Self, Error> {
+    pub fn create() -> anyhow::Result<Self> {
         let create = || {
-            unshare_network(None).map_err(Error::NamespacesUnavailable)?;
+            unshare_network(None).map_err(explain_refusal)?;
             Self::get_current()
         };
         std::thread::spawn(create)
@@ -154,23 +177,23 @@ impl Namespace {
     }
 
     /// Returns the calling thread's namespace.
-    pub fn get_current() -> Result<Self, Error> {
+    pub fn get_current() -> anyhow::Result<Self> {
         Ok(Self(
             File::open("/proc/thread-self/ns/net")
-                .context("open the network namespace")?
+                .context("cannot open the network namespace")?
                 .into(),
         ))
     }
 
     /// Moves the calling thread to this namespace.
-    pub fn enter(&self) -> Result<(), Error> {
+    pub fn enter(&self) -> anyhow::Result<()> {
         thread::move_into_link_name_space(self.as_fd(), Some(LinkNameSpaceType::Network))
-            .context("enter a network namespace")
+            .context("cannot enter a network namespace")
     }
 
     /// Calls `function` with the thread in this namespace. The sockets, threads and processes that
     /// it creates stay there.
-    pub fn run<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+    pub fn run<T>(&self, function: impl FnOnce() -> T) -> anyhow::Result<T> {
         let previous = Self::get_current()?;
         self.enter()?;
         let _guard = ReturnGuard(previous);

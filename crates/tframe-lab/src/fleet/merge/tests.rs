@@ -1,8 +1,8 @@
 use tframe::FailureReason;
 
 use super::*;
-use crate::commands::fleet::record::{FORMAT, Writer};
-use crate::commands::fleet::workload::tests::parse_workload;
+use crate::fleet::record::{FORMAT, Writer};
+use crate::fleet::workload::tests::parse_workload;
 
 /// Endpoint, ready time and timed records of one file.
 type FileContent<'a> = (u32, i64, &'a [(u64, Record)]);
@@ -50,12 +50,10 @@ fn merge_files(files: &[FileContent<'_>], allow_missing: bool) -> Report {
             .for_each(|(time_ms, record)| writer.push_record(*time_ms, record));
         writer.flush().unwrap();
     }
-    merge_records(&MergeArgs {
+    merge_records(&MergeOptions {
         paths: vec![directory.path().into()],
-        json: false,
         clock_tolerance_ms: 100,
         allow_missing,
-        expect_no_faults: false,
     })
     .unwrap()
 }

@@ -7,12 +7,12 @@ use rustc_hash::FxHashMap;
 use tframe::{
     Delivery, Event, Message, MessageKind, Nanos, PathKind, PeerEvent, Poller, SendOptions,
 };
-use tframe_lab::transport::TransportKind;
 
 use super::{Phase, REPLY_TAG, Worker, format_name};
-use crate::commands::fleet::record::Record;
-use crate::commands::fleet::recorder::{MILLISECOND, Recorder};
-use crate::commands::fleet::workload::{Call, Label};
+use crate::fleet::record::Record;
+use crate::fleet::recorder::{MILLISECOND, Recorder};
+use crate::fleet::workload::{Call, Label};
+use crate::transport::TransportKind;
 
 /// The history of one session.
 #[derive(Default)]

@@ -22,11 +22,11 @@ use tframe_fabric::{
     NetworkConfig, Outbox, Packet, Partition, SERVICE_PORT, Stats,
 };
 use tframe_io::Interface;
-use tframe_io::lab::{self, Namespace};
-use tframe_lab::emulator::KernelPort;
 
 use super::phase::Binding;
 use super::recorder::MAX_SLEEP;
+use crate::emulator::KernelPort;
+use crate::namespace::{self, Namespace};
 
 /// An Ethernet MTU less the tunnel's IPv4 and UDP headers.
 const MTU: usize = 1500 - 28;
@@ -80,12 +80,12 @@ impl Gateway {
         };
         let network = Network::new(config, inside_count + machines.len())?;
 
-        lab::acquire_privileges()?;
+        namespace::acquire_privileges()?;
         Namespace::create()?.enter()?;
         let interface = KernelPort::create(&network, 0, 1)?;
         let name = Interface::find_by_address(network.get_host_address(0).into())?.name;
         for host in 1..inside_count {
-            lab::add_address(&name, network.get_host_address(host).into(), 32)?;
+            namespace::add_address(&name, network.get_host_address(host).into(), 32)?;
         }
         Ok(Self {
             partition: network

@@ -1,4 +1,4 @@
-//! Counters of the kernel TCP baselines.
+//! Counters and options of kernel TCP sockets.
 
 use std::io;
 use std::os::fd::AsFd;

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use tframe::Nanos;
-use tframe_lab::transport::{
-    Event, MessageKind, Transport, TransportConfig, TransportKind, open_transports,
-};
 
 use super::{Phase, Plan, REPLY_TAG, Worker};
-use crate::commands::fleet::record::Record;
-use crate::commands::fleet::recorder::{MILLISECOND, Recorder};
-use crate::commands::fleet::report::create_histogram;
-use crate::commands::fleet::workload::Call;
+use crate::fleet::record::Record;
+use crate::fleet::recorder::{MILLISECOND, Recorder};
+use crate::fleet::report::create_histogram;
+use crate::fleet::workload::Call;
+use crate::transport::{
+    Event, MessageKind, Transport, TransportConfig, TransportKind, open_transports,
+};
 
 const RECORD_INTERVAL_NS: Nanos = 2000 * MILLISECOND;
 

@@ -3,20 +3,22 @@
 mod baseline;
 mod framed;
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tframe::{Config, Nanos};
-use tframe_lab::transport::TransportKind;
+use tframe::{Config, Nanos, Poller};
 
 use self::baseline::BaselinePhase;
 use self::framed::FramedPhase;
 use super::record::{FORMAT, Header, Record};
 use super::recorder::{MAX_SLEEP, MILLISECOND, Recorder, RunClock};
 use super::workload::{Call, Label, Schedule, Workload};
-use crate::endpoint::{StopFlag, bind_poller, wait_until_ready};
+use crate::transport::TransportKind;
 
 /// Tag of replies, whose outcomes are not recorded: the caller records whether one arrived.
 const REPLY_TAG: u64 = u64::MAX;
@@ -58,7 +60,9 @@ pub struct Plan {
     /// Identifies the run.
     pub run_id: String,
     /// Ends the run early.
-    pub stop: StopFlag,
+    pub stop: Arc<AtomicBool>,
+    /// Receives each line of progress.
+    pub report_progress: fn(fmt::Arguments<'_>),
 }
 
 /// Returns the time from the start of a phase to its end.
@@ -103,8 +107,10 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
         advertised_address,
         ..plan.config.clone()
     };
-    let mut poller = bind_poller(binding.local, &config)?;
-    wait_until_ready(&mut poller);
+    let mut poller = Poller::bind(binding.local, &config)?.remove(0);
+    while !poller.is_ready() {
+        poller.wait(Some(Duration::from_millis(2)));
+    }
 
     let ready_ms = plan.clock.read_time().div_euclid(MILLISECOND as i64);
     let header = Header {
@@ -132,8 +138,11 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
     };
     let mut framed = FramedPhase::new(poller);
     worker.run_phase(&mut framed)?;
-    eprintln!("endpoint {endpoint}: {}", framed.format_counters()?);
-    if plan.workload.no_baseline || plan.stop.is_set() {
+    (plan.report_progress)(format_args!(
+        "endpoint {endpoint}: {}",
+        framed.format_counters()?
+    ));
+    if plan.workload.no_baseline || plan.stop.load(Ordering::Relaxed) {
         return Ok(());
     }
     worker.phase_start = get_phase_length(&plan.workload) + MARGIN_NS;
@@ -181,7 +190,7 @@ impl Worker<'_> {
         let mut calls = Vec::new();
         loop {
             let now = self.recorder.update_time();
-            if plan.stop.is_set() || now >= end {
+            if plan.stop.load(Ordering::Relaxed) || now >= end {
                 break;
             }
             // Calls that were due while the process was dead or paused are not made.

@@ -7,12 +7,22 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tframe::Delivery;
 
+use super::MAX_ENDPOINTS;
 use super::record::{EXTENSION, Header, Reader, Record};
 use super::report::{Report, RoundTrips};
-use super::{MAX_ENDPOINTS, MergeArgs};
 
 /// Time past its timeout, not counting pauses, by which a call must have its outcome.
 const OUTCOME_SLACK_MS: u64 = 1000;
+
+/// Which records to merge, and how strictly to check them.
+pub struct MergeOptions {
+    /// Record files, or directories that are searched recursively.
+    pub paths: Vec<PathBuf>,
+    /// Largest difference between two machines' clocks.
+    pub clock_tolerance_ms: u32,
+    /// Whether to skip the checks that need the records of lost machines.
+    pub allow_missing: bool,
+}
 
 /// The history of one call.
 struct Call {
@@ -51,7 +61,7 @@ struct Incarnation {
 }
 
 struct Merger<'a> {
-    args: &'a MergeArgs,
+    options: &'a MergeOptions,
     /// By endpoint and epoch.
     incarnations: BTreeMap<(u32, u32), Incarnation>,
     /// Short, then long.
@@ -60,12 +70,12 @@ struct Merger<'a> {
     report: Report,
 }
 
-/// Reads every record file under `args.paths` and returns the report.
-pub fn merge_records(args: &MergeArgs) -> anyhow::Result<Report> {
-    let files = read_headers(&args.paths)?;
+/// Reads every record file under `options.paths` and returns the report.
+pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
+    let files = read_headers(&options.paths)?;
     let (_, first) = &files[0];
     let mut merger = Merger {
-        args,
+        options,
         incarnations: BTreeMap::new(),
         framed: Default::default(),
         baseline: Default::default(),
@@ -328,7 +338,7 @@ impl Merger<'_> {
             .incarnations
             .range((id.source, id.epoch)..=(id.source, u32::MAX));
         if let Some((_, successor)) = later.into_iter().find(|((_, epoch), _)| *epoch > id.epoch)
-            && time_ms > successor.ready_ms + u64::from(self.args.clock_tolerance_ms)
+            && time_ms > successor.ready_ms + u64::from(self.options.clock_tolerance_ms)
         {
             let delay_ms = time_ms - successor.ready_ms;
             report.add_violation(
@@ -337,7 +347,7 @@ impl Merger<'_> {
             );
         }
         let incarnation = self.incarnations.get_mut(&(id.source, id.epoch));
-        if incarnation.is_none() && self.args.allow_missing {
+        if incarnation.is_none() && self.options.allow_missing {
             return;
         }
         match incarnation.and_then(|incarnation| incarnation.calls.get_mut(id.sequence as usize)) {
@@ -361,7 +371,7 @@ impl Merger<'_> {
                 .entry(endpoint)
                 .or_insert(incarnation.ready_ms);
         }
-        let tolerance_ms = u64::from(self.args.clock_tolerance_ms);
+        let tolerance_ms = u64::from(self.options.clock_tolerance_ms);
         let is_recorded = |call: &Call| {
             let ready_ms = first_ready_ms.get(&call.destination);
             ready_ms.is_some_and(|&ms| ms == 0 || ms + tolerance_ms < call.sent_ms)
@@ -378,7 +388,7 @@ impl Merger<'_> {
                 );
                 match (call.delivery, call.is_received) {
                     (Some(Delivery::Yes), false)
-                        if !self.args.allow_missing || is_recorded(call) =>
+                        if !self.options.allow_missing || is_recorded(call) =>
                     {
                         self.report.add_violation(
                             "receipt",

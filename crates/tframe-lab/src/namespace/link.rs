@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixDatagram;
 
+use anyhow::Context;
 use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
@@ -14,31 +15,30 @@ use netlink_packet_route::route::{
     RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage, TcOption};
+use tframe_io::netlink::{self, Netlink};
+use tframe_io::{Error, Offloads};
 
 use super::Namespace;
-use crate::error::{Context, Error};
-use crate::ethtool::{self, Offloads};
-use crate::netlink::{self, Netlink};
 
 const TCA_TBF_PARMS: u16 = 1;
 const TCA_TBF_RATE64: u16 = 4;
 const TCA_TBF_BURST: u16 = 6;
 const TC_LINKLAYER_ETHERNET: u8 = 1;
 
-fn apply_change(message: RouteNetlinkMessage, flags: u16, operation: String) -> Result<(), Error> {
+fn apply_change(message: RouteNetlinkMessage, flags: u16, operation: String) -> anyhow::Result<()> {
     Netlink::open()
         .and_then(|netlink| netlink.request(message, flags))
         .map(drop)
-        .context(operation)
+        .with_context(|| format!("cannot {operation}"))
 }
 
-pub(super) fn get_interface_index(name: &str) -> Result<u32, Error> {
-    let socket = UnixDatagram::unbound().context("open a socket")?;
+fn get_interface_index(name: &str) -> anyhow::Result<u32> {
+    let socket = UnixDatagram::unbound().context("cannot open a socket")?;
     rustix::net::netdevice::name_to_index(socket, name)
-        .map_err(|_| Error::InterfaceNotFound(name.into()))
+        .map_err(|_| Error::InterfaceNotFound(name.into()).into())
 }
 
-fn change_link(name: &str, flags: LinkFlags, attributes: Vec<LinkAttribute>) -> Result<(), Error> {
+fn change_link(name: &str, flags: LinkFlags, attributes: Vec<LinkAttribute>) -> anyhow::Result<()> {
     let mut message = LinkMessage::default();
     message.header.index = get_interface_index(name)?;
     message.header.flags = flags;
@@ -57,7 +57,7 @@ pub fn create_veth(
     peer_name: &str,
     peer_namespace: &Namespace,
     queue_count: u32,
-) -> Result<(), Error> {
+) -> anyhow::Result<()> {
     let describe_end = |name: &str, attribute| {
         let mut message = LinkMessage::default();
         message.attributes = vec![
@@ -85,17 +85,17 @@ pub fn create_veth(
 }
 
 /// Sets the MTU of an interface and brings it up.
-pub fn set_link_up(name: &str, mtu: u32) -> Result<(), Error> {
+pub fn set_link_up(name: &str, mtu: u32) -> anyhow::Result<()> {
     change_link(name, LinkFlags::Up, vec![LinkAttribute::Mtu(mtu)])
 }
 
 /// Makes an interface address all frames to its own hardware address instead of using ARP.
-pub fn disable_arp(name: &str) -> Result<(), Error> {
+pub fn disable_arp(name: &str) -> anyhow::Result<()> {
     change_link(name, LinkFlags::NoArp, Vec::new())
 }
 
 /// Sets the hardware address of an Ethernet interface.
-pub fn set_hardware_address(name: &str, address: [u8; 6]) -> Result<(), Error> {
+pub fn set_hardware_address(name: &str, address: [u8; 6]) -> anyhow::Result<()> {
     change_link(
         name,
         LinkFlags::empty(),
@@ -104,7 +104,7 @@ pub fn set_hardware_address(name: &str, address: [u8; 6]) -> Result<(), Error> {
 }
 
 /// Sets the length of an interface's transmit queue.
-pub fn set_queue_length(name: &str, packet_count: u32) -> Result<(), Error> {
+pub fn set_queue_length(name: &str, packet_count: u32) -> anyhow::Result<()> {
     change_link(
         name,
         LinkFlags::empty(),
@@ -113,12 +113,12 @@ pub fn set_queue_length(name: &str, packet_count: u32) -> Result<(), Error> {
 }
 
 /// Turns the offloads of an interface on or off.
-pub fn set_offloads(name: &str, offloads: Offloads) -> Result<(), Error> {
-    ethtool::set_offloads(name, offloads).context(format!("set the offloads of {name}"))
+pub fn set_offloads(name: &str, offloads: Offloads) -> anyhow::Result<()> {
+    tframe_io::set_offloads(name, offloads).context(format!("cannot set the offloads of {name}"))
 }
 
 /// Adds an address. An IPv6 address skips duplicate address detection.
-pub fn add_address(name: &str, address: IpAddr, prefix_length: u8) -> Result<(), Error> {
+pub fn add_address(name: &str, address: IpAddr, prefix_length: u8) -> anyhow::Result<()> {
     let mut message = AddressMessage::default();
     message.header.family = netlink::get_family(address);
     message.header.prefix_len = prefix_length;
@@ -142,7 +142,7 @@ pub fn add_route(
     destination: IpAddr,
     prefix_length: u8,
     gateway: Option<IpAddr>,
-) -> Result<(), Error> {
+) -> anyhow::Result<()> {
     let mut message = RouteMessage::default();
     message.header.address_family = netlink::get_family(destination);
     message.header.destination_prefix_length = prefix_length;
@@ -177,7 +177,7 @@ pub fn set_rate_limit(
     bits_per_second: u64,
     burst_bytes: u32,
     overhead_bytes: u16,
-) -> Result<(), Error> {
+) -> anyhow::Result<()> {
     let bytes_per_second = bits_per_second / 8;
     // `tc_tbf_qopt`: a `tc_ratespec`, an unused peak rate, the queue limit, and two unused words.
     let mut parameters = vec![0; 36];

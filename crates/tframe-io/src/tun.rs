@@ -7,7 +7,6 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use socket2::Domain;
 
-use super::link::get_interface_index;
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES, VIRTIO_HEADER_BYTES, VirtioHeader};
 use crate::{ethtool, sys};
@@ -82,7 +81,8 @@ impl TunQueue {
     /// this needs no access to `/dev/net/tun`.
     pub fn open_packet_socket(name: &str) -> Result<Self, Error> {
         let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
-        let index = get_interface_index(name)?;
+        let index = rustix::net::netdevice::name_to_index(&socket, name)
+            .map_err(|_| Error::InterfaceNotFound(name.into()))?;
         sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
             .and_then(|()| sys::set_receive_buffer(&socket, SOCKET_BUFFER_BYTES))
             .and_then(|()| sys::set_send_buffer(&socket, SOCKET_BUFFER_BYTES))

@@ -54,10 +54,15 @@ impl RoundTrips {
 /// Round-trip percentiles in microseconds. A failed call counts as infinite, which is `None`.
 #[derive(Debug, Default, Serialize)]
 pub struct Latency {
+    /// Calls that ended.
     pub calls: u64,
+    /// Calls that were refused or failed.
     pub failed: u64,
+    /// The median.
     pub p50: Option<u64>,
+    /// The 99th percentile.
     pub p99: Option<u64>,
+    /// The 99.9th percentile.
     pub p999: Option<u64>,
     /// The 99th percentile of the calls that got a reply.
     pub replied_p99: Option<u64>,
@@ -66,8 +71,11 @@ pub struct Latency {
 /// Totals of the framed phase, with the warm-up.
 #[derive(Debug, Default, Serialize)]
 pub struct Calls {
+    /// Calls that senders started.
     pub sent: u64,
+    /// Requests that receivers dequeued.
     pub received: u64,
+    /// Calls that got a reply.
     pub replied: u64,
     /// Failed calls by `reason/delivery`.
     pub failed: BTreeMap<String, u64>,
@@ -78,33 +86,49 @@ pub struct Calls {
 /// Sessions of the endpoints that finished the framed phase. Each end counts one.
 #[derive(Debug, Default, Serialize)]
 pub struct Sessions {
+    /// Session ends that never used kernel TCP.
     pub stayed_framed: u64,
+    /// Session ends that used kernel TCP at some time.
     pub used_tcp: u64,
+    /// Session ends that were on kernel TCP when the phase ended.
     pub ended_on_tcp: u64,
+    /// `stayed_framed` as a share of all session ends.
     pub stayed_framed_share: Option<f64>,
 }
 
 /// The breaches of one promise.
 #[derive(Debug, Default, Serialize)]
 pub struct Violation {
+    /// Number of breaches.
     pub count: u64,
+    /// Descriptions of the first breaches.
     pub examples: Vec<String>,
 }
 
 /// The merged records of a run.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
+    /// How time was measured: `wall-clock`.
     pub mode: &'static str,
+    /// Whether the emulator was in the path.
     pub emulator: bool,
+    /// Number of machines.
     pub machines: u32,
+    /// Number of endpoints on all machines.
     pub endpoints: u32,
+    /// Endpoints without a record file.
     pub missing_endpoints: Vec<u32>,
+    /// Incarnations after the first of each endpoint.
     pub restarts: u64,
+    /// Pauses that endpoints detected.
     pub pauses: u64,
+    /// Totals of the framed calls.
     pub calls: Calls,
+    /// Totals of the framed sessions.
     pub sessions: Sessions,
     /// By `framed_short`, `framed_long`, `tcp_tuned_short` and `tcp_tuned_long`.
     pub round_trip_us: BTreeMap<&'static str, Latency>,
+    /// By the name of the promise.
     pub violations: BTreeMap<&'static str, Violation>,
 }
 
