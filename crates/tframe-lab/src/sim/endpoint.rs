@@ -83,6 +83,9 @@ pub(super) struct EndpointSetup {
     pub costs: CostTable,
     /// Whether the device obeys [`Action::Steer`].
     pub can_steer: bool,
+    /// Whether a pass waits for those of the endpoint's other cores to end. Passes run whole, so a
+    /// core that does not wait can take work that another hands over later in virtual time.
+    pub serializes_passes: bool,
     /// Core load and queueing are recorded in this interval.
     pub measured: Range<Nanos>,
     /// Number of endpoints on the host.
@@ -102,6 +105,7 @@ impl EndpointSetup {
             config,
             costs: CostTable::new(super::Device::Ring),
             can_steer: false,
+            serializes_passes: false,
             measured: 0..0,
             endpoint_count: 1,
         }
@@ -253,6 +257,19 @@ impl<P: Program> Endpoint<P> {
                 self.wake_cores(set, now);
             }
             self.wake_cores(self.kernel.get_ready_engines(), now);
+        } else if self.setup.serializes_passes {
+            let due = self
+                .cores
+                .iter()
+                .filter(|core| self.wake_times[core.index] == now);
+            let index = due
+                .min_by_key(|core| core.now)
+                .expect("a core is due")
+                .index;
+            match self.cores.iter().map(|core| core.now).max() {
+                Some(busy_until) if busy_until > now => self.wake_times[index] = busy_until,
+                _ => self.run_pass(now, index, nic),
+            }
         } else {
             let index = self.wake_times.iter().position(|&time| time == now);
             self.run_pass(now, index.expect("a core is due"), nic);

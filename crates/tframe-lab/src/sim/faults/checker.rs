@@ -14,8 +14,6 @@ use crate::workload::Role;
 
 /// How long after its timeout an outcome may be reported.
 const TIMEOUT_SLACK_NS: Nanos = 20 * MILLISECOND;
-/// How far the clocks of an endpoint's cores can differ, because each pass runs whole.
-const CORE_SKEW_NS: Nanos = MILLISECOND / 20;
 /// The driver spaces idle passes by up to 1 ms, so this is about 100 ms of spinning.
 const MAX_IDLE_PASSES: u32 = 120;
 
@@ -349,7 +347,7 @@ impl<'a> Checker<'a> {
                 Some(Promise::FailureIsTrue)
             }
             Outcome::Failed(FailureReason::Timeout, _)
-                if end + CORE_SKEW_NS < deadline && message.role != Role::Reply =>
+                if end < deadline && message.role != Role::Reply =>
             {
                 Some(Promise::OneOutcome)
             }

@@ -96,6 +96,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
         setup.costs = CostTable::new(endpoint.device);
         setup.can_steer = endpoint.can_steer;
+        setup.serializes_passes = true;
         let seed = derive_seed(plan.seed, 1000 + index as u64);
         let program = FaultProgram::new(plan, index, !seed);
         let endpoint = Endpoint::new(setup, program, endpoint.controls.clone(), seed);

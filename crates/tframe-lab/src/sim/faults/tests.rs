@@ -23,6 +23,14 @@ fn seeded_schedules_keep_every_promise() {
     );
 }
 
+/// In this schedule three engines resume together, and one expires another's sends in a long pass.
+#[test]
+fn timeout_on_another_core_is_not_reported_early() {
+    let result = run_seed(165_145, &FaultOptions::default());
+    assert!(result.kinds.contains(&FaultKind::ShortTimeouts));
+    assert!(result.violations.is_empty(), "{:#?}", result.violations);
+}
+
 #[test]
 fn a_seed_replays_packet_for_packet() {
     let options = FaultOptions {
