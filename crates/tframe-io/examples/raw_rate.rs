@@ -23,7 +23,7 @@ const DURATION_NS: u64 = 1_000_000_000;
 /// Sends one packet again and again, and copies out what it receives.
 struct Endpoint {
     _ports: Ports,
-    device: Device,
+    device: Box<dyn Device>,
     destination: Ipv4Addr,
     headers: Vec<u8>,
     payload: Bytes,

@@ -2,21 +2,58 @@
 
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 
 use ipnet::IpNet;
-use tframe_proto::{Packet, ReceivedPacket};
+use tframe_proto::{Nanos, Packet};
 
 use crate::Ports;
 use crate::error::{self, Error};
-use crate::packet::{self, PacketDevice};
+use crate::packet;
 use crate::ring::{self, RingDevice, RingQueue};
 
 const MAX_ENGINES: usize = 64;
 
+/// A received packet, still in the device's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct LentPacket<'a> {
+    /// The IP packet, which may be a coalesced burst.
+    pub bytes: &'a [u8],
+    /// Whether the receiver may skip the TCP checksum.
+    pub is_checksum_verified: bool,
+    /// When the packet reached the host, on the clock of [`get_time`](crate::get_time), if the
+    /// device has timestamps.
+    pub arrived_at: Option<Nanos>,
+}
+
 /// Received packets. Each stays valid until the handler of the batch returns.
-pub type PacketBatch<'batch, 'packet> = &'batch mut dyn Iterator<Item = ReceivedPacket<'packet>>;
+pub type PacketBatch<'batch, 'packet> = &'batch mut dyn Iterator<Item = LentPacket<'packet>>;
+
+/// An outgoing [`Packet`] without its payload.
+#[derive(Clone, Copy, Debug)]
+pub struct PacketHead<'a> {
+    /// As in [`Packet`].
+    pub destination: IpAddr,
+    /// As in [`Packet`].
+    pub headers: &'a [u8],
+    /// Length of the TCP payload.
+    pub payload_bytes: usize,
+    /// As in [`Packet`].
+    pub segment_size: Option<u16>,
+}
+
+impl<'a> From<&Packet<'a>> for PacketHead<'a> {
+    #[inline(always)]
+    fn from(packet: &Packet<'a>) -> Self {
+        Self {
+            destination: packet.destination,
+            headers: packet.headers,
+            payload_bytes: packet.payload.as_slice().len(),
+            segment_size: packet.segment_size,
+        }
+    }
+}
 
 /// Which device to open.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,9 +115,9 @@ pub struct DeviceInfo {
 /// Packet counts of a device. A burst counts once.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DeviceCounters {
-    /// Packets passed to [`Device::send_packet`].
+    /// Packets given to the device.
     pub sent_packets: u64,
-    /// Packets returned by [`Device::receive`].
+    /// Packets taken from the device.
     pub received_packets: u64,
     /// Packets that had no route or that the interface refused.
     pub send_drops: u64,
@@ -95,7 +132,7 @@ pub fn open_devices(
     ports: &Ports,
     choice: &DeviceChoice,
     engine_count: usize,
-) -> Result<(Vec<Device>, DeviceInfo), Error> {
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
     if !ports.is_filtered && !matches!(choice, DeviceChoice::Ring { .. }) {
         return Err(Error::MissingCapability);
     }
@@ -117,7 +154,7 @@ pub fn open_subnet_devices(
     subnet: IpNet,
     choice: &DeviceChoice,
     count: usize,
-) -> Result<(Vec<Device>, DeviceInfo), Error> {
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
     open_group(
         (interface_address, 0).into(),
         subnet,
@@ -133,129 +170,71 @@ fn open_group(
     ports: Vec<u16>,
     choice: &DeviceChoice,
     engine_count: usize,
-) -> Result<(Vec<Device>, DeviceInfo), Error> {
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
     error::check_count("engine_count", engine_count, MAX_ENGINES)?;
     if let DeviceChoice::Ring { path, side } = choice {
         let (queues, info) = RingDevice::open_queues(path, *side, engine_count)?;
-        return Ok((queues.into_iter().map(Device::from).collect(), info));
+        return Ok((
+            queues.into_iter().map(RingQueue::into_device).collect(),
+            info,
+        ));
     }
     let (devices, info) = packet::open_group(address, subnet, ports, choice, engine_count)?;
-    let devices = devices
-        .into_iter()
-        .map(|device| Device::new(Backend::Packet(Box::new(device))));
+    let devices = devices.into_iter().map(|device| Box::new(device) as _);
     Ok((devices.collect(), info))
 }
 
-enum Backend {
-    Packet(Box<PacketDevice>),
-    Ring(RingDevice),
-}
-
 /// One engine's receive and transmit queues. No method blocks.
-pub struct Device {
-    backend: Backend,
-    counters: DeviceCounters,
-}
+pub trait Device: Send {
+    /// Lends a bounded number of packets to `handler`, in one or more batches, and returns how many
+    /// it took. It must take at least one of each batch; the others are offered again. An idle
+    /// device makes no system call.
+    fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize;
 
-impl Device {
-    fn new(backend: Backend) -> Self {
-        Self {
-            backend,
-            counters: DeviceCounters::default(),
-        }
-    }
-
-    /// Calls `handler(ip_packet, checksum_verified)` for a bounded batch of packets and returns
-    /// their number. A packet may be a coalesced burst. An idle device makes no system call.
-    #[inline]
-    pub fn receive(&mut self, mut handler: impl FnMut(&[u8], bool)) -> usize {
-        self.receive_batches(|batch| {
-            batch.for_each(|(packet, checksum_verified)| handler(packet, checksum_verified))
-        })
-    }
-
-    /// Like [`receive`](Self::receive), for a `handler` that looks ahead. It must take at least
-    /// one packet of each batch. Those that it does not take are offered again.
-    #[inline]
-    pub fn receive_batches(&mut self, mut handler: impl FnMut(PacketBatch<'_, '_>)) -> usize {
-        let packet_count = match &mut self.backend {
-            Backend::Packet(device) => device.receive(&mut handler),
-            Backend::Ring(device) => device.receive(&mut handler),
-        };
-        self.counters.received_packets += packet_count as u64;
-        packet_count
-    }
-
-    /// Returns whether [`send_packet`](Self::send_packet) can queue another packet.
-    #[inline]
-    pub fn has_capacity(&mut self) -> bool {
-        match &mut self.backend {
-            Backend::Packet(device) => device.has_capacity(),
-            Backend::Ring(device) => device.has_capacity(),
-        }
-    }
+    /// Returns whether the device can queue another packet.
+    fn has_capacity(&mut self) -> bool;
 
     /// Queues a packet until the next [`flush`](Self::flush) at the latest. A packet that cannot
     /// be sent is dropped and counted.
-    #[inline]
-    pub fn send_packet(&mut self, packet: Packet<'_>) {
-        self.counters.sent_packets += 1;
-        match &mut self.backend {
-            Backend::Packet(device) => device.send_packet(packet),
-            Backend::Ring(device) => {
-                self.counters.send_drops += u64::from(!device.send_packet(&packet))
-            }
-        }
+    ///
+    /// The device lends `head.payload_bytes` bytes of its transmit buffer to `write_payload`, which
+    /// must overwrite all of them. It is called at most once, and possibly not for a dropped packet.
+    fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8]));
+
+    /// Like [`send_in_place`](Self::send_in_place), for a payload that already exists.
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        let payload = packet.payload.as_slice();
+        self.send_in_place((&packet).into(), &mut |buffer| {
+            buffer.copy_from_slice(payload)
+        });
     }
 
     /// Sends the queued packets. It costs nothing when there are none.
-    #[inline]
-    pub fn flush(&mut self) {
-        match &mut self.backend {
-            Backend::Packet(device) => device.flush(),
-            Backend::Ring(device) => device.queue.flush(),
-        }
-    }
+    fn flush(&mut self);
 
     /// Must precede each sleep on the [descriptors](Self::list_descriptors). Returns `false` if
     /// the device has work and the caller must not sleep.
-    pub fn prepare_sleep(&mut self) -> bool {
-        match &mut self.backend {
-            Backend::Packet(device) => device.prepare_sleep(),
-            Backend::Ring(device) => device.prepare_sleep(),
-        }
-    }
+    fn prepare_sleep(&mut self) -> bool;
 
     /// Returns the descriptors that become readable when a packet arrives. They never change.
     ///
     /// Prefer `ppoll` to `epoll`: a permanent registration costs a callback per received packet.
-    pub fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
-        match &self.backend {
-            Backend::Packet(device) => device.list_descriptors(),
-            Backend::Ring(device) => vec![device.queue.as_fd()],
-        }
-    }
+    fn list_descriptors(&self) -> Vec<BorrowedFd<'_>>;
 
     /// Carries out [`tframe_proto::Action::Steer`] if the device can steer flows.
-    pub fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
-        match &mut self.backend {
-            Backend::Packet(device) => device.steer_flow(remote, local_port, engine),
-            Backend::Ring(device) => device.queue.steer_flow(remote, local_port, engine),
-        }
-    }
+    fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>);
 
-    /// Returns the counts since the device was opened. This makes a system call.
-    pub fn get_counters(&mut self) -> DeviceCounters {
-        if let Backend::Packet(device) = &mut self.backend {
-            (self.counters.send_drops, self.counters.receive_drops) = device.count_drops();
-        }
-        self.counters
-    }
+    /// Returns the counts since the device was opened. This may make a system call.
+    fn get_counters(&mut self) -> DeviceCounters;
 }
 
-/// A device without [`Ports`], for a load generator that runs many endpoints on one queue.
-impl From<RingQueue> for Device {
-    fn from(queue: RingQueue) -> Self {
-        Self::new(Backend::Ring(RingDevice::new(queue)))
+impl dyn Device {
+    /// Calls `handler(ip_packet, is_checksum_verified)` for a bounded number of packets and returns
+    /// that number.
+    #[inline]
+    pub fn receive(&mut self, mut handler: impl FnMut(&[u8], bool)) -> usize {
+        self.receive_batches(&mut |batch| {
+            batch.for_each(|packet| handler(packet.bytes, packet.is_checksum_verified))
+        })
     }
 }

@@ -24,8 +24,8 @@ mod tun;
 mod xdp;
 
 pub use device::{
-    Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, PacketBatch, open_devices,
-    open_subnet_devices,
+    Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, LentPacket, PacketBatch,
+    PacketHead, open_devices, open_subnet_devices,
 };
 pub use error::Error;
 pub use ethtool::{Offloads, set_offloads};

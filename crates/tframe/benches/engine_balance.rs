@@ -24,7 +24,7 @@ const PEER_SUBNET: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 const FIRST_DIAL_PORT: usize = 30_000;
 const PAYLOAD: [u8; 700] = [7; 700];
 
-struct DeviceOutput(Device);
+struct DeviceOutput(Box<dyn Device>);
 
 impl Output for DeviceOutput {
     fn has_capacity(&mut self) -> bool {
@@ -47,7 +47,7 @@ struct Peers {
 }
 
 impl Peers {
-    fn new(device: Device, address_count: usize) -> Self {
+    fn new(device: Box<dyn Device>, address_count: usize) -> Self {
         let create_engine = |index: usize| {
             let ip =
                 Ipv4Addr::from_bits(PEER_SUBNET.to_bits() + 1 + (index % address_count) as u32);

@@ -210,10 +210,7 @@ fn attach_to_host(
         ),
         device_name: info.kind.to_string(),
         device_description: info.description,
-        devices: devices
-            .into_iter()
-            .map(|device| PacketDevice::Real(device.into()))
-            .collect(),
+        devices: devices.into_iter().map(PacketDevice::Real).collect(),
         ..tcp_only
     })
 }

@@ -5,8 +5,10 @@
 
 use std::collections::VecDeque;
 
+use tframe_proto::Nanos;
+
 use super::{BATCH_BYTES, BATCH_PACKETS};
-use crate::{PacketBatch, sys};
+use crate::{LentPacket, PacketBatch, sys};
 
 const MAX_BYTES: usize = 32 << 20;
 /// Counted for each packet in addition to its length.
@@ -17,8 +19,8 @@ const PREFETCH_BYTES: usize = 1500;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// Each packet and whether its checksum is verified.
-    packets: VecDeque<(Box<[u8]>, bool)>,
+    /// The fields of each [`LentPacket`].
+    packets: VecDeque<(Box<[u8]>, bool, Option<Nanos>)>,
     byte_count: usize,
 }
 
@@ -32,26 +34,34 @@ impl Backlog {
         self.byte_count >= MAX_BYTES
     }
 
-    pub(super) fn push(&mut self, packet: &[u8], checksum_verified: bool) {
-        self.byte_count += packet.len() + OVERHEAD_BYTES;
-        self.packets.push_back((packet.into(), checksum_verified));
+    pub(super) fn push(&mut self, packet: LentPacket<'_>) {
+        self.byte_count += packet.bytes.len() + OVERHEAD_BYTES;
+        self.packets.push_back((
+            packet.bytes.into(),
+            packet.is_checksum_verified,
+            packet.arrived_at,
+        ));
     }
 
     /// Passes a batch of the oldest packets to `handler` and returns their number.
-    pub(super) fn pop(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+    pub(super) fn pop(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         let remaining_bytes = self.byte_count.saturating_sub(BATCH_BYTES);
         let mut packet_count = 0;
         handler(&mut std::iter::from_fn(|| {
             if packet_count == BATCH_PACKETS || self.byte_count <= remaining_bytes {
                 return None;
             }
-            if let Some((later_packet, _)) = self.packets.get(packet_count + PREFETCH_DISTANCE) {
+            if let Some((later_packet, ..)) = self.packets.get(packet_count + PREFETCH_DISTANCE) {
                 sys::prefetch(&later_packet[..later_packet.len().min(PREFETCH_BYTES)]);
             }
-            let (packet, checksum_verified) = self.packets.get(packet_count)?;
+            let &(ref packet, is_checksum_verified, arrived_at) = self.packets.get(packet_count)?;
             self.byte_count -= packet.len() + OVERHEAD_BYTES;
             packet_count += 1;
-            Some((&packet[..], *checksum_verified))
+            Some(LentPacket {
+                bytes: packet,
+                is_checksum_verified,
+                arrived_at,
+            })
         }));
         self.packets.drain(..packet_count);
         packet_count

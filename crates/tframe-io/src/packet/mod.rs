@@ -10,16 +10,16 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use tframe_proto::Packet;
+use tframe_proto::{Packet, PacketPayload};
 
 use self::backlog::Backlog;
 use self::receiver::Receiver;
-use self::sender::Sender;
+use self::sender::{PayloadSource, Sender};
 pub(crate) use self::setup::open_group;
-use crate::PacketBatch;
 use crate::bpf::programs::{self, SteeringTable};
 use crate::route::RouteCache;
 use crate::xdp::XdpPath;
+use crate::{Device, DeviceCounters, PacketBatch, PacketHead};
 
 /// Limits of one call to `receive`, which bound the time until the engine transmits again.
 const BATCH_PACKETS: usize = 64;
@@ -35,7 +35,7 @@ struct Attachments {
 pub(crate) struct PacketDevice {
     receiver: Receiver,
     backlog: Backlog,
-    sent_packet_count: usize,
+    counters: DeviceCounters,
     sender: Sender,
     xdp: XdpPath,
     routes: RouteCache,
@@ -43,8 +43,70 @@ pub(crate) struct PacketDevice {
 }
 
 impl PacketDevice {
+    /// Moves packets to the backlog until the rings are at most half full.
+    fn relieve_rings(&mut self) {
+        while !self.backlog.is_full() && (self.receiver.is_half_full() || self.xdp.is_half_full()) {
+            let mut store =
+                |batch: PacketBatch<'_, '_>| batch.for_each(|packet| self.backlog.push(packet));
+            if self.xdp.receive(&mut store) + self.receiver.receive(&mut store) == 0 {
+                return;
+            }
+        }
+    }
+
+    /// The packets of a batch leave in order: the XDP path takes a packet only while the packet
+    /// socket has none, and is flushed first.
     #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+    fn queue_packet(&mut self, head: PacketHead<'_>, mut payload: PayloadSource<'_>) {
+        // Replies arrive while the engine is still transmitting to its other peers.
+        self.counters.sent_packets += 1;
+        if self
+            .counters
+            .sent_packets
+            .is_multiple_of(BATCH_PACKETS as u64)
+        {
+            self.relieve_rings();
+        }
+        let Some(next_hop) = self.routes.find_next_hop(&head) else {
+            return self.send_through_kernel(head, payload);
+        };
+        if !self.has_capacity() {
+            self.sender.dropped_packets += 1;
+            return;
+        }
+        if let PayloadSource::Writer(write_payload) = &mut payload
+            && self.sender.is_empty()
+            && self.xdp.queue_packet(&next_hop, head, write_payload)
+        {
+            return;
+        }
+        self.sender.queue_packet(&next_hop, head, payload);
+    }
+
+    #[cold]
+    fn send_through_kernel(&mut self, head: PacketHead<'_>, payload: PayloadSource<'_>) {
+        self.flush();
+        let mut buffer = Vec::new();
+        let payload = match payload {
+            PayloadSource::Tagged(bytes) => PacketPayload::Tagged(bytes),
+            PayloadSource::Writer(write_payload) => {
+                buffer.resize(head.payload_bytes, 0);
+                write_payload(&mut buffer);
+                PacketPayload::Records(&buffer)
+            }
+        };
+        let packet = Packet {
+            destination: head.destination,
+            headers: head.headers,
+            payload,
+            segment_size: head.segment_size,
+        };
+        self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));
+    }
+}
+
+impl Device for PacketDevice {
+    fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         let packet_count = if self.backlog.is_empty() {
             self.xdp.receive(handler) + self.receiver.receive(handler)
         } else {
@@ -53,25 +115,12 @@ impl PacketDevice {
         if packet_count >= BATCH_PACKETS || !self.backlog.is_empty() {
             self.relieve_rings();
         }
+        self.counters.received_packets += packet_count as u64;
         packet_count
     }
 
-    /// Moves packets to the backlog until the rings are at most half full.
-    fn relieve_rings(&mut self) {
-        while !self.backlog.is_full() && (self.receiver.is_half_full() || self.xdp.is_half_full()) {
-            let mut store = |batch: PacketBatch<'_, '_>| {
-                batch.for_each(|(packet, checksum_verified)| {
-                    self.backlog.push(packet, checksum_verified)
-                })
-            };
-            if self.xdp.receive(&mut store) + self.receiver.receive(&mut store) == 0 {
-                return;
-            }
-        }
-    }
-
     #[inline]
-    pub(crate) fn has_capacity(&mut self) -> bool {
+    fn has_capacity(&mut self) -> bool {
         if self.sender.is_full() {
             self.flush();
             return self.sender.is_empty();
@@ -79,29 +128,22 @@ impl PacketDevice {
         true
     }
 
-    /// The packets of a batch leave in order: the XDP path takes a packet only while the packet
-    /// socket has none, and is flushed first.
-    #[inline]
-    pub(crate) fn send_packet(&mut self, packet: Packet<'_>) {
-        // Replies arrive while the engine is still transmitting to its other peers.
-        self.sent_packet_count += 1;
-        if self.sent_packet_count.is_multiple_of(BATCH_PACKETS) {
-            self.relieve_rings();
-        }
-        let Some(next_hop) = self.routes.find_next_hop(&packet) else {
-            self.flush();
-            self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));
-            return;
-        };
-        if !self.has_capacity() {
-            self.sender.dropped_packets += 1;
-        } else if !(self.sender.is_empty() && self.xdp.queue_packet(&next_hop, &packet)) {
-            self.sender.queue_packet(&next_hop, packet);
+    fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
+        self.queue_packet(head, PayloadSource::Writer(write_payload));
+    }
+
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        let head = PacketHead::from(&packet);
+        match packet.payload {
+            PacketPayload::Records(bytes) => {
+                self.send_in_place(head, &mut |buffer| buffer.copy_from_slice(bytes))
+            }
+            PacketPayload::Tagged(bytes) => self.queue_packet(head, PayloadSource::Tagged(bytes)),
         }
     }
 
     #[inline]
-    pub(crate) fn flush(&mut self) {
+    fn flush(&mut self) {
         self.xdp.flush();
         if !self.sender.is_empty() {
             self.sender.flush();
@@ -109,7 +151,7 @@ impl PacketDevice {
         self.routes.apply_updates();
     }
 
-    pub(crate) fn prepare_sleep(&mut self) -> bool {
+    fn prepare_sleep(&mut self) -> bool {
         self.flush();
         self.sender.is_empty()
             && self.backlog.is_empty()
@@ -117,14 +159,14 @@ impl PacketDevice {
             && !self.receiver.has_packets()
     }
 
-    pub(crate) fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+    fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
         self.xdp
             .list_descriptors()
             .chain([self.receiver.as_fd()])
             .collect()
     }
 
-    pub(crate) fn steer_flow(&self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
+    fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         if let Some(table) = &self.attachments.steering {
             // The engines forward the packets of a flow that is not in the table.
             let _ = table.set_value(
@@ -134,12 +176,12 @@ impl PacketDevice {
         }
     }
 
-    /// Returns the packets dropped when sending and when receiving.
-    pub(crate) fn count_drops(&mut self) -> (u64, u64) {
+    fn get_counters(&mut self) -> DeviceCounters {
         let (send_drops, receive_drops) = self.xdp.count_drops();
-        (
-            self.sender.dropped_packets + send_drops,
-            self.receiver.count_drops() + receive_drops,
-        )
+        DeviceCounters {
+            send_drops: self.sender.dropped_packets + send_drops,
+            receive_drops: self.receiver.count_drops() + receive_drops,
+            ..self.counters
+        }
     }
 }

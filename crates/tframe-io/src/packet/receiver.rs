@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use libc::{SOL_PACKET, tpacket2_hdr};
 use rustix::net::RecvFlags;
+use rustix::time::{ClockId, clock_gettime};
 use socket2::{Domain, SockFilter, Socket};
-use tframe_proto::ReceivedPacket;
+use tframe_proto::Nanos;
 
 use super::{BATCH_BYTES, BATCH_PACKETS};
-use crate::PacketBatch;
 use crate::bpf::Program;
 use crate::error::{Context, Error};
-use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES, VIRTIO_HEADER_BYTES};
+use crate::headers::{self, ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES};
 use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
+use crate::{LentPacket, PacketBatch};
 
 /// Holds the kernel's headers and a 1,500-byte packet. The kernel also puts a larger packet on the
 /// socket's queue, so small frames cost a burst one system call and no extra copy.
@@ -28,6 +29,35 @@ pub(super) const QUEUE_BYTES: usize = 32 << 20;
 /// How many frames ahead of the current one the headers are prefetched.
 const PREFETCH_DISTANCE: usize = 3;
 const FANOUT_FLAG_IGNORE_OUTGOING: u32 = 0x4000;
+
+/// Converts the kernel's `CLOCK_REALTIME` timestamps to the engines' clock.
+struct ArrivalClock {
+    now: Nanos,
+    real_time_ns: u64,
+}
+
+impl ArrivalClock {
+    fn read() -> Self {
+        let real_time = clock_gettime(ClockId::Realtime);
+        Self {
+            now: crate::get_time(),
+            real_time_ns: convert_to_nanos(real_time.tv_sec as u32, real_time.tv_nsec as u32),
+        }
+    }
+
+    /// The result is never after the reading, even if the real-time clock has been set back.
+    #[inline]
+    fn convert_timestamp(&self, seconds: u32, nanoseconds: u32) -> Nanos {
+        let age_ns = self
+            .real_time_ns
+            .saturating_sub(convert_to_nanos(seconds, nanoseconds));
+        self.now.saturating_sub(age_ns)
+    }
+}
+
+fn convert_to_nanos(seconds: u32, nanoseconds: u32) -> u64 {
+    u64::from(seconds) * 1_000_000_000 + u64::from(nanoseconds)
+}
 
 pub(super) struct Receiver {
     // Declared first because a mapped ring keeps the socket open.
@@ -43,7 +73,7 @@ impl Receiver {
     pub(super) fn open(filter: &[SockFilter]) -> Result<Self, Error> {
         let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
         let ring = set_up_ring(&socket, filter).context("set up the receive ring")?;
-        let burst_buffer = vec![0; VIRTIO_HEADER_BYTES + ETHERNET_HEADER_BYTES + MAX_PACKET_BYTES];
+        let burst_buffer = vec![0; ETHERNET_HEADER_BYTES + MAX_PACKET_BYTES];
         Ok(Self {
             ring,
             socket,
@@ -146,10 +176,11 @@ impl Receiver {
     }
 
     #[inline]
-    pub(super) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+    pub(super) fn receive(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         let mut burst_buffer = std::mem::take(&mut self.burst_buffer);
         let (mut packet_count, mut byte_count) = (0, 0);
         while packet_count < BATCH_PACKETS && byte_count < BATCH_BYTES && self.has_packets() {
+            let clock = ArrivalClock::read();
             let mut free_buffer = Some(&mut burst_buffer[..]);
             let (mut frame_count, first_packet_count) = (0, packet_count);
             handler(&mut std::iter::from_fn(|| {
@@ -159,7 +190,7 @@ impl Receiver {
                     if free_buffer.is_none() || !self.is_filled(index) {
                         break;
                     }
-                    let (packet, length) = self.read_frame(index, &mut free_buffer);
+                    let (packet, length) = self.read_frame(index, &clock, &mut free_buffer);
                     frame_count += 1;
                     byte_count += length;
                     if packet.is_some() {
@@ -186,8 +217,9 @@ impl Receiver {
     fn read_frame<'a>(
         &'a self,
         index: usize,
+        clock: &ArrivalClock,
         burst_buffer: &mut Option<&'a mut [u8]>,
-    ) -> (Option<ReceivedPacket<'a>>, usize) {
+    ) -> (Option<LentPacket<'a>>, usize) {
         // SAFETY: The frame belongs to this process until its status is reset, and it starts
         // with an aligned `tpacket2_hdr`.
         let (header, frame) = unsafe {
@@ -202,7 +234,7 @@ impl Receiver {
             burst_buffer.take().and_then(|buffer| {
                 let (_, length) =
                     rustix::net::recv(&self.socket, &mut *buffer, RecvFlags::TRUNC).ok()?;
-                buffer.get(VIRTIO_HEADER_BYTES + ip_offset - link_offset..length)
+                buffer.get(ip_offset - link_offset..length)
             })
         } else {
             self.prefetch_frames(index, link_offset + header.tp_snaplen as usize);
@@ -213,7 +245,11 @@ impl Receiver {
         let is_verified =
             header.tp_status & (libc::TP_STATUS_CSUM_VALID | libc::TP_STATUS_CSUMNOTREADY) != 0;
         (
-            packet.map(|packet| (headers::trim_padding(packet), is_verified)),
+            packet.map(|packet| LentPacket {
+                bytes: headers::trim_padding(packet),
+                is_checksum_verified: is_verified,
+                arrived_at: Some(clock.convert_timestamp(header.tp_sec, header.tp_nsec)),
+            }),
             header.tp_len as usize,
         )
     }
@@ -243,7 +279,6 @@ impl AsFd for Receiver {
 fn set_up_ring(socket: &Socket, filter: &[SockFilter]) -> io::Result<Mapping> {
     socket.attach_filter(filter)?;
     sys::set_receive_buffer(socket, QUEUE_BYTES)?;
-    sys::set_option(socket, SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
     sys::set_option(socket, SOL_PACKET, libc::PACKET_COPY_THRESH, 1)?;
     // Version 3 hands over a block only when it is full or after a timeout.
     sys::set_option(

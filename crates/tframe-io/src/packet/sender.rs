@@ -6,12 +6,11 @@ use std::os::fd::AsRawFd;
 
 use bytes::Bytes;
 use socket2::{Domain, Socket};
-use tframe_proto::{Packet, PacketPayload};
 
 use crate::error::{Context, Error};
 use crate::headers::{self, IpLayout, VirtioHeader};
 use crate::route::NextHop;
-use crate::sys;
+use crate::{PacketHead, sys};
 
 /// A batch is sent when it reaches either limit, so that a receiver can start on its first packets.
 const BATCH_PACKETS: usize = 32;
@@ -21,6 +20,13 @@ const QUEUE_BYTES: usize = 2 << 20;
 
 /// `TC_PRIO_INTERACTIVE`, the highest priority that needs no capability.
 const SHORT_PRIORITY: u32 = 6;
+
+pub(super) enum PayloadSource<'a> {
+    /// Writes the payload into the sender's buffer.
+    Writer(&'a mut dyn FnMut(&mut [u8])),
+    /// Held until the kernel has copied it.
+    Tagged(Bytes),
+}
 
 struct QueuedPacket {
     has_dscp: bool,
@@ -63,7 +69,12 @@ impl Sender {
     }
 
     #[inline]
-    pub(super) fn queue_packet(&mut self, next_hop: &NextHop, packet: Packet<'_>) {
+    pub(super) fn queue_packet(
+        &mut self,
+        next_hop: &NextHop,
+        packet: PacketHead<'_>,
+        payload: PayloadSource<'_>,
+    ) {
         let link_header = next_hop
             .ethernet_header
             .as_ref()
@@ -78,13 +89,15 @@ impl Sender {
         self.buffer.extend_from_slice(&offload.0);
         self.buffer.extend_from_slice(link_header);
         self.buffer.extend_from_slice(packet.headers);
-        self.queued_bytes += packet.payload.as_slice().len();
-        let tagged_payload = match packet.payload {
-            PacketPayload::Records(bytes) => {
-                self.buffer.extend_from_slice(bytes);
+        self.queued_bytes += packet.payload_bytes;
+        let tagged_payload = match payload {
+            PayloadSource::Writer(write_payload) => {
+                let payload_start = self.buffer.len();
+                self.buffer.resize(payload_start + packet.payload_bytes, 0);
+                write_payload(&mut self.buffer[payload_start..]);
                 Bytes::new()
             }
-            PacketPayload::Tagged(bytes) => bytes,
+            PayloadSource::Tagged(bytes) => bytes,
         };
         let ethertype = IpLayout::for_address(packet.destination).ethertype;
         self.queue.push(QueuedPacket {

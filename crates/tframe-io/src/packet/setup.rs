@@ -74,7 +74,7 @@ pub(crate) fn open_group(
             Ok(PacketDevice {
                 receiver,
                 backlog: Backlog::default(),
-                sent_packet_count: 0,
+                counters: Default::default(),
                 sender: Sender::open()?,
                 xdp,
                 routes,

@@ -127,11 +127,11 @@ impl Producer {
     #[inline]
     pub(super) fn push(
         &mut self,
-        parts: &[&[u8]],
+        length: usize,
         segment_size: Option<u16>,
         checksum_verified: bool,
+        write_packet: impl FnOnce(&mut [u8]),
     ) -> bool {
-        let length: usize = parts.iter().map(|part| part.len()).sum();
         assert!(
             length <= MAX_PACKET_BYTES,
             "a packet of {length} bytes exceeds the limit of {MAX_PACKET_BYTES}"
@@ -158,12 +158,10 @@ impl Producer {
         // consumer has released it and does not read it before it is published.
         unsafe {
             entry.cast::<EntryHeader>().write(header);
-            // The first part has usually just been written. Reading it last avoids a wait for its stores.
-            let mut target = entry.add(HEADER_BYTES + length);
-            for part in parts.iter().rev() {
-                target = target.sub(part.len());
-                target.copy_from_nonoverlapping(part.as_ptr(), part.len());
-            }
+            write_packet(std::slice::from_raw_parts_mut(
+                entry.add(HEADER_BYTES),
+                length,
+            ));
         }
         true
     }

@@ -1,7 +1,7 @@
 //! An emulated zero-copy NIC: packet queues in memory that processes share.
 //!
 //! A [`RingLink`] joins a host to the emulator or to another host. Bursts cross it unsegmented
-//! with their segment size. A [`Device`](crate::Device) marks its packets as verified and leaves
+//! with their segment size. A [`Device`] marks its packets as verified and leaves
 //! the pseudo-header sum in their checksum field, as it would for a NIC with checksum offload.
 
 mod channel;
@@ -16,14 +16,13 @@ use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 
 use rustc_hash::FxBuildHasher;
-use tframe_proto::Packet;
 
 use self::channel::{Consumer, Entries, Producer};
 use self::link::LinkMemory;
 pub use self::link::RingLink;
 use crate::error::{Context, Error};
 use crate::headers::{self, get_low_bits};
-use crate::{DeviceInfo, DeviceKind, PacketBatch};
+use crate::{Device, DeviceCounters, DeviceInfo, DeviceKind, LentPacket, PacketBatch, PacketHead};
 
 const MTU: usize = 1500;
 const BATCH_PACKETS: usize = 64;
@@ -99,6 +98,17 @@ impl RingQueue {
         Ok(queues.collect())
     }
 
+    /// Returns a device without [`Ports`](crate::Ports), for a load generator that runs many
+    /// endpoints on one queue.
+    pub fn into_device(self) -> Box<dyn Device> {
+        Box::new(RingDevice {
+            queue: self,
+            is_full: false,
+            has_known_capacity: false,
+            counters: DeviceCounters::default(),
+        })
+    }
+
     /// Copies one IP packet, the concatenation of `parts`, to `queue` of the other side. Returns
     /// `false` if that queue is full.
     ///
@@ -112,8 +122,34 @@ impl RingQueue {
         segment_size: Option<u16>,
         checksum_verified: bool,
     ) -> bool {
+        let length = parts.iter().map(|part| part.len()).sum();
+        self.send_in_place(
+            queue,
+            length,
+            segment_size,
+            checksum_verified,
+            |mut buffer| {
+                // The first part has usually just been written. Reading it last avoids a wait for its stores.
+                for part in parts.iter().rev() {
+                    let target;
+                    (buffer, target) = buffer.split_at_mut(buffer.len() - part.len());
+                    target.copy_from_slice(part);
+                }
+            },
+        )
+    }
+
+    #[inline]
+    fn send_in_place(
+        &mut self,
+        queue: usize,
+        length: usize,
+        segment_size: Option<u16>,
+        checksum_verified: bool,
+        write_packet: impl FnOnce(&mut [u8]),
+    ) -> bool {
         let producer = &mut self.producers[queue];
-        let is_sent = producer.push(parts, segment_size, checksum_verified);
+        let is_sent = producer.push(length, segment_size, checksum_verified, write_packet);
         if producer.count_unpublished_bytes() >= PUBLISH_BYTES {
             producer.publish();
         }
@@ -244,11 +280,6 @@ impl RingQueue {
                 .set_steering(self.side, hash_connection(source, destination), Some(queue));
         }
     }
-
-    pub(crate) fn steer_flow(&self, remote: SocketAddr, local_port: u16, queue: Option<usize>) {
-        self.memory
-            .set_steering(self.side, hash_flow(remote, local_port), queue);
-    }
 }
 
 impl AsFd for RingQueue {
@@ -271,7 +302,7 @@ fn hash_connection(source: SocketAddr, destination: SocketAddr) -> u64 {
     ))
 }
 
-/// Returns the queue to which a [`Device`](crate::Device) sends a flow that is not steered: the sum
+/// Returns the queue to which a [`Device`] sends a flow that is not steered: the sum
 /// of the last 32 bits of the addresses, modulo `queue_count`.
 #[inline]
 pub fn select_queue(source: IpAddr, destination: IpAddr, queue_count: usize) -> usize {
@@ -280,7 +311,8 @@ pub fn select_queue(source: IpAddr, destination: IpAddr, queue_count: usize) -> 
 
 /// A queue in the role of an engine's device.
 pub(crate) struct RingDevice {
-    pub(crate) queue: RingQueue,
+    queue: RingQueue,
+    counters: DeviceCounters,
     /// Whether the last capacity check failed. Nothing signals the return of capacity.
     is_full: bool,
     /// Whether a packet is known to fit in every queue.
@@ -288,14 +320,6 @@ pub(crate) struct RingDevice {
 }
 
 impl RingDevice {
-    pub(crate) fn new(queue: RingQueue) -> Self {
-        Self {
-            queue,
-            is_full: false,
-            has_known_capacity: false,
-        }
-    }
-
     pub(crate) fn open_queues(
         path: &Path,
         side: Side,
@@ -318,20 +342,22 @@ impl RingDevice {
         };
         Ok((queues, info))
     }
+}
 
-    #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
-        self.queue.receive_batches(BATCH_PACKETS, |entries| {
-            handler(&mut std::iter::from_fn(|| {
-                entries
-                    .next()
-                    .map(|packet| (packet.bytes, packet.checksum_verified))
+impl Device for RingDevice {
+    fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
+        let packet_count = self.queue.receive_batches(BATCH_PACKETS, |entries| {
+            handler(&mut entries.map(|packet| LentPacket {
+                bytes: packet.bytes,
+                is_checksum_verified: packet.checksum_verified,
+                arrived_at: None,
             }))
-        })
+        });
+        self.counters.received_packets += packet_count as u64;
+        packet_count
     }
 
-    #[inline]
-    pub(crate) fn has_capacity(&mut self) -> bool {
+    fn has_capacity(&mut self) -> bool {
         if !self.has_known_capacity {
             self.has_known_capacity = self.queue.producers.iter_mut().all(Producer::has_capacity);
             self.is_full = !self.has_known_capacity;
@@ -339,24 +365,49 @@ impl RingDevice {
         self.has_known_capacity
     }
 
-    #[inline]
-    pub(crate) fn send_packet(&mut self, packet: &Packet<'_>) -> bool {
+    #[inline(always)]
+    fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
         let queue = match self.queue.producers.len() {
             1 => Some(0),
-            queue_count => self.queue.get_steered_queue(packet.headers).or_else(|| {
-                let (source, destination) = headers::parse_flow(packet.headers)?;
+            queue_count => self.queue.get_steered_queue(head.headers).or_else(|| {
+                let (source, destination) = headers::parse_flow(head.headers)?;
                 Some(select_queue(source.ip(), destination.ip(), queue_count))
             }),
         };
-        let parts = [packet.headers, packet.payload.as_slice()];
-        queue.is_some_and(|queue| {
-            let is_sent = self.queue.send(queue, &parts, packet.segment_size, true);
+        let length = head.headers.len() + head.payload_bytes;
+        let is_sent = queue.is_some_and(|queue| {
+            let is_sent =
+                self.queue
+                    .send_in_place(queue, length, head.segment_size, true, |buffer| {
+                        let (headers, payload) = buffer.split_at_mut(head.headers.len());
+                        write_payload(payload);
+                        headers.copy_from_slice(head.headers);
+                    });
             self.has_known_capacity &= self.queue.producers[queue].has_capacity();
             is_sent
-        })
+        });
+        self.counters.sent_packets += 1;
+        self.counters.send_drops += u64::from(!is_sent);
     }
 
-    pub(crate) fn prepare_sleep(&mut self) -> bool {
+    fn flush(&mut self) {
+        self.queue.flush();
+    }
+
+    fn prepare_sleep(&mut self) -> bool {
         !std::mem::take(&mut self.is_full) && self.queue.prepare_sleep()
+    }
+
+    fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        vec![self.queue.as_fd()]
+    }
+
+    fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
+        let RingQueue { memory, side, .. } = &self.queue;
+        memory.set_steering(*side, hash_flow(remote, local_port), engine);
+    }
+
+    fn get_counters(&mut self) -> DeviceCounters {
+        self.counters
     }
 }

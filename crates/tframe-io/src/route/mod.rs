@@ -19,7 +19,7 @@ use tframe_proto::{Ipv4Key, Ipv4Map, Nanos, Packet};
 
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
-use crate::sys;
+use crate::{PacketHead, sys};
 
 /// Destinations tracked by the resolver. At this count it forgets them all.
 const MAX_DESTINATIONS: usize = 65_536;
@@ -156,13 +156,13 @@ impl RouteCache {
 
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
     #[inline]
-    pub(crate) fn find_next_hop(&mut self, packet: &Packet<'_>) -> Option<NextHop> {
+    pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<NextHop> {
         build_ipv4_key(&packet.destination)
             .and_then(|key| self.usable_next_hops.get(key))
             .or_else(|| self.find_published_next_hop(packet))
     }
 
-    fn find_published_next_hop(&mut self, packet: &Packet<'_>) -> Option<NextHop> {
+    fn find_published_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<NextHop> {
         let Some(entry) = self.next_hops.get_mut(&packet.destination) else {
             if self.resolver.request_next_hop(packet.destination) {
                 self.next_hops.insert(packet.destination, None);

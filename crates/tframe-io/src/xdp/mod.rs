@@ -7,15 +7,13 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
-use tframe_proto::{Packet, PacketPayload};
-
 use self::socket::{MAX_FRAME_BYTES, XdpSocket};
 use crate::bpf::{Hook, Map, programs};
 use crate::filter::Selector;
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::interface::Interface;
 use crate::route::NextHop;
-use crate::{PacketBatch, sys};
+use crate::{LentPacket, PacketBatch, PacketHead, sys};
 
 const BATCH_PACKETS: u32 = 32;
 /// The kernel frees a queue shortly after the exit of the process that was bound to it.
@@ -98,7 +96,7 @@ impl XdpPath {
     }
 
     #[inline]
-    pub(crate) fn receive(&mut self, handler: &mut impl FnMut(PacketBatch<'_, '_>)) -> usize {
+    pub(crate) fn receive(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         if !self.is_receiver {
             return 0;
         }
@@ -112,7 +110,11 @@ impl XdpPath {
                     let is_valid = headers::verify_checksum(packet, self.is_virtual);
                     packet_count += usize::from(is_valid);
                     self.checksum_failures += u64::from(!is_valid);
-                    is_valid.then_some((packet, true))
+                    is_valid.then_some(LentPacket {
+                        bytes: packet,
+                        is_checksum_verified: true,
+                        arrived_at: None,
+                    })
                 }))
             });
         }
@@ -121,23 +123,27 @@ impl XdpPath {
 
     /// Queues `packet` if it is of the kind that this path carries and a frame is free.
     #[inline]
-    pub(crate) fn queue_packet(&mut self, next_hop: &NextHop, packet: &Packet<'_>) -> bool {
-        let (Some(socket), Some(link_header), PacketPayload::Records(payload), None) = (
+    pub(crate) fn queue_packet(
+        &mut self,
+        next_hop: &NextHop,
+        packet: PacketHead<'_>,
+        write_payload: &mut dyn FnMut(&mut [u8]),
+    ) -> bool {
+        let (Some(socket), Some(link_header), None) = (
             self.sockets.first_mut(),
             &next_hop.ethernet_header,
-            &packet.payload,
             packet.segment_size,
         ) else {
             return false;
         };
-        let length = ETHERNET_HEADER_BYTES + packet.headers.len() + payload.len();
+        let length = ETHERNET_HEADER_BYTES + packet.headers.len() + packet.payload_bytes;
         if next_hop.interface_index != self.interface_index || length > MAX_FRAME_BYTES {
             return false;
         }
         self.has_queued_frames = true;
         let is_queued = socket.queue_frame(length, |frame| {
             let (link_part, ip_part) = frame.split_at_mut(ETHERNET_HEADER_BYTES);
-            ip_part[packet.headers.len()..].copy_from_slice(payload);
+            write_payload(&mut ip_part[packet.headers.len()..]);
             ip_part[..packet.headers.len()].copy_from_slice(packet.headers);
             link_part.copy_from_slice(link_header);
             headers::complete_checksum(ip_part);

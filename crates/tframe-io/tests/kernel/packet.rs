@@ -462,3 +462,24 @@ fn needs_a_capability_only_to_open() {
     let error = open_devices(&ports, &DeviceChoice::Auto, 1).err().unwrap();
     assert!(matches!(error, Error::MissingCapability) && error.to_string().contains("setcap"));
 }
+
+#[test]
+fn arrival_time_excludes_the_time_in_the_ring() {
+    if namespace::isolate_test() {
+        let peer = create_link(IPV4, 1500);
+        let mut sender = Host::open(IPV4[0]);
+        let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
+        let sent_at = tframe_io::get_time();
+        Segment::new(sender.address, receiver.address, 100).send(&mut sender.device, None);
+        wait_until(|| (!receiver.device.prepare_sleep()).then_some(()));
+        let seen_at = tframe_io::get_time();
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let mut arrived_at = None;
+        receiver
+            .device
+            .receive_batches(&mut |batch| arrived_at = batch.next().unwrap().arrived_at);
+        // A preemption between the readings of the two clocks shifts the result.
+        const TOLERANCE_NS: u64 = 50_000_000;
+        assert!((sent_at..seen_at + TOLERANCE_NS).contains(&arrived_at.unwrap()));
+    }
+}

@@ -8,11 +8,11 @@ use tframe_lab::namespace;
 
 use crate::support::*;
 
-fn open_side(link: &RingLink, side: Side) -> Vec<Device> {
+fn open_side(link: &RingLink, side: Side) -> Vec<Box<dyn Device>> {
     RingQueue::open_all(&link.get_path(), side)
         .unwrap()
         .into_iter()
-        .map(Device::from)
+        .map(RingQueue::into_device)
         .collect()
 }
 
@@ -110,7 +110,7 @@ fn loses_nothing_when_full_and_resumes_after_reopening() {
         // A process that another test is starting holds the previous lock until its `exec`.
         let mut queues = wait_until(|| RingQueue::open_all(&link.get_path(), Side::Network).ok());
         assert_eq!(
-            drain_device(&mut queues.remove(0).into()),
+            drain_device(&mut queues.remove(0).into_device()),
             vec![segment.clone(); sent_count]
         );
     }

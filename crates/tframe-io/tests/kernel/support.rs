@@ -155,7 +155,7 @@ impl Segment {
     }
 
     /// Queues the segment as an engine would.
-    pub fn queue(&self, device: &mut Device, segment_size: Option<u16>) {
+    pub fn queue(&self, device: &mut Box<dyn Device>, segment_size: Option<u16>) {
         let mut headers = self.encode();
         let (addresses, tcp_offset) = if self.source.is_ipv4() {
             (12..20, 20)
@@ -186,21 +186,21 @@ impl Segment {
         });
     }
 
-    pub fn send(&self, device: &mut Device, segment_size: Option<u16>) {
+    pub fn send(&self, device: &mut Box<dyn Device>, segment_size: Option<u16>) {
         self.queue(device, segment_size);
         device.flush();
     }
 }
 
 /// Returns the packets that have arrived.
-pub fn drain_device(device: &mut Device) -> Vec<Segment> {
+pub fn drain_device(device: &mut Box<dyn Device>) -> Vec<Segment> {
     let mut segments = Vec::new();
     while device.receive(|bytes, verified| segments.push(Segment::decode(bytes, verified))) != 0 {}
     segments
 }
 
 /// Sleeps on the device's descriptors until packets arrive, and returns them.
-pub fn receive_segments(device: &mut Device) -> Vec<Segment> {
+pub fn receive_segments(device: &mut Box<dyn Device>) -> Vec<Segment> {
     loop {
         let segments = drain_device(device);
         if !segments.is_empty() {
@@ -222,7 +222,7 @@ pub fn receive_segments(device: &mut Device) -> Vec<Segment> {
 }
 
 /// Receives the pieces of `expected`, checks them, and returns their number.
-pub fn receive_burst(device: &mut Device, expected: &Segment) -> usize {
+pub fn receive_burst(device: &mut Box<dyn Device>, expected: &Segment) -> usize {
     let mut segments = Vec::new();
     while segments
         .iter()
@@ -259,7 +259,7 @@ pub fn receive_burst(device: &mut Device, expected: &Segment) -> usize {
 pub struct Host {
     pub address: SocketAddr,
     pub ports: Ports,
-    pub device: Device,
+    pub device: Box<dyn Device>,
     pub info: DeviceInfo,
 }
 

@@ -27,7 +27,7 @@ const TRANSMIT_INTERVAL: u64 = 192;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
 
-struct DeviceOutput(Device);
+struct DeviceOutput(Box<dyn Device>);
 
 impl Output for DeviceOutput {
     #[inline]
@@ -88,7 +88,7 @@ pub(super) struct EnginePeers {
 }
 
 impl EnginePeers {
-    pub(super) fn new(device: Device, trial: &Trial) -> Self {
+    pub(super) fn new(device: Box<dyn Device>, trial: &Trial) -> Self {
         let indexes = 0..trial.options.peers;
         Self {
             output: DeviceOutput(device),
@@ -106,8 +106,9 @@ impl EnginePeers {
 
     /// Returns the number of packets.
     fn receive_packets(&mut self, now: Nanos, echo: &mut Echo) -> usize {
-        self.output.0.receive_batches(|batch| {
-            for (packet, is_verified) in batch {
+        self.output.0.receive_batches(&mut |batch| {
+            for lent in batch {
+                let (packet, is_verified) = (lent.bytes, lent.is_checksum_verified);
                 // The peer index is the low half of the IPv4 destination address.
                 let Some(&[high, low]) = packet.get(18..20) else {
                     continue;

@@ -47,11 +47,11 @@ pub(super) fn run_peers(trial: &Trial) -> Result<()> {
 
 fn open_groups(trial: &Trial) -> Result<Vec<Box<dyn PeerGroup>>> {
     let thread_count = trial.peer_cpus.len();
-    let devices = || -> Result<Vec<Device>> {
+    let devices = || -> Result<Vec<Box<dyn Device>>> {
         Ok(match &trial.ring {
             Some(path) => RingQueue::open_all(path, Side::Network)?
                 .into_iter()
-                .map(Device::from)
+                .map(RingQueue::into_device)
                 .collect(),
             None => {
                 let subnet = IpNet::new(PEER_SUBNET.into(), PEER_PREFIX_LENGTH)?;

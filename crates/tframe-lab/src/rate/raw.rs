@@ -32,12 +32,12 @@ struct Reflection {
 }
 
 pub(super) struct Reflector {
-    device: Device,
+    device: Box<dyn Device>,
     pending: std::collections::VecDeque<Reflection>,
 }
 
 impl Reflector {
-    pub(super) fn new(device: Device) -> Self {
+    pub(super) fn new(device: Box<dyn Device>) -> Self {
         Self {
             device,
             pending: Default::default(),

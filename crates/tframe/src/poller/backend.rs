@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use smallvec::SmallVec;
-use tframe_io::{Device, DeviceCounters, PacketBatch};
+use tframe_io::{Device, DeviceCounters, LentPacket, PacketBatch};
 use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
 
 use super::signal::Signal;
@@ -18,7 +18,7 @@ use crate::memory::MemoryDevice;
 pub(crate) enum PacketDevice {
     /// The endpoint is TCP-only.
     Absent,
-    Real(Box<Device>),
+    Real(Box<dyn Device>),
     Memory(MemoryDevice),
 }
 
@@ -61,13 +61,18 @@ impl Backend {
     ) -> usize {
         let mut clock = CachedClock::default();
         let mut handle_batch = |batch: PacketBatch<'_, '_>| {
+            let batch = batch.map(|packet| (packet.bytes, packet.is_checksum_verified));
             engine.handle_packets(now, batch, handler.as_mut(), || clock.read_upper_bound())
         };
         let packet_count = match &mut self.device {
             PacketDevice::Absent => 0,
-            PacketDevice::Real(device) => device.receive_batches(handle_batch),
-            PacketDevice::Memory(device) => device.receive(|packet, is_verified| {
-                handle_batch(&mut std::iter::once((packet, is_verified)))
+            PacketDevice::Real(device) => device.receive_batches(&mut handle_batch),
+            PacketDevice::Memory(device) => device.receive(|bytes, is_checksum_verified| {
+                handle_batch(&mut std::iter::once(LentPacket {
+                    bytes,
+                    is_checksum_verified,
+                    arrived_at: None,
+                }))
             }),
         };
         let ready_count = self
