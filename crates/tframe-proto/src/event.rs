@@ -118,6 +118,7 @@ impl Default for SendOptions {
 
 /// Why a send was refused. Nothing was sent, and there is no later outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum SendError {
     /// The queue for this peer or for the engine is full.
     #[error("send queue is full; retry after earlier sends have an outcome")]
@@ -160,6 +161,7 @@ impl SendError {
 
 /// Why a send failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[non_exhaustive]
 pub enum FailureReason {
     /// A queue was full.
     Backpressure,
@@ -237,18 +239,41 @@ impl PathKind {
 }
 
 /// Identifies a received message, to reply to it or to confirm it, on any engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct MessageId {
     pub(crate) peer: PeerId,
     pub(crate) session: u32,
     pub(crate) number: u64,
-    /// Of a reply: when its call times out, also if the reply is requeued.
-    pub(crate) call_deadline: Nanos,
+    /// Of a reply: when its call times out, also if the reply is requeued. Of any other message:
+    /// its deadline, in microseconds on the sender's clock.
+    pub(crate) deadline: u64,
     /// How long the receipt may wait for other traffic.
     pub(crate) receipt_policy: AckPolicy,
 }
 
+impl PartialEq for MessageId {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_key() == other.get_key()
+    }
+}
+
+impl std::hash::Hash for MessageId {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.get_key().hash(state);
+    }
+}
+
 impl MessageId {
+    /// Returns the fields that identify the message. A cancellation does not repeat the others.
+    fn get_key(&self) -> (PeerId, u32, u64) {
+        (self.peer, self.session, self.number)
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_reply(&self) -> bool {
+        self.receipt_policy == AckPolicy::Delayed
+    }
+
     /// Returns the sender.
     pub fn get_peer(&self) -> PeerId {
         self.peer
@@ -290,6 +315,7 @@ pub struct Message {
 
 /// A change in a peer's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum PeerEvent {
     /// The first path of a session is open.
     Connected(PathKind),

@@ -14,32 +14,31 @@
 
 mod collections;
 mod config;
-mod context;
+mod congestion;
+mod connection;
 mod driver;
 mod engine;
 mod event;
-mod group;
-mod handler;
-mod link;
-mod parameters;
+mod limits;
 mod path;
-mod peer;
-mod queues;
+mod session;
 mod stats;
+mod timeouts;
 pub mod wire;
 
-pub use collections::{Ipv4Key, Ipv4Map};
-pub use config::{Config, CongestionControl, LEASE_NS, Limits, SHORT_MESSAGE_BYTES, Tuning};
+pub use collections::{BufferPool, Ipv4Key, Ipv4Map};
+pub use config::Config;
+pub use congestion::{CongestionControl, Link, Tuning};
 pub use driver::{Action, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
-pub use engine::Engine;
+pub use engine::{Engine, Handler, MessageView};
 pub use event::{
     Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,
     Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
-pub use handler::{Handler, MessageView};
-pub use link::Link;
-pub use queues::is_within_share;
+pub use limits::{Limits, SHORT_MESSAGE_BYTES};
+pub use session::is_within_share;
 pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
+pub use timeouts::LEASE_NS;
 
 /// Nanoseconds: a duration, or a time on a monotonic clock that keeps running during suspend.
 /// All engines of an endpoint, and all endpoints on one [`Link`], use the same clock.

@@ -3,12 +3,12 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 
 use parking_lot::Mutex;
 use tframe_io::ring::Side;
 use tframe_io::{DeviceInfo, DeviceKind, Ports};
-use tframe_proto::{Engine, Link};
+use tframe_proto::{BufferPool, Engine, Link};
 
 use crate::metrics::MetricsServer;
 use crate::poller::backend::{Backend, PacketDevice};
@@ -17,6 +17,9 @@ use crate::poller::streams::{Mailbox, Streams};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
 pub(crate) const DIAL_PORT_COUNT: usize = 4;
+
+/// The reassembly buffers of all the process's endpoints.
+static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);
 
 /// Why an endpoint could not be bound.
 #[derive(Debug, thiserror::Error)]
@@ -276,6 +279,7 @@ pub(crate) fn create_pollers(
         mtu: attachment.mtu,
         max_burst_bytes: attachment.max_burst_bytes,
         link: Link::clone(&attachment.link),
+        buffer_pool: BUFFER_POOL.clone(),
         engine_count: config.engines,
         short_dscp: config.short_dscp,
         allowed_subnets: config.allowed_subnets.clone(),

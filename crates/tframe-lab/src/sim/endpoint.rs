@@ -97,7 +97,11 @@ impl EndpointSetup {
     pub fn new(network: &Network, host: usize, index: usize, name: String, link: Link) -> Self {
         let port = SERVICE_PORT + index as u16;
         let address = SocketAddr::from((network.get_host_address(host), port));
+        // A pool per host would keep gigabytes of idle buffers.
+        static BUFFER_POOL: std::sync::LazyLock<tframe_proto::BufferPool> =
+            std::sync::LazyLock::new(Default::default);
         let mut config = Config::new(name, address, 0, 0);
+        config.buffer_pool = BUFFER_POOL.clone();
         config.advertised_address = network.get_forwarded_address(host, port).map(Into::into);
         config.mtu = network.get_config().mtu;
         config.link = link;

@@ -4,49 +4,59 @@
 //! about a millisecond, and the next message pays a page fault per 4 KiB. See
 //! `journal/reassembly-buffers.md`.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
 /// The allocator itself reuses shorter buffers.
 const MIN_POOLED_BYTES: usize = 64 << 10;
-/// Limit of the idle buffers of the whole process.
+/// Limit of the idle buffers of one pool.
 const MAX_IDLE_BYTES: usize = 64 << 20;
 /// Buffer sizes per doubling, which bounds a new buffer's unused part at a fifth.
 const SIZES_PER_DOUBLING: usize = 4;
 
-/// Idle buffers, most recently used last. Messages are dropped on any thread.
-static IDLE_BUFFERS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+/// Idle reassembly buffers, most recently used last. Clones share them, because messages are dropped
+/// on any thread.
+#[derive(Clone, Default)]
+pub struct BufferPool(Arc<Mutex<Vec<Vec<u8>>>>);
 
-fn lock_idle_buffers() -> MutexGuard<'static, Vec<Vec<u8>>> {
-    IDLE_BUFFERS.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Returns an empty buffer with room for `length` bytes, and for at most twice as many.
-pub fn allocate_buffer(length: usize) -> Vec<u8> {
-    if length < MIN_POOLED_BYTES {
-        return Vec::with_capacity(length);
-    }
-    let capacity = length.next_multiple_of((1 << length.ilog2()) / SIZES_PER_DOUBLING);
-    let mut idle = lock_idle_buffers();
-    let position = idle
-        .iter()
-        .rposition(|buffer| (length..=2 * length).contains(&buffer.capacity()));
-    let reused = position.map(|position| idle.remove(position));
-    drop(idle);
-    reused.unwrap_or_else(|| Vec::with_capacity(capacity))
-}
-
-/// Returns the contents of `buffer`, which becomes idle when the last clone is dropped.
-pub fn freeze_buffer(buffer: Vec<u8>) -> Bytes {
-    if (MIN_POOLED_BYTES..=MAX_IDLE_BYTES).contains(&buffer.capacity()) {
-        Bytes::from_owner(PooledBuffer(buffer))
-    } else {
-        buffer.into()
+impl std::fmt::Debug for BufferPool {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("BufferPool").finish_non_exhaustive()
     }
 }
 
-struct PooledBuffer(Vec<u8>);
+impl BufferPool {
+    fn lock_idle_buffers(&self) -> MutexGuard<'_, Vec<Vec<u8>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns an empty buffer with room for `length` bytes, and for at most twice as many.
+    pub(crate) fn allocate_buffer(&self, length: usize) -> Vec<u8> {
+        if length < MIN_POOLED_BYTES {
+            return Vec::with_capacity(length);
+        }
+        let capacity = length.next_multiple_of((1 << length.ilog2()) / SIZES_PER_DOUBLING);
+        let mut idle = self.lock_idle_buffers();
+        let position = idle
+            .iter()
+            .rposition(|buffer| (length..=2 * length).contains(&buffer.capacity()));
+        let reused = position.map(|position| idle.remove(position));
+        drop(idle);
+        reused.unwrap_or_else(|| Vec::with_capacity(capacity))
+    }
+
+    /// Returns the contents of `buffer`, which becomes idle when the last clone is dropped.
+    pub(crate) fn freeze_buffer(&self, buffer: Vec<u8>) -> Bytes {
+        if (MIN_POOLED_BYTES..=MAX_IDLE_BYTES).contains(&buffer.capacity()) {
+            Bytes::from_owner(PooledBuffer(buffer, self.clone()))
+        } else {
+            buffer.into()
+        }
+    }
+}
+
+struct PooledBuffer(Vec<u8>, BufferPool);
 
 impl AsRef<[u8]> for PooledBuffer {
     fn as_ref(&self) -> &[u8] {
@@ -57,7 +67,7 @@ impl AsRef<[u8]> for PooledBuffer {
 impl Drop for PooledBuffer {
     fn drop(&mut self) {
         self.0.clear();
-        let mut idle = lock_idle_buffers();
+        let mut idle = self.1.lock_idle_buffers();
         idle.push(std::mem::take(&mut self.0));
         let mut kept_bytes = 0;
         let last_excess = idle.iter().rposition(|buffer| {
@@ -79,11 +89,12 @@ mod tests {
 
     #[test]
     fn reused_buffers_are_empty_and_bounded() {
+        let pool = BufferPool::default();
         let create_message = |length| {
-            let mut buffer = allocate_buffer(length);
+            let mut buffer = pool.allocate_buffer(length);
             assert!(buffer.is_empty() && buffer.capacity() >= length);
             buffer.resize(length, 7);
-            freeze_buffer(buffer)
+            pool.freeze_buffer(buffer)
         };
         for _ in 0..2 {
             let messages: Vec<_> = (1..=40)
@@ -91,7 +102,7 @@ mod tests {
                 .collect();
             assert_eq!(messages[39].len(), 4_000_000);
         }
-        let idle_bytes: usize = lock_idle_buffers().iter().map(Vec::capacity).sum();
+        let idle_bytes: usize = pool.lock_idle_buffers().iter().map(Vec::capacity).sum();
         assert!((1..=MAX_IDLE_BYTES).contains(&idle_bytes));
     }
 }

@@ -11,7 +11,7 @@ mod timer_heap;
 
 pub use arena::Arena;
 pub use ipv4_map::{Ipv4Key, Ipv4Map};
-pub use message_buffer::{allocate_buffer, freeze_buffer};
+pub use message_buffer::BufferPool;
 pub use number_table::NumberTable;
 pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_value};
 pub use range_set::RangeSet;

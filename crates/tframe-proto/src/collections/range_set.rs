@@ -2,30 +2,30 @@
 
 use std::ops::Range;
 
-/// Everything below `floor`, and disjoint, non-adjacent ranges above it.
+/// Everything below `prefix_end`, and disjoint, non-adjacent ranges above it.
 #[derive(Default)]
 pub struct RangeSet {
-    floor: u64,
+    prefix_end: u64,
     ranges: Vec<Range<u64>>,
 }
 
 impl RangeSet {
     /// Returns the lowest absent value.
-    pub fn get_floor(&self) -> u64 {
-        self.floor
+    pub fn get_prefix_end(&self) -> u64 {
+        self.prefix_end
     }
 
-    /// Returns the ranges above the floor, in ascending order.
+    /// Returns the ranges above the prefix, in ascending order.
     pub fn get_ranges(&self) -> &[Range<u64>] {
         &self.ranges
     }
 
     #[inline(always)]
     pub fn contains(&self, value: u64) -> bool {
-        value < self.floor || (!self.ranges.is_empty() && self.find_range(value).is_some())
+        value < self.prefix_end || (!self.ranges.is_empty() && self.find_range(value).is_some())
     }
 
-    /// Returns the range above the floor that contains `value`.
+    /// Returns the range above the prefix that contains `value`.
     #[inline]
     pub fn find_range(&self, value: u64) -> Option<&Range<u64>> {
         self.ranges
@@ -36,7 +36,7 @@ impl RangeSet {
     /// Returns the first run of absent values in `range`.
     #[inline]
     pub fn find_gap(&self, range: Range<u64>) -> Option<Range<u64>> {
-        let mut start = range.start.max(self.floor);
+        let mut start = range.start.max(self.prefix_end);
         let mut end = range.end;
         for present in &self.ranges[self.ranges.partition_point(|present| present.end <= start)..] {
             if present.start > start {
@@ -51,7 +51,9 @@ impl RangeSet {
     #[inline(always)]
     pub fn insert(&mut self, range: Range<u64>) {
         match self.ranges.last_mut() {
-            None if range.start <= self.floor => self.floor = self.floor.max(range.end),
+            None if range.start <= self.prefix_end => {
+                self.prefix_end = self.prefix_end.max(range.end)
+            }
             Some(last) if range.start == last.end => last.end = range.end,
             _ => self.merge_range(range),
         }
@@ -68,8 +70,8 @@ impl RangeSet {
             range =
                 range.start.min(self.ranges[first].start)..range.end.max(self.ranges[end - 1].end);
         }
-        if range.start <= self.floor {
-            self.floor = self.floor.max(range.end);
+        if range.start <= self.prefix_end {
+            self.prefix_end = self.prefix_end.max(range.end);
             self.ranges.drain(..end);
         } else {
             self.ranges.splice(first..end, [range]);
@@ -94,7 +96,7 @@ mod tests {
                 set.insert(start..start + length);
                 expected[start as usize..(start + length) as usize].fill(true);
                 assert!((0..100).all(|value| set.contains(value) == expected[value as usize]));
-                assert!(!set.contains(set.get_floor()));
+                assert!(!set.contains(set.get_prefix_end()));
             }
         }
     }

@@ -46,6 +46,12 @@ impl StoredRecord {
         self.bytes.len() + record::CHECKSUM_BYTES
     }
 
+    /// Appends padding, so that the sealed record has at least `sealed_length` bytes.
+    pub fn pad_to(&mut self, sealed_length: usize) {
+        let length = sealed_length.saturating_sub(record::CHECKSUM_BYTES);
+        self.bytes.resize(length.max(self.bytes.len()), 0);
+    }
+
     /// Returns whether `length` more bytes fit in a record of at most `capacity` bytes.
     pub fn has_room(&self, length: usize, capacity: usize) -> bool {
         self.is_open && self.get_sealed_length() + length <= capacity

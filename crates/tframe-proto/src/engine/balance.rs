@@ -4,10 +4,10 @@
 //! than the others. After that, an engine with more than its share of the work gives peers away.
 //! A saturated engine takes none: it does less work only because its core is slower.
 
+use super::group::Handoff;
+use super::subflow::Subflow;
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
-use crate::group::Mail;
-use crate::peer::Peer;
 use crate::{MILLISECOND, Nanos, PeerId, SECOND};
 
 /// Work is counted in units of about one byte's cost.
@@ -72,21 +72,21 @@ impl Balancer {
 }
 
 /// Returns the engine at which a peer's packets arrive, if the peer can move.
-fn get_arrival_engine(peer: &Peer) -> Option<usize> {
-    Some(peer.path.as_ref()?.get_flow()?.arrival_engine).filter(|_| !peer.dialer.is_dialing())
+fn get_arrival_engine(peer: &Subflow) -> Option<usize> {
+    Some(peer.session.get_path()?.get_flow()?.arrival_engine).filter(|_| !peer.dialer.is_dialing())
 }
 
 impl Engine {
     pub(super) fn place_peer(&mut self, id: PeerId) {
         let Some(arrival_engine) = self
-            .peers
+            .subflows
             .find(id)
             .and_then(|peer| get_arrival_engine(peer))
         else {
             return;
         };
-        let mut counts = self.context.group.lock_directory().peer_counts.clone();
-        counts[self.context.index] -= 1;
+        let mut counts = self.group.lock_directory().peer_counts.clone();
+        counts[self.index] -= 1;
         let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len());
         let emptiest = (0..counts.len())
             .min_by_key(|&engine| counts[engine])
@@ -103,13 +103,13 @@ impl Engine {
 
     #[inline]
     pub(super) fn balance_load(&mut self, now: Nanos) {
-        if self.context.group.get_engine_count() > 1 {
-            self.context.group.publish_work(self.balancer.total_work);
+        if self.group.get_engine_count() > 1 {
+            self.group.publish_work(self.balancer.total_work);
             self.balancer
-                .record_poll(now, self.context.counters.packets_received);
+                .record_poll(now, self.counters.packets_received);
             if now >= self.balancer.check_at {
                 if std::mem::take(&mut self.balancer.backlog_ns) > CHECK_INTERVAL_NS / 2 {
-                    self.context.group.set_saturated_until(now + SATURATION_NS);
+                    self.group.set_saturated_until(now + SATURATION_NS);
                 }
                 self.balancer.check_at = now + CHECK_INTERVAL_NS;
                 self.check_balance(now);
@@ -118,7 +118,7 @@ impl Engine {
     }
 
     fn check_balance(&mut self, now: Nanos) {
-        let totals: Vec<u64> = self.context.group.iter_work().collect();
+        let totals: Vec<u64> = self.group.iter_work().collect();
         self.balancer.initial_totals.resize(totals.len(), 0);
         let loads: Vec<u64> = totals
             .iter()
@@ -126,7 +126,7 @@ impl Engine {
             .map(|(total, initial)| total - initial)
             .collect();
         let mean = loads.iter().sum::<u64>() / loads.len() as u64;
-        let own_load = loads[self.context.index];
+        let own_load = loads[self.index];
         let is_busiest = loads.iter().all(|&load| load <= own_load);
         // A gross imbalance stands out from the noise of a shorter measurement.
         let is_measured = mean >= MIN_MEAN_WORK
@@ -137,9 +137,7 @@ impl Engine {
         if is_measured
             && own_load > mean + mean / 10
             && let Some(target) = (0..loads.len())
-                .filter(|&engine| {
-                    loads[engine] < mean && !self.context.group.is_saturated(now, engine)
-                })
+                .filter(|&engine| loads[engine] < mean && !self.group.is_saturated(now, engine))
                 .min_by_key(|&engine| loads[engine])
         {
             // Other engines may choose the same target, so only part of the difference moves.
@@ -165,13 +163,13 @@ impl Engine {
             .filter(|&(_, &peer_work)| (work / 256..=work).contains(&peer_work))
         {
             if let Some(arrival_engine) = self
-                .peers
+                .subflows
                 .get_mut(index)
                 .and_then(|peer| get_arrival_engine(peer))
             {
                 candidates.push((
                     arrival_engine == target,
-                    arrival_engine != self.context.index,
+                    arrival_engine != self.index,
                     peer_work,
                     index,
                 ));
@@ -192,50 +190,49 @@ impl Engine {
     }
 
     fn move_peer(&mut self, index: u32, engine: usize) {
-        if engine == self.context.index || self.context.shutdown_deadline.is_some() {
+        if engine == self.index || self.shutdown_deadline.is_some() {
             return;
         }
         let Some(mut peer) = self.detach_peer(index) else {
             return;
         };
         let mut records = ExportedRecords::default();
-        peer.visit_records(|id| self.context.records.export_record(*id, &mut records));
-        peer.discard_new_token();
-        peer.account_received(false, &mut self.context);
-        self.context
-            .group
-            .lock_directory()
-            .move_peer(peer.id, engine);
-        if let Some(path) = &peer.path {
+        peer.session
+            .visit_records(|id| self.records.export_record(*id, &mut records));
+        peer.session.prepare_move();
+        peer.account_received(false, &mut self.receive_budget);
+        self.group.lock_directory().move_peer(peer.id, engine);
+        if let Some(path) = peer.session.get_path() {
             self.transfer_path(path, engine);
             self.steer_path(path, Some(engine));
         }
-        self.context.counters.peers_moved += 1;
-        self.context.grant_updates.push(index);
-        self.context
-            .group
-            .post_mail(engine, Mail::Peer(peer, Box::new(records)));
-        self.context.group.flush_mail();
+        self.counters.peers_moved += 1;
+        self.grants.updates.push(index);
+        self.group
+            .post_handoff(engine, Handoff::Peer(peer, Box::new(records)));
+        self.flush_handoffs();
     }
 
     pub(super) fn adopt_peer(
         &mut self,
         now: Nanos,
-        mut peer: Box<Peer>,
+        mut peer: Box<Subflow>,
         mut records: ExportedRecords,
     ) {
         let index = peer.id.index;
-        peer.visit_records(|id| self.context.records.import_record(id, &mut records));
-        peer.account_received(true, &mut self.context);
-        peer.mark_ready(&mut self.context);
-        if let Some(path) = &peer.path {
+        peer.session
+            .visit_records(|id| self.records.import_record(id, &mut records));
+        peer.account_received(true, &mut self.receive_budget);
+
+        if let Some(path) = peer.session.get_path() {
             self.add_route(path, Route::Peer(index));
         }
-        if self.context.shutdown_deadline.is_some() {
-            peer.announce_closing(&mut self.context);
+        if self.shutdown_deadline.is_some() {
+            peer.session
+                .push_control(crate::wire::frame::Frame::Closing);
         }
-        self.context.grant_updates.push(index);
-        self.peers.insert(peer);
+        self.grants.updates.push(index);
+        self.subflows.insert(peer);
         self.enforce_tcp(now, index);
     }
 }

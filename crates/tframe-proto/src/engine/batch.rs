@@ -4,9 +4,9 @@
 //! hundreds of busy peers each step misses the cache. So while one packet is processed, each of
 //! the following ones has a step of its chain prefetched.
 
+use super::handler::{Handler, Recipient};
 use super::{Engine, Route};
 use crate::collections::{Ipv4Key, prefetch_value};
-use crate::handler::{Handler, Recipient};
 use crate::path::Path;
 use crate::wire::packet::{Segment, peek_ipv4_flow};
 use crate::{Nanos, ReceivedPacket};
@@ -53,21 +53,21 @@ impl Engine {
             if let Some(slot) = find_slot(1) {
                 peer_indices[slot] = self.prefetch_tables(pipeline[slot].0).unwrap_or(NO_PEER);
             }
-            let find_peer = |age| self.peers.get(peer_indices[find_slot(age)?]);
+            let find_peer = |age| self.subflows.get(peer_indices[find_slot(age)?]);
             if let Some(peer) = find_peer(2) {
                 prefetch_value(peer);
             }
             if let Some(peer) = find_peer(4) {
-                peer.prefetch_queues();
+                peer.session.prefetch_queues();
                 if recipient.handler.is_none() {
                     peer.prefetch_identity();
                 }
             }
             if let Some(flow) = find_peer(6)
-                .and_then(|peer| peer.path.as_ref())
+                .and_then(|peer| peer.session.get_path())
                 .and_then(Path::get_flow)
             {
-                flow.sender.prefetch_first_record(&self.context.records);
+                flow.sender.prefetch_first_record(&self.records);
             }
             let Some(index) = step.checked_sub(PIPELINE_LENGTH - 1) else {
                 continue;
@@ -87,7 +87,7 @@ impl Engine {
             self.flows
                 .ipv4
                 .prefetch_slot(Ipv4Key::new(ip, remote_port, local_port));
-            self.context.group.prefetch_ipv4_address(ip, remote_port);
+            self.group.prefetch_ipv4_address(ip, remote_port);
         }
     }
 
@@ -105,10 +105,10 @@ impl Engine {
         let Route::Peer(index) = route? else {
             return None;
         };
-        self.peers.prefetch_entry(index);
+        self.subflows.prefetch_entry(index);
         self.peer_timers.prefetch_timer(index);
         self.balancer.prefetch_peer_work(index);
-        self.context.queues.prefetch_usage(index);
+        self.send_budget.prefetch_usage(index);
         Some(index)
     }
 }

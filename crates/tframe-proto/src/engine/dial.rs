@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use super::Engine;
-use crate::group::{Command, Mail, Target};
+use super::group::{Command, Handoff, Target};
+use crate::connection::{DialFailure, DialResult, DialState, DialStep};
 use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
-use crate::peer::{DialFailure, DialResult, DialState, DialStep};
 use crate::wire::frame::Rejection;
 use crate::{Action, FailureReason, MILLISECOND, Nanos, PathKind, PeerId};
 
@@ -15,33 +15,34 @@ const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
 impl Engine {
     pub(super) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
         let Some(peer) = self
-            .peers
+            .subflows
             .get_mut(index)
             .filter(|peer| now >= peer.dialer.get_deadline())
         else {
             return;
         };
-        let context = &mut self.context;
-        let (id, has_path) = (peer.id, peer.path.is_some());
-        let is_needed = match &peer.path {
+
+        let (id, has_path) = (peer.id, peer.session.get_path().is_some());
+        let is_needed = match peer.session.get_path() {
             Some(path) => {
                 path.get_kind() == PathKind::Tcp
                     && path.is_initiator
-                    && !context.config.dial_ports.is_empty()
+                    && !self.config.dial_ports.is_empty()
             }
             None => {
-                peer.has_unresolved_messages()
-                    || (peer.dialer.is_required(now) && context.shutdown_deadline.is_none())
+                peer.session.has_unresolved_messages()
+                    || (peer.dialer.is_required(now) && self.shutdown_deadline.is_none())
             }
         };
         if peer.dialer.address.is_none() {
-            peer.dialer.address = context.group.lock_directory().find_next_address(id, None);
+            peer.dialer.address = self.group.lock_directory().find_next_address(id, None);
         }
         let Some(address) = peer.dialer.address.filter(|_| is_needed) else {
             let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
                 && !has_path
-                && !peer.has_unresolved_messages();
-            if is_unused && !peer.has_retired_incarnations() && !peer.dialer.is_forced_tcp {
+                && !peer.session.has_unresolved_messages();
+            if is_unused && !peer.incumbent.has_retired_incarnations() && !peer.dialer.is_forced_tcp
+            {
                 self.forget_peer(index);
             } else {
                 peer.dialer.set_idle(now, has_path);
@@ -52,11 +53,11 @@ impl Engine {
             peer.dialer.state = DialState::Scheduled(self.ready_at);
             return;
         }
-        let is_forced = peer.dialer.is_forced_tcp || context.is_forced_tcp;
-        if has_path && (is_forced || !context.group.lock_directory().begin_probe(now, id)) {
-            return peer.dialer.schedule_probe(now, context);
+        let is_forced = peer.dialer.is_forced_tcp || self.is_forced_tcp;
+        if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
+            return peer.dialer.schedule_probe(now, &mut self.random);
         }
-        if is_forced || context.config.dial_ports.is_empty() {
+        if is_forced || self.config.dial_ports.is_empty() {
             peer.dialer.step = DialStep::Tcp;
             peer.dialer.degradation = Some(if is_forced {
                 "the operator has forced kernel TCP"
@@ -64,32 +65,31 @@ impl Engine {
                 "this endpoint is TCP-only"
             });
         }
-        peer.dialer.state = DialState::Scheduled(now + context.add_jitter(RESOURCE_RETRY_NS));
-        if address == context.config.address || Some(address) == context.config.advertised_address {
+        peer.dialer.state = DialState::Scheduled(
+            now + crate::connection::add_jitter(&mut self.random, RESOURCE_RETRY_NS),
+        );
+        if address == self.config.address || Some(address) == self.config.advertised_address {
             return self.bind_loopback(now, id, address);
         }
         let is_within_budget =
-            context.group.lock_directory().path_count < context.config.limits.flow_budget;
+            self.group.lock_directory().path_count < self.config.limits.flow_budget;
         // A probe replaces the path that it probes for, and does not evict another.
         if is_within_budget || has_path || self.evict_path(now) {
             self.start_dial(now, id, address);
         } else {
             // The budget is the endpoint's, so the idle paths may all be on other engines.
-            let engine = self
-                .context
-                .random
-                .usize(..self.context.group.get_engine_count());
-            self.context.group.post_mail(engine, Mail::Evict);
+            let engine = self.random.usize(..self.group.get_engine_count());
+            self.group.post_handoff(engine, Handoff::Evict);
         }
     }
 
     fn start_dial(&mut self, now: Nanos, id: PeerId, address: SocketAddr) {
         let max_segment_size = self.get_max_segment_size();
-        let (Some(peer), context) = (self.peers.find(id), &mut self.context) else {
+        let Some(peer) = self.subflows.activate(id) else {
             return;
         };
-        let mut directory = context.group.lock_directory();
-        let ports = &context.config.dial_ports;
+        let mut directory = self.group.lock_directory();
+        let ports = &self.config.dial_ports;
         let first_index = peer.dialer.port_index + usize::from(peer.dialer.was_unanswered);
         let free_port = (0..ports.len())
             .map(|offset| {
@@ -106,13 +106,15 @@ impl Engine {
         let carrier = match (peer.dialer.step, free_port) {
             (DialStep::Framed, None) => return,
             (DialStep::Framed, Some((_, key))) => {
-                directory.flows.insert(key, context.index);
+                directory.flows.insert(key, self.index);
                 directory.path_count += 1;
                 drop(directory);
                 Carrier::Flow(Flow::new(
                     key,
                     max_segment_size.min(peer.dialer.get_segment_limit()),
-                    context,
+                    self.link_state.parameters.min_retransmission_ns,
+                    self.index,
+                    &mut self.random,
                 ))
             }
             (DialStep::Tcp, _) => {
@@ -129,16 +131,26 @@ impl Engine {
                 Carrier::Stream(Stream::new(stream, key))
             }
         };
-        self.begin_dial_handshake(now, Path::new(now, carrier, true), id, address);
+        self.begin_dial_handshake(
+            now,
+            Path::new(
+                now,
+                carrier,
+                true,
+                self.link_state.parameters.prompt_delay_ns,
+            ),
+            id,
+            address,
+        );
     }
 
     /// Abandons a peer's handshake, if it has one.
     pub(super) fn cancel_dial(&mut self, now: Nanos, index: u32) {
-        let Some(peer) = self.peers.get_mut(index) else {
+        let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
         if let DialState::Active(handshake) = peer.dialer.state {
-            peer.dialer.set_idle(now, peer.path.is_some());
+            peer.dialer.set_idle(now, peer.session.get_path().is_some());
             if let Some(handshake) = self.remove_handshake(handshake) {
                 self.close_path(handshake.path, PathLoss::Replaced);
             }
@@ -147,14 +159,13 @@ impl Engine {
 
     pub(super) fn finish_dial(&mut self, now: Nanos, index: u32, result: DialResult) {
         let Some(peer) = self
-            .peers
-            .get_mut(index)
+            .subflows
+            .mark_ready(index)
             .filter(|peer| peer.dialer.is_dialing())
         else {
             return;
         };
-        let (id, has_path, context) = (peer.id, peer.path.is_some(), &mut self.context);
-        peer.mark_ready(context);
+        let (id, has_path) = (peer.id, peer.session.get_path().is_some());
         let failure = match result {
             DialResult::Failed(failure) => failure,
             // The peer itself answered and kept another path, or a load balancer chose another backend.
@@ -169,34 +180,49 @@ impl Engine {
             failure,
             DialFailure::Lost(PathLoss::KernelAnswered | PathLoss::Rejected(_))
         ) {
-            context.group.lock_directory().end_probe(now, id);
+            self.group.lock_directory().end_probe(now, id);
         }
-        context.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
+        self.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
         let has_round_ended = peer.dialer.step == DialStep::Tcp;
-        if let Some(reason) = peer.dialer.handle_failure(now, failure, has_path, context) {
-            peer.fail_all(reason, context);
+        if !has_path && failure == DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) {
+            let failures = peer.session.fail_messages(
+                FailureReason::Unreachable,
+                &mut self.records,
+                |submission| submission.is_fail_fast,
+            );
+            self.events.report_failures(failures, &mut self.counters);
         }
+        let fatal_reason = peer
+            .dialer
+            .handle_failure(now, failure, has_path, &mut self.random);
         if has_round_ended {
             let address = peer.dialer.address;
-            peer.dialer.address = context
+            peer.dialer.address = self
                 .group
                 .lock_directory()
                 .find_next_address(id, address)
                 .or(address);
+        }
+        if let Some(reason) = fatal_reason {
+            self.fail_all_messages(index, reason);
         }
     }
 
     /// Gives `address` and the messages that wait for it to the peer that answers there. The other
     /// messages stay if their peer has another address.
     fn redirect_address(&mut self, now: Nanos, id: PeerId, answering: PeerId, address: SocketAddr) {
-        let (Some(peer), context) = (self.peers.find(id), &mut self.context) else {
+        let Some(peer) = self.subflows.activate(id) else {
             return;
         };
-        let messages = peer.take_redirectable(address, context);
+        let messages = peer
+            .session
+            .take_unseen_messages(&mut self.records, |submission| {
+                submission.address_hash == crate::session::hash_address(address)
+            });
 
         // The setting follows the address only if the operator could not have meant this peer.
         let is_forced_tcp = peer.dialer.is_forced_tcp && peer.identity.is_none();
-        let mut directory = context.group.lock_directory();
+        let mut directory = self.group.lock_directory();
         if directory.get_entry(answering).is_some() {
             directory.set_address(answering, address);
         }
@@ -206,9 +232,9 @@ impl Engine {
         if peer.dialer.address.is_some() {
             peer.dialer.request_path(now, 0);
         } else {
-            peer.fail_all(FailureReason::PeerRestarted, context);
+            self.fail_all_messages(id.index, FailureReason::PeerRestarted);
         }
-        context.group.invalidate_caches();
+        self.group.invalidate_caches();
         if is_forced_tcp {
             self.route_command(now, Target::Peer(answering), Command::ForceTcp(true));
         }

@@ -5,7 +5,8 @@
 
 use super::Engine;
 
-use crate::link::GrantSummary;
+use crate::congestion::GrantSummary;
+use crate::session::Session;
 use crate::{CongestionControl, MILLISECOND, Nanos};
 
 /// How often peers that wait for reassembly memory are tried again.
@@ -36,6 +37,8 @@ impl DecayingSum {
 }
 
 pub(super) struct GrantScheduler {
+    /// Subflows whose announcements or arrivals may allow new grants.
+    pub updates: Vec<u32>,
     /// Peers with bytes to grant, sorted by priority.
     waiting: Vec<(u64, u32)>,
     /// Peers with granted bytes outstanding.
@@ -54,6 +57,7 @@ pub(super) struct GrantScheduler {
 impl Default for GrantScheduler {
     fn default() -> Self {
         Self {
+            updates: Vec::new(),
             waiting: Vec::new(),
             granted: Vec::new(),
             arrival_totals: [0; 2],
@@ -68,6 +72,17 @@ impl Default for GrantScheduler {
 }
 
 impl GrantScheduler {
+    /// Schedules the subflow at `index` for an update if its `session` needs one.
+    pub fn check_update(&mut self, index: u32, session: &mut Session) {
+        if session
+            .get_reassembly_mut()
+            .is_some_and(|reassembly| reassembly.take_grant_update())
+            && self.updates.last() != Some(&index)
+        {
+            self.updates.push(index);
+        }
+    }
+
     pub fn remove_peer(&mut self, index: u32) {
         self.set_priority(index, None);
         self.granted.retain(|&granted| granted != index);
@@ -90,22 +105,31 @@ impl GrantScheduler {
 impl Engine {
     #[inline]
     pub(super) fn issue_grants(&mut self, now: Nanos) {
-        if !self.context.grant_updates.is_empty() || now >= self.grants.deadline {
+        if !self.grants.updates.is_empty() || now >= self.grants.deadline {
             self.run_grant_scheduler(now);
         }
     }
 
     fn update_grant_lists(&mut self, index: u32) {
-        let reassembly = self
-            .peers
+        if let Some(reassembly) = self
+            .subflows
             .get_mut(index)
-            .and_then(|peer| peer.reassembly.as_ref());
+            .and_then(|peer| peer.session.get_reassembly_mut())
+        {
+            reassembly
+                .get_window_mut()
+                .apply_arrivals(&mut self.link_state);
+        }
+        let reassembly = self
+            .subflows
+            .get_mut(index)
+            .and_then(|peer| peer.session.get_reassembly());
         self.grants.set_priority(
             index,
-            reassembly.and_then(|reassembly| reassembly.get_priority(&self.context)),
+            reassembly.and_then(|reassembly| reassembly.get_priority()),
         );
         if let Some(window) = reassembly
-            .map(|reassembly| &reassembly.window)
+            .map(|reassembly| reassembly.get_window())
             .filter(|window| window.outstanding_bytes > 0)
         {
             self.grants.time_constant_ns = window.get_target_rtt();
@@ -120,24 +144,24 @@ impl Engine {
     fn sum_outstanding_bytes(&mut self, now: Nanos) -> usize {
         let mut total = 0;
         self.grants.granted.retain(|&index| {
-            let Some(peer) = self.peers.get_mut(index).filter(|peer| {
-                peer.path
-                    .as_ref()
+            let Some(peer) = self.subflows.get_mut(index).filter(|peer| {
+                peer.session
+                    .get_path()
                     .is_some_and(|path| path.get_flow().is_some())
             }) else {
                 return false;
             };
             let Some(window) = peer
-                .reassembly
-                .as_ref()
-                .map(|reassembly| &reassembly.window)
+                .session
+                .get_reassembly()
+                .map(|reassembly| reassembly.get_window())
             else {
                 return false;
             };
             // On a saturated link, late bytes may be in its queue.
             let is_late = now >= window.get_stale_time();
             let is_counted =
-                window.outstanding_bytes > 0 && (!is_late || self.context.is_link_saturated);
+                window.outstanding_bytes > 0 && (!is_late || self.link_state.is_link_saturated);
             if is_counted {
                 total += window.outstanding_bytes;
                 self.grants.deadline = self.grants.deadline.min(if is_late {
@@ -152,8 +176,8 @@ impl Engine {
     }
 
     fn compute_budget(&mut self, now: Nanos) -> usize {
-        let (grants, context) = (&mut self.grants, &mut self.context);
-        let totals = context.link.read_arrivals();
+        let grants = &mut self.grants;
+        let totals = self.link_state.link.read_arrivals();
         let [wire_bytes, byte_delay] =
             [0, 1].map(|index| totals[index].wrapping_sub(grants.arrival_totals[index]) as f64);
         grants.arrival_totals = totals;
@@ -162,7 +186,7 @@ impl Engine {
             .byte_delay
             .add_amount(now, byte_delay * 1024.0, time_constant)
             / time_constant as f64;
-        let parameters = &context.parameters;
+        let parameters = &self.link_state.parameters;
         let link_bytes = parameters.bytes_per_ns * time_constant as f64;
         let unused_bytes =
             (link_bytes - grants.wire_bytes.add_amount(now, wire_bytes, time_constant)).max(0.0);
@@ -171,11 +195,11 @@ impl Engine {
             .sustained_bytes
             .add_amount(now, wire_bytes, sustained_ns)
             / sustained_ns as f64;
-        context.is_link_saturated = unused_bytes < link_bytes / 8.0
+        self.link_state.is_link_saturated = unused_bytes < link_bytes / 8.0
             || (parameters.is_paced() && sustained_rate > parameters.bytes_per_ns * 7.0 / 8.0);
-        let slack =
-            parameters.budget_slack_bytes * context.get_burst_bytes(now) / parameters.burst_bytes;
-        match context.config.tuning.congestion_control {
+        let slack = parameters.budget_slack_bytes * self.link_state.get_burst_bytes(now)
+            / parameters.burst_bytes;
+        match self.config.tuning.congestion_control {
             CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
             CongestionControl::Homa => 400_000,
             _ => (in_transit + 2.0 * unused_bytes) as usize + slack,
@@ -183,13 +207,13 @@ impl Engine {
     }
 
     fn run_grant_scheduler(&mut self, now: Nanos) {
-        while let Some(index) = self.context.grant_updates.pop() {
+        while let Some(index) = self.grants.updates.pop() {
             self.update_grant_lists(index);
         }
         self.grants.deadline = Nanos::MAX;
 
-        let others = self.context.link.read_other_grants(now);
-        self.context.waiting_peer_count = others.waiting_peer_count + self.grants.waiting.len();
+        let others = self.link_state.link.read_other_grants(now);
+        self.link_state.waiting_peer_count = others.waiting_peer_count + self.grants.waiting.len();
         let budget = self
             .compute_budget(now)
             .saturating_sub(others.outstanding_bytes as usize);
@@ -202,18 +226,22 @@ impl Engine {
             } else {
                 budget.saturating_sub(outstanding_bytes)
             };
-            match self
-                .peers
-                .get_mut(index)
-                .and_then(|peer| peer.issue_grant(now, room, &mut self.context))
-            {
+            match self.subflows.get_mut(index).and_then(|peer| {
+                peer.session.issue_grant(
+                    now,
+                    room,
+                    peer.dialer.allows_tags(now),
+                    &self.link_state,
+                    &mut self.receive_budget,
+                )
+            }) {
                 None => {
                     let reassembly = self
-                        .peers
+                        .subflows
                         .get_mut(index)
-                        .and_then(|peer| peer.reassembly.as_ref());
+                        .and_then(|peer| peer.session.get_reassembly());
                     if let Some(resume_at) = reassembly
-                        .map(|reassembly| reassembly.window.resume_at)
+                        .map(|reassembly| reassembly.get_window().resume_at)
                         .filter(|&time| time > now)
                     {
                         self.grants.deadline = self.grants.deadline.min(resume_at);
@@ -226,11 +254,12 @@ impl Engine {
                 }
                 Some(bytes) => {
                     outstanding_bytes += bytes;
+                    self.subflows.mark_ready(index);
                     self.update_grant_lists(index);
                 }
             }
         }
-        self.context.link.publish_grants(
+        self.link_state.link.publish_grants(
             now,
             &GrantSummary {
                 outstanding_bytes: outstanding_bytes as u64,
@@ -241,7 +270,7 @@ impl Engine {
         let retry_ns = match blocked_priority {
             u64::MAX if self.grants.waiting.is_empty() && outstanding_bytes == 0 => return,
             u64::MAX => MEMORY_RETRY_NS,
-            _ => self.context.parameters.burst_ns,
+            _ => self.link_state.parameters.burst_ns,
         };
         self.grants.deadline = self.grants.deadline.min(now + retry_ns);
     }

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
+use super::group::Handoff;
+use super::handler::{Handler, Recipient};
 use super::{Engine, Route};
 use crate::collections::prefetch_value;
-use crate::group::Mail;
-use crate::handler::{Handler, Recipient};
-use crate::link::ETHERNET_OVERHEAD_BYTES;
+use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
 use crate::wire::packet::{self, ACK, PSH, ParseError, RST, SYN, Segment};
 use crate::wire::tag;
@@ -35,26 +35,25 @@ impl Engine {
         checksum_verified: bool,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
-        let context = &mut self.context;
-        context.counters.packets_received += 1;
+        self.counters.packets_received += 1;
         match Segment::parse(packet, checksum_verified) {
-            Err(ParseError::Malformed) => context.counters.dropped_malformed += 1,
-            Err(ParseError::Checksum) => context.counters.dropped_tcp_checksum += 1,
-            Ok(segment) if !segment.has_destination(&context.config.address) => {
-                context.counters.dropped_foreign += 1
+            Err(ParseError::Malformed) => self.counters.dropped_malformed += 1,
+            Err(ParseError::Checksum) => self.counters.dropped_tcp_checksum += 1,
+            Ok(segment) if !segment.has_destination(&self.config.address) => {
+                self.counters.dropped_foreign += 1
             }
             Ok(segment) => {
                 let length = segment.payload.len();
-                let header_length = packet::get_header_length(context.config.address.ip());
-                let segment_count = if packet.len() <= context.config.mtu {
+                let header_length = packet::get_header_length(self.config.address.ip());
+                let segment_count = if packet.len() <= self.config.mtu {
                     1
                 } else {
-                    length.div_ceil(context.config.mtu - header_length)
+                    length.div_ceil(self.config.mtu - header_length)
                 };
-                context.counters.bytes_received += length as u64;
-                context.link.unpublished_received_bytes +=
+                self.counters.bytes_received += length as u64;
+                self.link_state.link.unpublished_received_bytes +=
                     (length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES)) as u64;
-                self.dispatch_segment(now, packet, &segment, self.context.index, recipient);
+                self.dispatch_segment(now, packet, &segment, self.index, recipient);
             }
         }
     }
@@ -109,26 +108,30 @@ impl Engine {
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> bool {
-        let Some(peer) = self.peers.get_mut(index) else {
+        let Some(peer) = self.subflows.mark_ready(index) else {
             return false;
         };
-        let Some(flow) = peer.path.as_mut().and_then(|path| path.get_flow_mut()) else {
+        let Some(flow) = peer
+            .session
+            .get_path_mut()
+            .and_then(|path| path.get_flow_mut())
+        else {
             return false;
         };
         if segment.has_flag(SYN) {
             let is_replacement = !segment.has_flag(ACK | RST)
                 && !flow.is_own_syn(segment)
-                && flow.key.local_port == self.context.config.address.port();
+                && flow.key.local_port == self.config.address.port();
             if is_replacement {
                 self.handle_path_loss(now, index, PathLoss::ResetByPeer);
             } else {
-                self.context.counters.dropped_stray += 1;
+                self.counters.dropped_stray += 1;
             }
             return is_replacement;
         }
         flow.arrival_engine = arrival_engine;
         self.balancer.add_peer_work(index, segment.payload.len());
-        if let Err(loss) = peer.handle_segment(now, segment, &mut self.context, recipient) {
+        if let Err(loss) = self.handle_segment(now, index, segment, recipient) {
             self.handle_path_loss(now, index, loss);
         }
         false
@@ -141,24 +144,23 @@ impl Engine {
         segment: &Segment<'_>,
         arrival_engine: usize,
     ) {
-        let context = &mut self.context;
         let key = FlowKey::from_segment(segment);
-        if let Some(owner) = context.group.find_flow_owner(key) {
-            if context.group.is_mailbox_full(owner) {
-                context.counters.dropped_queue_full += 1;
+        if let Some(owner) = self.group.find_flow_owner(key) {
+            if self.group.is_queue_full(owner) {
+                self.counters.dropped_queue_full += 1;
             } else {
-                context.counters.packets_forwarded += 1;
+                self.counters.packets_forwarded += 1;
                 self.balancer.add_forwarding_work(packet.len());
-                context.group.post_mail(
+                self.group.post_handoff(
                     owner,
-                    Mail::Packet(context.arena.copy_bytes(packet), arrival_engine),
+                    Handoff::Packet(self.arena.copy_bytes(packet), arrival_engine),
                 );
             }
             return;
         }
-        let is_listening_port = key.local_port == context.config.address.port();
-        if !is_listening_port && !context.config.dial_ports.contains(&key.local_port) {
-            context.counters.dropped_foreign += 1;
+        let is_listening_port = key.local_port == self.config.address.port();
+        if !is_listening_port && !self.config.dial_ports.contains(&key.local_port) {
+            self.counters.dropped_foreign += 1;
         } else if segment.has_flag(SYN) && !segment.has_flag(ACK | RST) && is_listening_port {
             // An unmarked SYN is for the kernel.
             if segment.has_syn_mark() {
@@ -166,10 +168,9 @@ impl Engine {
             }
         } else if segment.has_flag(SYN) && segment.has_syn_mark() && !is_listening_port {
             // The answer to a SYN whose handshake step has timed out.
-            context.counters.dropped_stray += 1;
-            context.record_overload(now);
-        } else if !context.group.lock_directory().streams.contains_key(&key) {
-            context.counters.dropped_stray += 1;
+            self.counters.dropped_stray += 1;
+        } else if !self.group.lock_directory().streams.contains_key(&key) {
+            self.counters.dropped_stray += 1;
             let is_marked = if segment.payload.is_empty() {
                 segment.has_flag(PSH)
             } else {
@@ -194,21 +195,18 @@ impl Engine {
 
     /// Registers an accepted kernel TCP connection. With `None` the driver closes it.
     pub fn accept_stream(&mut self, now: Nanos, remote: SocketAddr) -> Option<StreamId> {
-        self.begin_stream_handshake(
-            now,
-            FlowKey::new(remote, self.context.config.address.port()),
-        )
+        self.begin_stream_handshake(now, FlowKey::new(remote, self.config.address.port()))
     }
 
     /// Returns a stream of this engine. The driver is told to close an unknown one.
     fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Stream> {
-        // The stream's state, and records that another engine has read, may be in the mailbox.
-        self.handle_mail(now);
+        // The stream's state, and records that another engine has read, may be in the hand-off queue.
+        self.handle_handoffs(now);
         let path = match self.streams.get(&id) {
             Some(&Route::Peer(index)) => {
-                let peer = self.peers.get_mut(index)?;
-                peer.mark_ready(&mut self.context);
-                peer.path.as_mut()?
+                let peer = self.subflows.mark_ready(index)?;
+
+                peer.session.get_path_mut()?
             }
             Some(&Route::Handshake(index)) => &mut self.handshakes.mark_ready(index)?.path,
             None => {
@@ -226,11 +224,11 @@ impl Engine {
     pub fn prefetch_streams(&mut self, stream: StreamId, next_stream: StreamId) {
         for id in [next_stream, stream] {
             if let Some(&Route::Peer(index)) = self.streams.get(&id)
-                && let Some(peer) = self.peers.get_mut(index)
+                && let Some(peer) = self.subflows.get_mut(index)
             {
                 prefetch_value(peer);
                 if id == stream {
-                    peer.prefetch_queues();
+                    peer.session.prefetch_queues();
                 }
             }
         }
@@ -246,7 +244,7 @@ impl Engine {
         };
         self.handle_stream_records(now, stream, &completed);
         self.handle_stream_records(now, stream, records);
-        self.context.group.flush_mail();
+        self.flush_handoffs();
     }
 
     pub(super) fn handle_stream_records(
@@ -261,10 +259,13 @@ impl Engine {
                     records = self.handle_handshake_records(now, index, records)
                 }
                 Some(&Route::Peer(index)) => {
-                    let Some(peer) = self.peers.get_mut(index) else {
+                    let Some(peer) = self.subflows.mark_ready(index) else {
                         return;
                     };
-                    let Some(stream) = peer.path.as_mut().and_then(|path| path.get_stream_mut())
+                    let Some(stream) = peer
+                        .session
+                        .get_path_mut()
+                        .and_then(|path| path.get_stream_mut())
                     else {
                         return;
                     };
@@ -272,13 +273,10 @@ impl Engine {
                         position: stream.read_position,
                         bytes: records,
                     };
-                    peer.mark_ready(&mut self.context);
-                    if let Err(loss) = peer.handle_records(
-                        now,
-                        cursor,
-                        &mut self.context,
-                        &mut Recipient::without_handler(),
-                    ) {
+
+                    if let Err(loss) =
+                        self.handle_records(now, index, cursor, &mut Recipient::without_handler())
+                    {
                         self.handle_path_loss(now, index, loss);
                     }
                     return;
@@ -292,9 +290,9 @@ impl Engine {
                         _ => None,
                     });
                     if let Some(engine) = new_owner {
-                        self.context.group.post_mail(
+                        self.group.post_handoff(
                             engine,
-                            Mail::StreamRecords(stream, self.context.arena.copy_bytes(records)),
+                            Handoff::StreamRecords(stream, self.arena.copy_bytes(records)),
                         );
                     }
                     return;
@@ -313,7 +311,7 @@ impl Engine {
     /// Reports that a stream ended or failed; the driver closes it. `refused` means that the
     /// connection attempt was refused.
     pub fn handle_stream_closed(&mut self, now: Nanos, stream: StreamId, refused: bool) {
-        self.handle_mail(now);
+        self.handle_handoffs(now);
         let loss = if refused {
             PathLoss::Refused
         } else {

@@ -1,16 +1,17 @@
-//! The application's side of an engine: sending, receiving and confirming.
+//! The application's side of an engine: sending.
 
 use std::net::SocketAddr;
 
 use super::Engine;
-use crate::group::{Command, Target};
-use crate::handler::{Handler, MessageView, Source};
-use crate::peer::{HeldMessage, Submission, hash_address};
-use crate::queues::{Charge, Ticket};
+use super::group::{Command, Target};
+use crate::session::{Submission, Ticket, hash_address};
 use crate::wire::frame::Role;
-use crate::{
-    Destination, Event, Message, MessageId, MessageKind, Nanos, Payload, SendError, SendOptions,
-};
+use crate::{Destination, MICROSECOND, MessageId, Nanos, Payload, SendError, SendOptions};
+
+#[inline(always)]
+fn compute_deadline_us(now: Nanos, options: SendOptions) -> u64 {
+    now.saturating_add(options.timeout_ns) / MICROSECOND
+}
 
 impl Engine {
     /// Opens a path to `address` ahead of the first send.
@@ -18,6 +19,13 @@ impl Engine {
         let id = self.resolve_target(now, Target::Address(address))?;
         self.route_command(now, Target::Peer(id), Command::Connect);
         Ok(())
+    }
+
+    /// Sets whether later sends and calls fail as soon as their destination is known to be down,
+    /// starting or draining. By default they wait for it until their timeout.
+    #[inline]
+    pub fn set_fail_fast(&mut self, is_fail_fast: bool) {
+        self.is_fail_fast = is_fail_fast;
     }
 
     /// Queues a one-way message.
@@ -29,7 +37,16 @@ impl Engine {
         payload: Payload<'_>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        self.submit(now, destination, Role::OneWay, 0, payload, options)
+        self.submit(
+            now,
+            destination,
+            Role::OneWay {
+                deadline_us: compute_deadline_us(now, options),
+            },
+            0,
+            payload,
+            options,
+        )
     }
 
     /// Queues a request.
@@ -44,7 +61,9 @@ impl Engine {
         self.submit(
             now,
             destination,
-            Role::Request { timeout_us: 0 },
+            Role::Request {
+                deadline_us: compute_deadline_us(now, options),
+            },
             0,
             payload,
             options,
@@ -95,7 +114,17 @@ impl Engine {
         options: SendOptions,
     ) -> Result<(), SendError> {
         let length = payload.as_slice().len();
-        self.context.check_send(now, role, length)?;
+        let limit = self.config.limits.max_message_bytes;
+        if length > limit {
+            return Err(SendError::TooLarge { length, limit });
+        }
+        let is_reply = matches!(role, Role::Reply { .. });
+        if self
+            .shutdown_deadline
+            .is_some_and(|deadline| now >= deadline || !is_reply)
+        {
+            return Err(SendError::Closed);
+        }
         // A separate arm keeps an IPv4 address in registers. A `SocketAddr` is copied in unaligned
         // parts, which defeats store forwarding.
         let (id, address_hash) = match destination {
@@ -112,27 +141,40 @@ impl Engine {
                 0,
             ),
         };
-        let context = &mut self.context;
-        let peer = self.peers.find(id);
+
+        let peer = self.subflows.activate(id);
         match &peer {
-            Some(peer) => peer.check_submission(role, session)?,
+            Some(peer) => peer.session.check_submission(role, session)?,
             None => drop(
-                context
-                    .group
+                self.group
                     .find_peer_owner(id)
                     .ok_or(SendError::Unreachable)?,
             ),
         }
+        let charge = self.send_budget.reserve(id.index, length, is_reply);
+        if charge.is_none() {
+            self.counters.messages_refused += 1;
+            return Err(SendError::Backpressure);
+        }
+        self.counters.messages_accepted += 1;
         let submission = Submission {
+            ticket: Ticket {
+                tag: options.tag,
+                engine: self.index as u32,
+                charge,
+            },
+            role,
             session,
             address_hash,
-            ..context.accept_send(now, id.index, role, length, options)?
+            accepted_at: now,
+            deadline: now.saturating_add(options.timeout_ns),
+            is_fail_fast: self.is_fail_fast,
         };
         match peer {
-            Some(peer) => peer.submit(now, submission, payload, context),
+            Some(peer) => peer.submit(now, submission, payload, &mut self.records),
             None => {
                 let data = if let Payload::Slice(bytes) = payload {
-                    context.arena.copy_bytes(bytes)
+                    self.arena.copy_bytes(bytes)
                 } else {
                     payload.to_bytes()
                 };
@@ -155,118 +197,10 @@ impl Engine {
                 target,
                 Command::Cancel {
                     tag,
-                    engine: self.context.index as u32,
+                    engine: self.index as u32,
                 },
             );
         }
-    }
-
-    /// Returns the next event. Returning a message confirms it. `now` must be current, because it
-    /// is compared with the sender's lease.
-    #[inline(always)]
-    pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
-        let event = self.poll_event_deferred(now);
-        if let Some(Event::Message(message)) = &event {
-            self.confirm(now, message.id);
-        }
-        event
-    }
-
-    /// Returns whether an event is queued.
-    #[inline]
-    pub fn has_events(&self) -> bool {
-        self.context.queues.has_events()
-    }
-
-    /// Passes the result of [`poll_event`](Self::poll_event) to `handler`, and returns whether there
-    /// was one.
-    #[inline]
-    pub fn dispatch_event(&mut self, now: Nanos, handler: &mut impl Handler) -> bool {
-        match self.poll_event(now) {
-            None => return false,
-            Some(Event::Message(message)) => handler.handle_message(MessageView {
-                id: message.id,
-                kind: message.kind,
-                data: &message.data,
-                source: Source::Queue(self, &message, now),
-            }),
-            Some(event) => handler.handle_event(event),
-        }
-        true
-    }
-
-    /// Appends the results of at most `limit` calls of [`poll_event`](Self::poll_event) to `events`.
-    pub fn poll_events(&mut self, now: Nanos, events: &mut Vec<Event>, limit: usize) {
-        for _ in 0..limit {
-            if let Some(id) = self.context.queues.move_valid_message(now, events) {
-                self.context.counters.messages_delivered += 1;
-                self.confirm(now, id);
-            } else if let Some(event) = self.poll_event(now) {
-                events.push(event);
-            } else {
-                break;
-            }
-        }
-    }
-
-    /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).
-    #[inline(always)]
-    pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
-        loop {
-            match self.context.queues.pop_event()? {
-                (Event::Message(message), charge) if now >= message.valid_until => {
-                    self.hold_message(now, message, charge)
-                }
-                (event, charge) => {
-                    self.context.counters.messages_delivered +=
-                        u64::from(matches!(event, Event::Message(_)));
-                    self.context.queues.release_send(charge);
-                    return Some(event);
-                }
-            }
-        }
-    }
-
-    /// Sends the receipt of a message from `poll_event_deferred`.
-    #[inline(always)]
-    pub fn confirm(&mut self, now: Nanos, message: MessageId) {
-        match self.peers.find(message.peer) {
-            Some(peer) => peer.confirm_message(now, message, &mut self.context),
-            None => self.route_command(now, Target::Peer(message.peer), Command::Confirm(message)),
-        }
-    }
-
-    /// Takes back an unconfirmed message that the application has not seen. It is returned again
-    /// once its sender's lease is renewed. A reply whose sender is gone becomes a `Failed` event.
-    pub fn requeue(&mut self, now: Nanos, message: Message) {
-        self.hold_message(now, message, None);
-    }
-
-    fn hold_message(&mut self, now: Nanos, message: Message, charge: Option<Charge>) {
-        let ticket = match message.kind {
-            MessageKind::Reply { tag } => Some(Ticket {
-                tag,
-                engine: self.context.index as u32,
-                charge,
-            }),
-            _ => None,
-        };
-        self.route_command(
-            now,
-            Target::Peer(message.id.peer),
-            Command::Requeue(Box::new(HeldMessage::new(now, message, ticket))),
-        );
-    }
-
-    /// Returns whether messages are waiting for a lease renewal, which takes one round trip.
-    pub fn has_held_messages(&self) -> bool {
-        self.context.held_count > 0
-    }
-
-    /// While delivery is paused, one-way messages and requests stay in the engine, where the
-    /// receive limits bound them. Outcomes, replies and peer events are still returned.
-    pub fn set_delivery_paused(&mut self, is_paused: bool) {
-        self.context.queues.is_delivery_paused = is_paused;
     }
 
     /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.
@@ -280,8 +214,8 @@ impl Engine {
             Some(Ok(target)) => self.route_command(now, target, Command::ForceTcp(forced)),
             Some(Err(_)) => {}
             None => {
-                self.context.is_forced_tcp = forced;
-                for index in self.peers.list_indices() {
+                self.is_forced_tcp = forced;
+                for index in self.subflows.list_indices() {
                     self.enforce_tcp(now, index);
                 }
             }

@@ -3,16 +3,23 @@
 mod balance;
 mod batch;
 mod binding;
+mod delivery;
 mod dial;
+mod events;
 mod flow_table;
+mod frames;
 mod grants;
+mod group;
+mod handler;
+mod handoff;
 mod handshake;
+mod held;
 mod input;
-mod mail;
 mod messages;
 mod paths;
 mod peers;
 mod shutdown;
+mod subflow;
 #[cfg(test)]
 mod tests;
 mod transmit;
@@ -23,14 +30,15 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 
-use crate::collections::TimerHeap;
-use crate::context::Context;
-use crate::group::{Group, Mail};
+use self::group::{Group, Handoff};
+pub use self::handler::{Handler, MessageView};
+use crate::collections::{Arena, RecordStore, TimerHeap};
+use crate::congestion::LinkState;
 use crate::path::Envelope;
-use crate::{Action, Config, Counters, LEASE_NS, Nanos, PathKind, PeerStatus, Status, StreamId};
-
-/// The starting endpoint's wait exceeds the lease by 2%, which covers differences in clock rate.
-const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / 50;
+use crate::session::{ReceiveBudget, SendBudget};
+use crate::stats::LatencyRecorder;
+use crate::timeouts::START_DELAY_NS;
+use crate::{Action, Config, Counters, Nanos, PathKind, PeerStatus, Status, StreamId};
 
 /// Well below a driver's receive batch. Otherwise an engine with a backlog of acknowledgments would
 /// spend its time retransmitting what they acknowledge.
@@ -49,8 +57,24 @@ enum Route {
 /// confirmation, and forwards it to the owner if necessary. Peers move between engines when the
 /// load is uneven.
 pub struct Engine {
-    context: Context,
-    peers: peers::PeerTable,
+    /// This engine's index in its group.
+    index: usize,
+    config: Arc<Config>,
+    group: Group,
+    random: fastrand::Rng,
+    counters: Counters,
+    latencies: LatencyRecorder,
+    events: events::EventQueues,
+    send_budget: SendBudget,
+    receive_budget: ReceiveBudget,
+    records: RecordStore,
+    arena: Arena,
+    write_buffer: Vec<u8>,
+    link_state: LinkState,
+    is_forced_tcp: bool,
+    is_fail_fast: bool,
+    shutdown_deadline: Option<Nanos>,
+    subflows: subflow::SubflowTable,
     peer_timers: TimerHeap,
     handshakes: handshake::HandshakeTable,
     flows: flow_table::FlowTable,
@@ -61,8 +85,8 @@ pub struct Engine {
     /// RST and FIN packets of flows that have no state any more.
     final_packets: VecDeque<Envelope>,
     actions: VecDeque<Action>,
-    /// Reused for taking the mailbox's contents.
-    mail_buffer: Vec<Mail>,
+    /// Reused for taking the hand-off queue's contents.
+    handoff_buffer: Vec<Handoff>,
     ready_at: Nanos,
     drain_check_at: Nanos,
     /// The time of the last `handle_timers`.
@@ -89,8 +113,23 @@ impl Engine {
         let mut random = fastrand::Rng::with_seed(config.seed);
         let config = Arc::new(config);
         let create_engine = |(index, group)| Engine {
-            context: Context::new(index, config.clone(), group, random.fork()),
-            peers: peers::PeerTable::default(),
+            index,
+            config: config.clone(),
+            group,
+            random: random.fork(),
+            counters: Counters::default(),
+            latencies: LatencyRecorder::default(),
+            events: events::EventQueues::new(index),
+            send_budget: SendBudget::new(config.limits.clone()),
+            receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
+            records: RecordStore::default(),
+            arena: Arena::default(),
+            write_buffer: Vec::new(),
+            link_state: LinkState::new(&config.link, &config.tuning),
+            is_forced_tcp: false,
+            is_fail_fast: false,
+            shutdown_deadline: None,
+            subflows: subflow::SubflowTable::default(),
             peer_timers: TimerHeap::default(),
             handshakes: handshake::HandshakeTable::default(),
             flows: flow_table::FlowTable::default(),
@@ -100,7 +139,7 @@ impl Engine {
             balancer: balance::Balancer::default(),
             final_packets: VecDeque::new(),
             actions: VecDeque::new(),
-            mail_buffer: Vec::new(),
+            handoff_buffer: Vec::new(),
             ready_at: now + START_DELAY_NS,
             drain_check_at: Nanos::MAX,
             polled_at: now,
@@ -118,13 +157,13 @@ impl Engine {
 
     /// Sets the waker that other engines call after they have forwarded work to this one.
     pub fn set_waker(&mut self, waker: Waker) {
-        self.context.group.set_waker(waker);
+        self.group.set_waker(waker);
     }
 
     /// Runs a bounded batch of expired timers, and the work that other engines have forwarded.
     pub fn handle_timers(&mut self, now: Nanos) {
         self.polled_at = now;
-        self.handle_mail(now);
+        self.handle_handoffs(now);
         for _ in 0..MAX_PEER_TIMERS_PER_CALL {
             let Some(index) = self.peer_timers.pop_expired(now) else {
                 break;
@@ -138,18 +177,37 @@ impl Engine {
         if now >= self.drain_check_at {
             self.drain_peers(now);
         }
-        self.context.group.flush_mail();
+        self.flush_handoffs();
     }
 
     fn handle_peer_timers(&mut self, now: Nanos, index: u32) {
-        let Some(peer) = self.peers.get_mut(index) else {
+        let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
         let deadline = peer.get_deadline();
         if now < deadline {
             return self.peer_timers.arm(index, deadline);
         }
-        if let Err(loss) = peer.handle_timers(now, &mut self.context) {
+        if now >= peer.held.get_deadline() {
+            self.offer_held_messages(now, index);
+            if let Some(peer) = self.subflows.get_mut(index) {
+                peer.held.postpone_scan(now);
+            }
+        }
+        let Some(peer) = self.subflows.mark_ready(index) else {
+            return;
+        };
+        self.events.report_failures(
+            peer.session.expire_messages(now, &mut self.records),
+            &mut self.counters,
+        );
+        if let Err(loss) = peer.session.handle_timers(
+            now,
+            &self.records,
+            &self.receive_budget,
+            &mut self.random,
+            &mut self.counters,
+        ) {
             self.handle_path_loss(now, index, loss);
         }
         self.handle_dial_timer(now, index);
@@ -163,9 +221,10 @@ impl Engine {
     /// Returns when the driver must run the engine again if nothing arrives. A time that has
     /// passed means that work is pending.
     pub fn get_next_deadline(&self) -> Nanos {
-        if self.context.queues.has_events()
+        if self.events.has_events()
+            || self.events.has_remote_outcomes()
             || !self.actions.is_empty()
-            || self.context.group.has_mail()
+            || self.group.has_handoffs()
         {
             return 0;
         }
@@ -180,38 +239,37 @@ impl Engine {
 
     /// Returns the counters.
     pub fn get_counters(&self) -> &Counters {
-        &self.context.counters
+        &self.counters
     }
 
     /// Returns a snapshot of the engine. The cost grows with the number of peers.
     pub fn get_status(&self) -> Status {
-        let context = &self.context;
         let count_sessions = |kind| {
-            self.peers
+            self.subflows
                 .iter()
                 .filter(|peer| {
-                    peer.path
-                        .as_ref()
+                    peer.session
+                        .get_path()
                         .is_some_and(|path| path.get_kind() == kind)
                 })
                 .count()
         };
         Status {
-            counters: context.counters.clone(),
-            short_latency: context.latencies.short.clone(),
-            long_latency: context.latencies.long.clone(),
-            peer_count: self.peers.iter().count(),
+            counters: self.counters.clone(),
+            short_latency: self.latencies.short.clone(),
+            long_latency: self.latencies.long.clone(),
+            peer_count: self.subflows.iter().count(),
             framed_sessions: count_sessions(PathKind::Framed),
             fallback_sessions: count_sessions(PathKind::Tcp),
-            queued_short_messages: context.queues.sent.short_messages,
-            queued_long_bytes: context.queues.sent.long_bytes,
-            slow_messages: context.latencies.slow_messages.iter().cloned().collect(),
+            queued_short_messages: self.send_budget.get_usage().short_messages,
+            queued_long_bytes: self.send_budget.get_usage().long_bytes,
+            slow_messages: self.latencies.slow_messages.iter().cloned().collect(),
         }
     }
 
     /// Returns a snapshot of each peer that this engine owns.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
-        self.peers
+        self.subflows
             .iter()
             .map(|peer| peer.get_status(self.polled_at))
             .collect()

@@ -26,12 +26,8 @@ impl Engine {
         self.remove_route(path);
         match &path.carrier {
             Carrier::Flow(flow) => {
-                self.context
-                    .group
-                    .lock_directory()
-                    .flows
-                    .insert(flow.key, engine);
-                self.context.group.invalidate_caches();
+                self.group.lock_directory().flows.insert(flow.key, engine);
+                self.group.invalidate_caches();
             }
             Carrier::Stream(stream) => self.actions.push_back(Action::Transfer {
                 stream: stream.id,
@@ -44,7 +40,7 @@ impl Engine {
     pub(super) fn steer_path(&mut self, path: &Path, engine: Option<usize>) {
         if let Some(flow) = path
             .get_flow()
-            .filter(|_| self.context.group.get_engine_count() > 1)
+            .filter(|_| self.group.get_engine_count() > 1)
         {
             self.actions.push_back(Action::Steer {
                 remote: flow.key.get_remote(),
@@ -57,19 +53,19 @@ impl Engine {
     /// Drops a path, and resets it unless the peer already has or `loss` is an orderly close.
     pub(super) fn close_path(&mut self, mut path: Path, loss: PathLoss) {
         self.remove_route(&path);
-        path.visit_records(&mut |id| self.context.records.release(*id));
+        path.visit_records(&mut |id| self.records.release(*id));
         let is_bound = path.rank.0 > 0;
         if is_bound {
             self.steer_path(&path, None);
         }
-        let mut directory = self.context.group.lock_directory();
+        let mut directory = self.group.lock_directory();
         directory.path_count -= usize::from(path.is_initiator || is_bound);
         directory.fallback_count -= usize::from(is_bound && path.get_kind() == PathKind::Tcp);
         match &mut path.carrier {
             Carrier::Flow(flow) => {
                 directory.flows.remove(&flow.key);
-                if self.context.group.get_engine_count() > 1 {
-                    self.context.group.invalidate_caches();
+                if self.group.get_engine_count() > 1 {
+                    self.group.invalidate_caches();
                 }
                 if !matches!(
                     loss,
@@ -98,25 +94,31 @@ impl Engine {
         }
     }
 
+    /// Removes a subflow's path, and its grants from the schedule.
+    pub(super) fn take_path(&mut self, index: u32) -> Option<Path> {
+        let peer = self.subflows.mark_ready(index)?;
+        if peer.session.get_reassembly().is_some() {
+            self.grants.updates.push(index);
+        }
+        peer.session.take_path(&mut self.receive_budget)
+    }
+
     /// Removes a peer's path and plans its replacement.
     pub(super) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
-        let peer = self.peers.get_mut(index)?;
-        let path = peer.take_path(&mut self.context)?;
-        self.context.counters.flows_stalled +=
+        let path = self.take_path(index)?;
+        let peer = self.subflows.get_mut(index)?;
+        self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
         if let Some(reason) = peer
             .dialer
-            .handle_path_lost(now, &path, loss, &mut self.context)
+            .handle_path_lost(now, &path, loss, &mut self.random)
         {
-            peer.fail_all(reason, &mut self.context);
+            self.fail_all_messages(index, reason);
         }
         Some(path)
     }
 
     pub(super) fn handle_path_loss(&mut self, now: Nanos, index: u32, loss: PathLoss) {
-        if loss == PathLoss::Unused {
-            return self.close_idle_path(now, index);
-        }
         let Some(mut path) = self.detach_path(now, index, loss) else {
             return;
         };
@@ -129,9 +131,9 @@ impl Engine {
     /// Closes the least recently used idle path, and returns whether there was one. The peer
     /// answers the goodbye with RST, which frees a firewall entry sooner than FIN does.
     pub(super) fn evict_path(&mut self, now: Nanos) -> bool {
-        let idle_peers = self.peers.iter().filter(|peer| peer.is_idle());
+        let idle_peers = self.subflows.iter().filter(|peer| peer.is_idle());
         let oldest = idle_peers
-            .filter_map(|peer| Some((peer.path.as_ref()?.received_at, peer.id.index)))
+            .filter_map(|peer| Some((peer.session.get_path()?.received_at, peer.id.index)))
             .min();
         oldest
             .inspect(|&(_, index)| self.close_idle_path(now, index))
@@ -140,18 +142,18 @@ impl Engine {
 
     fn close_idle_path(&mut self, now: Nanos, index: u32) {
         if let Some(path) = self.detach_path(now, index, PathLoss::Goodbye) {
-            self.context.counters.paths_evicted += 1;
+            self.counters.paths_evicted += 1;
             self.begin_closing(now, path, Some(Frame::Goodbye));
         }
     }
 
     /// Replaces a peer's framed flow if the operator has forced kernel TCP.
     pub(super) fn enforce_tcp(&mut self, now: Nanos, index: u32) {
-        if let Some(peer) = self.peers.get_mut(index)
-            && (peer.dialer.is_forced_tcp || self.context.is_forced_tcp)
+        if let Some(peer) = self.subflows.get_mut(index)
+            && (peer.dialer.is_forced_tcp || self.is_forced_tcp)
             && peer
-                .path
-                .as_ref()
+                .session
+                .get_path()
                 .is_some_and(|path| path.get_flow().is_some())
         {
             peer.dialer.request_path(now, SECOND);

@@ -3,55 +3,36 @@
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use super::Engine;
-use crate::group::{Directory, Target};
-use crate::peer::Peer;
+use super::group::{Directory, Target};
+use super::subflow::Subflow;
+use crate::connection::Dialer;
+use crate::session::{Session, SessionSettings};
 use crate::{Destination, FailureReason, Nanos, PeerId, SendError};
 
-/// Indexed by `PeerId::index`, which is the same on all engines.
-#[derive(Default)]
-pub(super) struct PeerTable(Vec<Option<Box<Peer>>>);
-
-impl PeerTable {
-    #[inline(always)]
-    pub fn get(&self, index: u32) -> Option<&Peer> {
-        self.0.get(index as usize)?.as_deref()
-    }
-
-    #[inline(always)]
-    pub fn get_mut(&mut self, index: u32) -> Option<&mut Peer> {
-        self.0.get_mut(index as usize)?.as_deref_mut()
-    }
-
-    #[inline(always)]
-    pub fn find(&mut self, id: PeerId) -> Option<&mut Peer> {
-        self.get_mut(id.index).filter(|peer| peer.id == id)
-    }
-
-    #[inline(always)]
-    pub fn prefetch_entry(&self, index: u32) {
-        crate::collections::prefetch_element(&self.0, index as usize);
-    }
-
-    pub fn insert(&mut self, peer: Box<Peer>) {
-        let index = peer.id.index as usize;
-        if self.0.len() <= index {
-            self.0.resize_with(index + 1, || None);
-        }
-        self.0[index] = Some(peer);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Peer> {
-        self.0.iter().flatten().map(|peer| &**peer)
-    }
-
-    pub fn list_indices(&self) -> Vec<u32> {
-        self.iter().map(|peer| peer.id.index).collect()
-    }
-}
-
 impl Engine {
+    pub(super) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
+        if let Some(peer) = self.subflows.mark_ready(index) {
+            let failures = peer
+                .session
+                .fail_messages(reason, &mut self.records, |_| true);
+            self.events.report_failures(failures, &mut self.counters);
+        }
+    }
+
+    pub(super) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
+        if let Some(peer) = self.subflows.get_mut(index) {
+            let messages = peer.held.take_all(&mut self.receive_budget);
+            self.events.report_failures(
+                messages
+                    .into_iter()
+                    .filter_map(|held| held.into_failure(reason)),
+                &mut self.counters,
+            );
+        }
+    }
+
     pub(super) fn is_ip_allowed(&self, ip: IpAddr) -> bool {
-        let config = &self.context.config;
+        let config = &self.config;
         ip.is_ipv4() == config.address.is_ipv4()
             && !ip.is_unspecified()
             && !ip.is_multicast()
@@ -70,14 +51,16 @@ impl Engine {
         find: impl Fn(&Directory) -> Option<PeerId>,
         register: impl FnOnce(&mut Directory, PeerId),
     ) -> Option<PeerId> {
-        let mut directory = self.context.group.lock_directory();
+        let mut directory = self.group.lock_directory();
         if let Some(id) = find(&directory) {
             return Some(id);
         }
-        if directory.get_peer_count() >= self.context.config.limits.max_peers {
+        if directory.get_peer_count() >= self.config.limits.max_peers {
             drop(directory);
-            let unused = self.peers.iter().filter(|peer| {
-                peer.path.is_none() && !peer.dialer.is_dialing() && !peer.has_unresolved_messages()
+            let unused = self.subflows.iter().filter(|peer| {
+                peer.session.get_path().is_none()
+                    && !peer.dialer.is_dialing()
+                    && !peer.session.has_unresolved_messages()
             });
             let index = unused
                 .min_by_key(|peer| peer.dialer.get_deadline())?
@@ -86,12 +69,18 @@ impl Engine {
             self.forget_peer(index);
             return self.find_or_create_peer(now, find, register);
         }
-        let id = directory.add_peer(self.context.index);
+        let id = directory.add_peer(self.index);
         register(&mut directory, id);
         drop(directory);
-        let mut peer = Box::new(Peer::new(now, id, &mut self.context));
-        peer.mark_ready(&mut self.context);
-        self.peers.insert(peer);
+        let parameters = &self.link_state.parameters;
+        let session = Session::new(SessionSettings {
+            max_message_bytes: self.config.limits.max_message_bytes,
+            unscheduled_bytes: parameters.unscheduled_bytes,
+            aging_bytes_per_us: parameters.aging_bytes_per_us,
+        });
+        let dialer = Dialer::new(now, &mut self.random);
+        self.subflows
+            .insert(Box::new(Subflow::new(id, session, dialer)));
         Some(id)
     }
 
@@ -105,7 +94,6 @@ impl Engine {
         match target {
             Target::Peer(id) => Ok(id),
             Target::Address(address) => self
-                .context
                 .group
                 .find_address(address)
                 .map_or_else(|| self.create_addressed_peer(now, address), Ok),
@@ -119,7 +107,7 @@ impl Engine {
         now: Nanos,
         address: SocketAddrV4,
     ) -> Result<PeerId, SendError> {
-        match self.context.group.find_ipv4_address(address) {
+        match self.group.find_ipv4_address(address) {
             Some(id) => Ok(id),
             None => self.create_addressed_peer(now, address.into()),
         }
@@ -140,7 +128,7 @@ impl Engine {
                 |directory, id| directory.set_address(id, address),
             )
             .ok_or(SendError::Backpressure)?;
-        if let Some(peer) = self.peers.find(id) {
+        if let Some(peer) = self.subflows.find(id) {
             peer.dialer.address.get_or_insert(address);
         }
         Ok(id)
@@ -155,7 +143,6 @@ impl Engine {
             Destination::Address(address) => Ok(Target::Address(address)),
             Destination::Peer(id) => Ok(Target::Peer(id)),
             Destination::Name(name) => self
-                .context
                 .group
                 .lock_directory()
                 .find_name(name)
@@ -168,21 +155,18 @@ impl Engine {
     pub fn get_owner(&mut self, destination: Destination<'_>) -> Option<usize> {
         let id = match self.convert_destination(destination).ok()? {
             Target::Peer(id) => id,
-            Target::Address(address) => self.context.group.find_address(address)?,
+            Target::Address(address) => self.group.find_address(address)?,
         };
-        if self.peers.find(id).is_some() {
-            Some(self.context.index)
+        if self.subflows.find(id).is_some() {
+            Some(self.index)
         } else {
-            self.context.group.find_peer_owner(id)
+            self.group.find_peer_owner(id)
         }
     }
 
     /// Removes a peer from this engine's table and schedules.
-    pub(super) fn detach_peer(&mut self, index: u32) -> Option<Box<Peer>> {
-        let mut peer = self.peers.0.get_mut(index as usize)?.take()?;
-        if std::mem::take(&mut peer.is_ready) {
-            self.context.ready_peers.retain(|&ready| ready != index);
-        }
+    pub(super) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
+        let mut peer = self.subflows.remove(index)?;
         if std::mem::take(&mut peer.is_sending) {
             self.scheduler.remove_sender(index);
         }
@@ -192,13 +176,13 @@ impl Engine {
 
     /// Forgets a peer that has no path and no dial. If it returns, it finds a new session.
     pub(super) fn forget_peer(&mut self, index: u32) {
-        let Some(peer) = self.peers.get_mut(index) else {
+        let Some(id) = self.subflows.get(index).map(|peer| peer.id) else {
             return;
         };
-        peer.fail_all(FailureReason::Unreachable, &mut self.context);
-        peer.discard_held_messages(FailureReason::Unreachable, &mut self.context);
-        self.context.group.lock_directory().remove_peer(peer.id);
-        self.context.group.invalidate_caches();
+        self.fail_all_messages(index, FailureReason::Unreachable);
+        self.discard_held_messages(index, FailureReason::Unreachable);
+        self.group.lock_directory().remove_peer(id);
+        self.group.invalidate_caches();
         self.detach_peer(index);
     }
 }

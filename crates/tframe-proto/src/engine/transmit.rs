@@ -2,6 +2,10 @@
 //! that the NIC's queue stays short.
 
 use super::Engine;
+use super::group::Handoff;
+use crate::path::{PacketWriter, Path, WriterSettings};
+use crate::session::BurstLimit;
+use crate::wire::packet;
 use crate::{Nanos, Output};
 
 /// Long bytes per `transmit` call, so that input is not kept waiting.
@@ -34,30 +38,51 @@ impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
         if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
-            let context = &mut self.context;
-            context.record_delay(now, lateness);
-            let limit = (8 * context.lateness_ns).clamp(MAX_LATENESS_NS, MAX_REPEATED_LATENESS_NS);
-            context.lateness_ns = (15 * context.lateness_ns + lateness.min(limit)) / 16;
+            let limit =
+                (8 * self.link_state.lateness_ns).clamp(MAX_LATENESS_NS, MAX_REPEATED_LATENESS_NS);
+            self.link_state.lateness_ns =
+                (15 * self.link_state.lateness_ns + lateness.min(limit)) / 16;
         }
-        self.context.link.begin_transmit(now);
+        self.link_state.link.begin_transmit(now);
+        let settings = WriterSettings {
+            source_ip: self.config.address.ip(),
+            short_dscp: self.config.short_dscp,
+            mtu: self.config.mtu,
+        };
+        let mut buffer = std::mem::take(&mut self.write_buffer);
+        let mut writer = PacketWriter::new(output, settings, &mut buffer);
         self.scheduler.short_resume_at = 0;
-        while output.has_capacity()
+        while writer.has_capacity()
             && let Some(envelope) = self.final_packets.pop_front()
         {
-            envelope.send_empty(&[], &mut self.context, output);
+            envelope.send_empty(&[], &mut writer);
         }
-        while output.has_capacity()
+        while writer.has_capacity()
             && let Some(index) = self.handshakes.ready.pop()
         {
-            self.transmit_handshake(now, index, output);
+            self.transmit_handshake(now, index, &mut writer);
         }
         self.issue_grants(now);
-        self.transmit_short(now, output);
+        self.transmit_short(now, &mut writer);
         if !self.scheduler.senders.is_empty() {
-            self.transmit_long(now, output);
+            self.transmit_long(now, &mut writer);
         }
-        self.context.link.end_transmit(now);
-        self.context.group.flush_mail();
+        let totals = writer.get_totals();
+        if totals.has_short_messages {
+            self.link_state.short_message_at = Some(now);
+        }
+        self.counters.packets_sent += totals.packets;
+        self.counters.segments_sent += totals.segments;
+        self.counters.bytes_sent += totals.payload_bytes;
+        self.counters.bytes_retransmitted += totals.retransmitted_bytes;
+        self.link_state.link.set_sent_bytes(totals.wire_bytes);
+        self.link_state.link.end_transmit(now);
+        for (stream, records) in writer.into_loopback_records() {
+            self.group
+                .post_handoff(self.index, Handoff::StreamRecords(stream, records));
+        }
+        self.write_buffer = buffer;
+        self.flush_handoffs();
         self.scheduler.due_at = Some(
             self.peer_timers
                 .get_next_deadline()
@@ -66,56 +91,90 @@ impl Engine {
         .filter(|&time| time > now);
     }
 
+    /// Returns the most payload that the device takes in one packet; 0 without segmentation.
     #[inline]
-    fn transmit_short(&mut self, now: Nanos, output: &mut impl Output) {
-        let context = &mut self.context;
-        while let Some(&index) = context.ready_peers.front() {
+    fn get_max_burst_payload(&self) -> usize {
+        if self.config.max_burst_bytes <= self.config.mtu {
+            return 0;
+        }
+        self.config.max_burst_bytes.min(65_535)
+            - packet::get_header_length(self.config.address.ip())
+    }
+
+    #[inline]
+    fn transmit_short(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
+        let limit = BurstLimit {
+            max_bytes: self
+                .get_max_burst_payload()
+                .min(self.link_state.parameters.bulk_burst_bytes),
+            is_paced: self.link_state.parameters.is_paced(),
+        };
+
+        while self.subflows.has_ready() {
+            self.link_state
+                .link
+                .set_sent_bytes(writer.get_totals().wire_bytes);
+
             // Waiting for a quarter of the backlog to drain lets the next call send a batch.
-            let backlog_ns = context.parameters.short_backlog_ns + 4 * context.lateness_ns;
-            if context.link.get_idle_time() > now + backlog_ns {
-                self.scheduler.short_resume_at = context.link.get_idle_time() - backlog_ns * 3 / 4;
+            let backlog_ns =
+                self.link_state.parameters.short_backlog_ns + 4 * self.link_state.lateness_ns;
+            if self.link_state.link.get_idle_time() > now + backlog_ns {
+                self.scheduler.short_resume_at =
+                    self.link_state.link.get_idle_time() - backlog_ns * 3 / 4;
                 return;
             }
-            if !output.has_capacity() {
-                self.scheduler.short_resume_at = now + context.parameters.burst_ns;
+            if !writer.has_capacity() {
+                self.scheduler.short_resume_at = now + self.link_state.parameters.burst_ns;
                 return;
             }
-            context.ready_peers.pop_front();
-            let Some(peer) = self.peers.get_mut(index) else {
+            let Some(peer) = self.subflows.pop_ready() else {
                 continue;
             };
-            peer.is_ready = false;
-            let sent_packets = context.counters.packets_sent;
-            peer.transmit_short(now, context, output);
-            if context.counters.packets_sent > sent_packets {
+            let index = peer.id.index;
+            let sent_packets = writer.get_totals().packets;
+            let has_more = peer
+                .session
+                .transmit_short(now, limit, &mut self.records, writer);
+            if writer.get_totals().packets > sent_packets {
                 self.balancer.add_peer_work(index, 0);
             }
             self.peer_timers.reschedule(index, peer.get_deadline());
-            if !peer.is_sending && peer.find_long_data().is_some() {
+            if !peer.is_sending && peer.session.find_long_data().is_some() {
                 peer.is_sending = true;
                 self.scheduler.senders.push(index);
+            }
+            if has_more {
+                self.subflows.mark_ready(index);
             }
         }
     }
 
-    fn transmit_long(&mut self, now: Nanos, output: &mut impl Output) {
-        let (context, senders) = (&mut self.context, &mut self.scheduler.senders);
+    fn transmit_long(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
+        let max_bytes = self
+            .link_state
+            .get_burst_bytes(now)
+            .min(self.get_max_burst_payload());
+        let senders = &mut self.scheduler.senders;
         self.scheduler.long_resume_at = 0;
-        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(context.get_burst_bytes(now)) {
+        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(self.link_state.get_burst_bytes(now)) {
+            self.link_state
+                .link
+                .set_sent_bytes(writer.get_totals().wire_bytes);
             let mut best = None;
             let mut position = 0;
             senders.retain(|&index| {
                 if position == MAX_COMPARED_SENDERS {
                     return true;
                 }
-                let Some(peer) = self.peers.get_mut(index) else {
+                let Some(peer) = self.subflows.get_mut(index) else {
                     return false;
                 };
-                let long_data = peer.find_long_data();
+                let long_data = peer.session.find_long_data();
                 peer.is_sending = long_data.is_some();
                 if let Some((priority, remaining_bytes)) = long_data {
                     // A receiver learns that this sender is busy only from bytes that arrive late.
-                    let is_overdue = now >= peer.served_at + context.parameters.fair_share_ns;
+                    let is_overdue =
+                        now >= peer.served_at + self.link_state.parameters.fair_share_ns;
                     let candidate = if is_overdue {
                         (false, peer.served_at, 0, position)
                     } else {
@@ -134,35 +193,41 @@ impl Engine {
             // The engines of a link compete for it. A shorter message tolerates a slightly longer
             // backlog, so its engine sends first.
             let advantage = u64::from(24_u32.saturating_sub((remaining_bytes | 1).ilog2())).min(12);
-            let backlog_ns = context.parameters.long_backlog_ns
-                + 2 * context.lateness_ns
-                + context.parameters.burst_ns * advantage / 32;
-            if context.link.get_idle_time() > now + backlog_ns {
-                self.scheduler.long_resume_at = context.link.get_idle_time() - backlog_ns;
+            let backlog_ns = self.link_state.parameters.long_backlog_ns
+                + 2 * self.link_state.lateness_ns
+                + self.link_state.parameters.burst_ns * advantage / 32;
+            if self.link_state.link.get_idle_time() > now + backlog_ns {
+                self.scheduler.long_resume_at = self.link_state.link.get_idle_time() - backlog_ns;
                 return;
             }
-            if !output.has_capacity() {
-                self.scheduler.long_resume_at = now + context.parameters.burst_ns;
+            if !writer.has_capacity() {
+                self.scheduler.long_resume_at = now + self.link_state.parameters.burst_ns;
                 return;
             }
             let index = senders[position];
             if senders.len() > MAX_COMPARED_SENDERS {
                 senders[position..].rotate_left(1);
             }
-            let Some(peer) = self.peers.get_mut(index) else {
+            let Some(peer) = self.subflows.get_mut(index) else {
                 return;
             };
             peer.served_at = now;
-            let sent_bytes = context.counters.bytes_sent;
-            peer.transmit_long(now, context, output);
-            self.balancer
-                .add_peer_work(index, (context.counters.bytes_sent - sent_bytes) as usize);
+            let sent_bytes = writer.get_totals().payload_bytes;
+            peer.session
+                .transmit_long(now, max_bytes, &mut self.records, writer);
+            self.balancer.add_peer_work(
+                index,
+                (writer.get_totals().payload_bytes - sent_bytes) as usize,
+            );
             self.peer_timers.arm(index, peer.get_deadline());
+            if peer.session.get_path().is_some_and(Path::has_control) {
+                self.subflows.mark_ready(index);
+            }
         }
     }
 
     pub(super) fn get_transmit_deadline(&self) -> Nanos {
-        let has_short = !self.context.ready_peers.is_empty()
+        let has_short = self.subflows.has_ready()
             || !self.final_packets.is_empty()
             || !self.handshakes.ready.is_empty();
         let short_at = if has_short {
@@ -175,7 +240,7 @@ impl Engine {
         } else {
             self.scheduler.long_resume_at
         };
-        let grant_at = if self.context.grant_updates.is_empty() {
+        let grant_at = if self.grants.updates.is_empty() {
             self.grants.deadline
         } else {
             0

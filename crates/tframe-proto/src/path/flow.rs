@@ -8,9 +8,9 @@ use super::PathLoss;
 use super::receiver::Receiver;
 use super::rtt::RttEstimator;
 use super::sender::{Class, Content, Sender};
-use crate::collections::RecordId;
-use crate::context::Context;
-use crate::link::ETHERNET_OVERHEAD_BYTES;
+use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
+use crate::collections::{RecordId, RecordStore};
+use crate::stats::Counters;
 use crate::wire::packet::{self, ACK, FIN, IpHeader, PSH, RST, SYN, Segment, TcpHeader};
 use crate::wire::record::{self, AckPolicy};
 use crate::wire::{MIN_SEGMENT_BYTES, SYN_WINDOW, WINDOW_SCALE, tag};
@@ -91,14 +91,14 @@ impl Envelope {
         options: &[u8],
         payload: PacketPayload<'_>,
         segment_size: usize,
-        wire: &mut Wire<'_, impl Output>,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) -> usize {
         let length = payload.as_slice().len();
         let ip = IpHeader {
-            source: wire.config.address.ip(),
+            source: writer.settings.source_ip,
             destination: self.key.remote_ip,
             dscp: if self.class == Class::Short {
-                wire.config.short_dscp
+                writer.settings.short_dscp
             } else {
                 0
             },
@@ -120,13 +120,13 @@ impl Envelope {
         } else {
             1
         };
-        wire.counters.packets_sent += 1;
-        wire.counters.segments_sent += segment_count as u64;
-        wire.counters.bytes_sent += length as u64;
-        wire.link
-            .add_sent_bytes(length + segment_count * (headers.len() + ETHERNET_OVERHEAD_BYTES));
+        writer.totals.packets += 1;
+        writer.totals.segments += segment_count as u64;
+        writer.totals.payload_bytes += length as u64;
+        writer.totals.wire_bytes +=
+            (length + segment_count * (headers.len() + ETHERNET_OVERHEAD_BYTES)) as u64;
         let segment_size = is_burst.then_some(segment_size as u16);
-        wire.output.send_packet(Packet {
+        writer.output.send_packet(Packet {
             destination: self.key.remote_ip,
             headers,
             payload,
@@ -135,22 +135,9 @@ impl Envelope {
         segment_count
     }
 
-    pub fn send_empty(&self, options: &[u8], context: &mut Context, output: &mut impl Output) {
-        self.send(
-            options,
-            PacketPayload::Records(&[]),
-            0,
-            &mut context.split_wire(output).0,
-        );
+    pub fn send_empty(&self, options: &[u8], writer: &mut PacketWriter<'_, impl Output>) {
+        self.send(options, PacketPayload::Records(&[]), 0, writer);
     }
-}
-
-/// The parts of the context that sending a packet needs, borrowed apart from the record store.
-pub struct Wire<'a, O> {
-    pub config: &'a crate::Config,
-    pub counters: &'a mut crate::Counters,
-    pub link: &'a mut crate::link::LinkMember,
-    pub output: &'a mut O,
 }
 
 pub struct Flow {
@@ -173,19 +160,25 @@ pub struct Flow {
 }
 
 impl Flow {
-    pub fn new(key: FlowKey, segment_size: usize, context: &mut Context) -> Self {
+    pub fn new(
+        key: FlowKey,
+        segment_size: usize,
+        min_timeout_ns: Nanos,
+        arrival_engine: usize,
+        random: &mut fastrand::Rng,
+    ) -> Self {
         Self {
             key,
-            local_base: context.random.u32(..),
+            local_base: random.u32(..),
             remote_base: 0,
-            identification: context.random.u16(..),
+            identification: random.u16(..),
             window_scale: Some(WINDOW_SCALE),
             sack_permitted: true,
-            sender: Sender::new(segment_size, context),
+            sender: Sender::new(segment_size, min_timeout_ns, random),
             receiver: Receiver::new(),
             receive_segment_size: segment_size,
             receives_tags: false,
-            arrival_engine: context.index,
+            arrival_engine,
         }
     }
 
@@ -223,7 +216,7 @@ impl Flow {
     }
 
     /// Sends a SYN with `extra_flags`: ACK to answer one, and PSH for the second mark.
-    pub fn send_syn(&mut self, extra_flags: u8, context: &mut Context, output: &mut impl Output) {
+    pub fn send_syn(&mut self, extra_flags: u8, writer: &mut PacketWriter<'_, impl Output>) {
         let mut envelope = self.build_envelope(0, Class::Short, SYN_WINDOW);
         envelope.sequence = self.local_base.wrapping_sub(1);
         envelope.flags = SYN | extra_flags;
@@ -234,8 +227,7 @@ impl Flow {
                 window_scale,
                 self.sack_permitted,
             ),
-            context,
-            output,
+            writer,
         );
     }
 
@@ -296,11 +288,11 @@ impl Flow {
         window: u16,
         payload: PacketPayload<'_>,
         segment_size: usize,
-        wire: &mut Wire<'_, impl Output>,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) {
         let segment_count =
             self.build_envelope(position, class, window)
-                .send(&[], payload, segment_size, wire);
+                .send(&[], payload, segment_size, writer);
         self.identification = self.identification.wrapping_add(segment_count as u16);
     }
 
@@ -312,12 +304,11 @@ impl Flow {
         ids: &[RecordId],
         class: Class,
         key: u64,
-        context: &mut Context,
-        output: &mut impl Output,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) {
         let position = self.sender.next_position;
-        let (mut wire, records, burst) = context.split_wire(output);
-        burst.clear();
+
         for &id in ids {
             let record = &mut records[id];
             let ack_policy = if self.sender.is_window_low(class) {
@@ -342,19 +333,22 @@ impl Flow {
                 ack_policy,
             );
             if ids.len() > 1 {
-                burst.extend_from_slice(&record.bytes);
+                writer.buffer.extend_from_slice(&record.bytes);
             }
         }
         let first = &records[ids[0]].bytes;
-        let payload = if ids.len() > 1 { burst } else { first };
+        let mut burst = std::mem::take(writer.buffer);
+        let payload = if ids.len() > 1 { &burst } else { first };
         self.send_payload(
             position,
             class,
             tag::RECORD_WINDOW,
             PacketPayload::Records(payload),
             first.len(),
-            &mut wire,
+            writer,
         );
+        burst.clear();
+        *writer.buffer = burst;
     }
 
     /// Sends the bytes of a long message from `offset`, a multiple of the segment size.
@@ -364,8 +358,7 @@ impl Flow {
         slot: u8,
         offset: usize,
         data: Bytes,
-        context: &mut Context,
-        output: &mut impl Output,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) {
         let (position, segment_size) = (self.sender.next_position, self.sender.segment_size);
         let window = tag::encode(slot, position, offset, segment_size);
@@ -385,7 +378,7 @@ impl Flow {
             window,
             PacketPayload::Tagged(data),
             segment_size,
-            &mut context.split_wire(output).0,
+            writer,
         );
     }
 
@@ -395,14 +388,14 @@ impl Flow {
         now: Nanos,
         class: Class,
         max_bytes: usize,
-        context: &mut Context,
-        output: &mut impl Output,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) -> bool {
         let Some(span) = self.sender.take_repair(now, class, max_bytes) else {
             return false;
         };
-        let (mut wire, records, _) = context.split_wire(output);
-        wire.counters.bytes_retransmitted += span.length as u64;
+
+        writer.totals.retransmitted_bytes += span.length as u64;
         let position = span.position;
         let (window, payload) = match span.content.clone() {
             Content::Record(id) => {
@@ -420,13 +413,13 @@ impl Flow {
             window,
             payload,
             self.sender.segment_size,
-            &mut wire,
+            writer,
         );
         true
     }
 
     #[inline]
-    pub fn send_due_acks(&mut self, now: Nanos, context: &mut Context, output: &mut impl Output) {
+    pub fn send_due_acks(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
         while self.receiver.ack_deadline <= now {
             let blocks = self.receiver.take_sack_blocks();
             let to_sequence = |position: u64| self.remote_base.wrapping_add(position as u32);
@@ -441,7 +434,7 @@ impl Flow {
                     .map(|block| (to_sequence(block.start), to_sequence(block.end))),
             );
             self.build_envelope(self.sender.next_position, Class::Short, tag::RECORD_WINDOW)
-                .send_empty(&options, context, output);
+                .send_empty(&options, writer);
         }
     }
 
@@ -452,19 +445,20 @@ impl Flow {
         &mut self,
         now: Nanos,
         segment: &Segment<'_>,
-        context: &mut Context,
+        records: &mut RecordStore,
+        counters: &mut Counters,
     ) -> Result<Option<u64>, PathLoss> {
-        let floor = self.receiver.received.get_floor();
+        let cumulative = self.receiver.received.get_prefix_end();
         let position = extend_sequence(
             segment.header.sequence.wrapping_sub(self.remote_base),
-            floor,
+            cumulative,
         )
-        .filter(|position| position.abs_diff(floor) <= RECEIVE_WINDOW_BYTES);
+        .filter(|position| position.abs_diff(cumulative) <= RECEIVE_WINDOW_BYTES);
         // A RST without ACK means that the peer knows no such flow. It echoes a recent acknowledgment.
         if segment.has_flag(RST)
             && !segment.has_flag(ACK)
             && position.is_some_and(|position| {
-                position <= floor && floor - position <= RESET_TOLERANCE_BYTES
+                position <= cumulative && cumulative - position <= RESET_TOLERANCE_BYTES
             })
         {
             return Err(PathLoss::Forgotten);
@@ -481,12 +475,12 @@ impl Flow {
         let (Some(position), Some(ack_position), true) =
             (position, ack_position, segment.has_flag(ACK))
         else {
-            context.counters.dropped_out_of_window += 1;
+            counters.dropped_out_of_window += 1;
             return Ok(None);
         };
         if segment.has_flag(RST) {
             let is_recent = ack_position + RESET_TOLERANCE_BYTES >= acknowledged;
-            context.counters.dropped_out_of_window += u64::from(!is_recent);
+            counters.dropped_out_of_window += u64::from(!is_recent);
             return if is_recent {
                 Err(PathLoss::ResetByPeer)
             } else {
@@ -505,9 +499,9 @@ impl Flow {
             now,
             ack_position.min(next),
             sack_blocks.filter(|block| block.end <= next),
-            context,
+            records,
         );
-        if segment.has_flag(FIN) && position == floor {
+        if segment.has_flag(FIN) && position == cumulative {
             return Err(PathLoss::Finished);
         }
         Ok(self.receiver.has_room(position).then_some(position))

@@ -1,30 +1,30 @@
 //! A path carries a session's records: a framed flow or a kernel TCP stream.
 
+mod control;
 mod flow;
 mod receiver;
 mod rtt;
 mod sender;
 mod stream;
+mod writer;
 
-use std::collections::VecDeque;
+use control::ControlQueue;
 
-pub use flow::{Envelope, Flow, FlowKey, Wire};
-pub use sender::{Class, STALL_NS};
+pub use flow::{Envelope, Flow, FlowKey};
+pub use sender::Class;
 use smallvec::SmallVec;
 pub use stream::Stream;
+pub use writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter, WriterSettings};
 
 use crate::collections::{RecordId, RecordStore, StoredRecord};
-use crate::context::Context;
-use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, Reader, Rejection};
+use crate::stats::Counters;
+use crate::wire::frame::{Frame, Reader, Rejection};
+use crate::wire::packet::Segment;
 use crate::wire::record::{self, AckPolicy};
 use crate::{Nanos, Output, PathKind};
 
 /// Largest record of short messages or control frames, also with jumbo frames and on streams.
 pub const MAX_SHORT_RECORD_BYTES: usize = 1460;
-
-/// Control frames beyond this many records are dropped. Queries and repeated announcements
-/// recover from that, and a peer that stops acknowledging cannot claim more memory.
-const MAX_CONTROL_RECORDS: usize = 256;
 
 /// Records that are sent together.
 pub type RecordBatch = SmallVec<[RecordId; 48]>;
@@ -42,8 +42,7 @@ pub enum PathLoss {
     Forgotten,
     /// The peer sent FIN.
     Finished,
-    /// It has carried no message for a while, and a firewall may need its entry.
-    Unused,
+
     /// The peer said goodbye.
     Goodbye,
     /// The peer sent an invalid frame, or a stream was corrupted.
@@ -74,8 +73,9 @@ pub struct Cursor<'a> {
 
 pub struct Path {
     pub carrier: Carrier,
-    /// Control records. They refer to this path's state, so they are dropped with it.
-    control: VecDeque<RecordId>,
+    control: ControlQueue,
+    /// How long an acknowledgment or receipt waits for a prompt reply.
+    prompt_delay_ns: Nanos,
     pub send_key: u64,
     pub receive_key: u64,
     pub is_initiator: bool,
@@ -86,10 +86,11 @@ pub struct Path {
 }
 
 impl Path {
-    pub fn new(now: Nanos, carrier: Carrier, is_initiator: bool) -> Self {
+    pub fn new(now: Nanos, carrier: Carrier, is_initiator: bool, prompt_delay_ns: Nanos) -> Self {
         Self {
             carrier,
-            control: VecDeque::new(),
+            control: ControlQueue::default(),
+            prompt_delay_ns,
             send_key: 0,
             receive_key: 0,
             is_initiator,
@@ -184,45 +185,51 @@ impl Path {
         })
     }
 
-    /// Returns a control record with room for one more frame.
-    pub fn open_control_record<'a>(
-        &mut self,
-        ack_policy: AckPolicy,
-        records: &'a mut RecordStore,
-    ) -> Option<&'a mut StoredRecord> {
-        if !self
-            .control
-            .back()
-            .is_some_and(|&id| records[id].has_room(MAX_CONTROL_BYTES, self.get_short_capacity()))
-        {
-            if self.control.len() >= MAX_CONTROL_RECORDS {
-                return None;
-            }
-            self.control.push_back(records.allocate(ack_policy));
+    /// Returns when an acknowledgment or a receipt with `policy` must be sent.
+    #[inline]
+    pub fn get_ack_deadline(&self, now: Nanos, policy: AckPolicy) -> Nanos {
+        now + if policy == AckPolicy::Prompt {
+            self.prompt_delay_ns
+        } else {
+            policy.get_fixed_delay()
         }
-        let record = &mut records[*self.control.back()?];
-        record.ack_policy = record.ack_policy.min(ack_policy);
-        Some(record)
     }
 
-    pub fn push_control(&mut self, frame: &Frame<'_>, records: &mut RecordStore) {
-        if let Some(record) = self.open_control_record(AckPolicy::Prompt, records) {
-            frame.encode(&mut record.bytes);
-        }
+    pub fn push_control(&mut self, frame: Frame<'static>) {
+        self.push_control_with(frame, AckPolicy::Prompt);
+    }
+
+    /// Queues a frame whose acknowledgment may wait as `ack_policy` says.
+    #[inline]
+    pub fn push_control_with(&mut self, frame: Frame<'static>, ack_policy: AckPolicy) {
+        self.control.push_shared(frame, ack_policy);
     }
 
     /// Queues a record that holds only `frame`, padded to at least `length` bytes.
-    pub fn push_handshake_frame(
+    pub fn push_handshake_frame(&mut self, frame: Frame<'static>, length: usize) {
+        self.control.push_alone(frame, length as u16);
+    }
+
+    /// Processes the header of a flow's segment, and returns its payload unless it is to be dropped.
+    #[inline(always)]
+    pub fn handle_segment<'a>(
         &mut self,
-        frame: &Frame<'_>,
-        length: usize,
+        now: Nanos,
+        segment: &Segment<'a>,
         records: &mut RecordStore,
-    ) {
-        let id = records.allocate(AckPolicy::Immediate);
-        frame.encode(&mut records[id].bytes);
-        pad_record(&mut records[id], length);
-        records[id].is_open = false;
-        self.control.push_back(id);
+        counters: &mut Counters,
+    ) -> Result<Option<Cursor<'a>>, PathLoss> {
+        let Some(flow) = self.get_flow_mut() else {
+            return Ok(None);
+        };
+        let Some(position) = flow.handle_header(now, segment, records, counters)? else {
+            return Ok(None);
+        };
+        self.received_at = now;
+        Ok(Some(Cursor {
+            position,
+            bytes: segment.payload,
+        }))
     }
 
     /// Sends repairs of the short class, then control records, to which `append_frames` may add.
@@ -230,30 +237,32 @@ impl Path {
     pub fn send_control(
         &mut self,
         now: Nanos,
-        context: &mut Context,
-        output: &mut impl Output,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
         mut append_frames: impl FnMut(&mut StoredRecord),
     ) {
         if let Carrier::Flow(flow) = &mut self.carrier {
             while flow.sender.has_repairs(Class::Short)
-                && output.has_capacity()
-                && flow.send_repair(now, Class::Short, 0, context, output)
+                && writer.has_capacity()
+                && flow.send_repair(now, Class::Short, 0, records, writer)
             {}
         }
-        while let Some(&id) = self.control.front() {
+        while self.has_control() {
             let has_room = match &self.carrier {
                 Carrier::Flow(flow) => {
                     flow.sender.get_sequence_room() >= flow.sender.segment_size
-                        && output.has_capacity()
+                        && writer.has_capacity()
                 }
                 Carrier::Stream(stream) => !stream.is_blocked,
             };
             if !has_room {
                 break;
             }
-            self.control.pop_front();
-            append_frames(&mut context.records[id]);
-            self.send_records(now, &[id], Class::Short, context, output);
+            let id = self
+                .control
+                .build_record(self.get_short_capacity(), records);
+            append_frames(&mut records[id]);
+            self.send_records(now, &[id], Class::Short, records, writer);
         }
     }
 
@@ -265,8 +274,8 @@ impl Path {
         now: Nanos,
         ids: &[RecordId],
         class: Class,
-        context: &mut Context,
-        output: &mut impl Output,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
     ) {
         match &mut self.carrier {
             Carrier::Flow(flow) => {
@@ -275,24 +284,22 @@ impl Path {
                 {
                     let length = ids
                         .iter()
-                        .map(|&id| context.records[id].get_sealed_length())
+                        .map(|&id| records[id].get_sealed_length())
                         .max()
                         .unwrap_or(0);
-                    padded
-                        .iter()
-                        .for_each(|&id| pad_record(&mut context.records[id], length));
+                    padded.iter().for_each(|&id| records[id].pad_to(length));
                 }
-                flow.send_records(now, ids, class, self.send_key, context, output);
+                flow.send_records(now, ids, class, self.send_key, records, writer);
             }
             Carrier::Stream(stream) => {
                 for &id in ids {
-                    let record = &mut context.records[id];
-                    stream.append_record(self.send_key, |buffer| {
+                    let record = &mut records[id];
+                    stream.append_record(self.send_key, writer, |buffer| {
                         buffer.extend_from_slice(&record.bytes)
                     });
                     record.first_sent_at = Some(now);
                     record.last_sent_at = now;
-                    context.records.release(id);
+                    records.release(id);
                 }
             }
         }
@@ -300,10 +307,10 @@ impl Path {
 
     /// Sends the acknowledgments that no other packet carried, or writes the stream.
     #[inline(always)]
-    pub fn flush(&mut self, now: Nanos, context: &mut Context, output: &mut impl Output) {
+    pub fn flush(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
         match &mut self.carrier {
-            Carrier::Flow(flow) => flow.send_due_acks(now, context, output),
-            Carrier::Stream(stream) => stream.flush(context, output),
+            Carrier::Flow(flow) => flow.send_due_acks(now, writer),
+            Carrier::Stream(stream) => stream.flush(writer),
         }
     }
 
@@ -314,7 +321,7 @@ impl Path {
         &mut self,
         now: Nanos,
         cursor: &mut Cursor<'a>,
-        context: &mut Context,
+        counters: &mut Counters,
     ) -> Result<Option<Reader<'a>>, PathLoss> {
         while !cursor.bytes.is_empty() {
             let length = record::read_length(cursor.bytes)
@@ -329,21 +336,22 @@ impl Path {
             if let Carrier::Flow(flow) = &mut self.carrier
                 && flow.receiver.received.contains(range.start)
             {
-                context.counters.dropped_duplicate_segment += 1;
+                counters.dropped_duplicate_segment += 1;
                 flow.receiver.add_duplicate(range.start);
                 continue;
             }
             let record = record::verify(bytes, self.receive_key, range.start);
-            context.counters.dropped_bad_record += u64::from(record.is_none());
+            counters.dropped_bad_record += u64::from(record.is_none());
+            let ack_policy = record
+                .as_ref()
+                .map_or(AckPolicy::Immediate, |record| record.ack_policy);
+            let ack_deadline = self.get_ack_deadline(now, ack_policy);
             match (&mut self.carrier, &record) {
                 (Carrier::Flow(_), None) => break,
                 (Carrier::Stream(_), None) => return Err(PathLoss::ProtocolError),
-                (Carrier::Flow(flow), Some(record)) => {
-                    flow.receiver.add_arrival(
-                        range,
-                        context.get_ack_deadline(now, record.ack_policy),
-                        context.get_ack_deadline(now, AckPolicy::Prompt),
-                    );
+                (Carrier::Flow(flow), Some(_)) => {
+                    flow.receiver
+                        .add_arrival(range, ack_deadline, now + self.prompt_delay_ns);
                 }
                 (Carrier::Stream(stream), Some(_)) => stream.read_position = range.end,
             }
@@ -354,23 +362,16 @@ impl Path {
     }
 
     pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
-        self.control.iter_mut().for_each(&mut *visit);
         if let Carrier::Flow(flow) = &mut self.carrier {
             flow.sender.visit_records(visit);
         }
     }
 
     pub fn shrink_to_fit(&mut self) {
+        self.control.shrink_to_fit();
         match &mut self.carrier {
             Carrier::Flow(flow) => flow.sender.shrink_to_fit(),
             Carrier::Stream(stream) => stream.shrink_to_fit(),
         }
     }
-}
-
-fn pad_record(record: &mut StoredRecord, sealed_length: usize) {
-    let length = sealed_length
-        .saturating_sub(record::CHECKSUM_BYTES)
-        .max(record.bytes.len());
-    record.bytes.resize(length, 0);
 }

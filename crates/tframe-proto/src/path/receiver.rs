@@ -35,7 +35,7 @@ impl Receiver {
 
     /// Returns whether a segment at `position` can be recorded.
     pub fn has_room(&self, position: u64) -> bool {
-        self.received.get_ranges().len() < MAX_HOLES || position <= self.received.get_floor()
+        self.received.get_ranges().len() < MAX_HOLES || position <= self.received.get_prefix_end()
     }
 
     /// Records an arrival. Above a hole it is reported by `sack_deadline` at the latest.
@@ -43,10 +43,10 @@ impl Receiver {
     pub fn add_arrival(&mut self, range: Range<u64>, ack_deadline: Nanos, sack_deadline: Nanos) {
         self.received.insert(range.clone());
         self.request_ack(ack_deadline);
-        if range.start > self.received.get_floor() {
+        if range.start > self.received.get_prefix_end() {
             self.report_block(range.start);
             self.request_ack(sack_deadline);
-        } else if self.received.get_floor() - self.reported_position >= ACK_THRESHOLD_BYTES {
+        } else if self.received.get_prefix_end() - self.reported_position >= ACK_THRESHOLD_BYTES {
             self.request_ack(0);
         }
     }
@@ -77,7 +77,7 @@ impl Receiver {
     /// deadline armed, because they travel only on pure ACKs.
     #[inline(always)]
     pub fn take_ack_position(&mut self) -> u64 {
-        self.reported_position = self.received.get_floor();
+        self.reported_position = self.received.get_prefix_end();
         self.unreported_blocks
             .retain(|&position| position > self.reported_position);
         if self.unreported_blocks.is_empty() {

@@ -7,12 +7,10 @@ use bytes::Bytes;
 
 use super::rtt::RttEstimator;
 use crate::collections::{RecordId, RecordStore, prefetch_value};
-use crate::context::Context;
+use crate::timeouts::STALL_NS;
 use crate::wire::record::AckPolicy;
 use crate::{MILLISECOND, Nanos};
 
-/// Time without cumulative progress after which a flow is replaced.
-pub const STALL_NS: Nanos = 200 * MILLISECOND;
 /// Timeouts back off to this value, so that a stall has seen several retransmissions.
 const MAX_BACKOFF_NS: Nanos = 32 * MILLISECOND;
 /// Bounds a retained timeout, so that a stall is still detected in time.
@@ -116,8 +114,7 @@ pub struct Sender {
     /// than the timeout would cause a retransmission of every one of them.
     retained_timeout_ns: Nanos,
     progress_at: Nanos,
-    /// `STALL_NS`, scaled for overload at the last retransmission timeout.
-    stall_timeout_ns: Nanos,
+
     /// Timeouts since the cumulative position last advanced.
     pub timeout_count: u32,
     /// Timeouts, and retransmissions of the first span, since then.
@@ -126,8 +123,7 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(segment_size: usize, context: &mut Context) -> Self {
-        let base_timeout = context.parameters.min_retransmission_ns;
+    pub fn new(segment_size: usize, base_timeout: Nanos, random: &mut fastrand::Rng) -> Self {
         Self {
             next_position: 0,
             acknowledged_position: 0,
@@ -139,10 +135,10 @@ impl Sender {
             serial: 0,
             timeout_at: Nanos::MAX,
             loss_check_at: Nanos::MAX,
-            min_timeout_ns: base_timeout + context.random.u64(..base_timeout * 3 / 4),
+            min_timeout_ns: base_timeout + random.u64(..base_timeout * 3 / 4),
             retained_timeout_ns: 0,
             progress_at: 0,
-            stall_timeout_ns: STALL_NS,
+
             timeout_count: 0,
             attempt_count: 0,
             retransmitted_bytes: 0,
@@ -368,17 +364,13 @@ impl Sender {
         now: Nanos,
         position: u64,
         sack_blocks: impl Iterator<Item = Range<u64>>,
-        context: &mut Context,
+        records: &mut RecordStore,
     ) {
         let orders = self.get_delivered_orders();
         let mut sample = None;
         let has_advanced = position > self.acknowledged_position;
         if has_advanced {
             if let Some(span) = self.spans.front() {
-                context.add_ack_wait(
-                    now,
-                    now.saturating_sub(self.progress_at + span.ack_policy.get_fixed_delay()),
-                );
                 // If only timeouts make progress, the first copies are lost, however soon the
                 // acknowledgment came: a minimum that was measured behind a queue is too high.
                 if span.state == State::RetransmittedAfterTimeout
@@ -397,12 +389,10 @@ impl Sender {
             self.progress_at = now;
             self.timeout_count = 0;
             self.attempt_count = 0;
-            sample = self.acknowledge_range(now, 0..position, &mut context.records);
+            sample = self.acknowledge_range(now, 0..position, records);
         }
         for block in sack_blocks {
-            sample = self
-                .acknowledge_range(now, block, &mut context.records)
-                .or(sample);
+            sample = self.acknowledge_range(now, block, records).or(sample);
         }
         if let Some(sample) = sample {
             self.rtt.add_sample(sample);
@@ -520,7 +510,7 @@ impl Sender {
         if self.attempt_count < 4 {
             return Nanos::MAX;
         }
-        self.progress_at + self.stall_timeout_ns.max(4 * self.rtt.get_upper_bound())
+        self.progress_at + STALL_NS.max(4 * self.rtt.get_upper_bound())
     }
 
     #[inline]
@@ -535,17 +525,11 @@ impl Sender {
 
     /// Runs the loss timers and returns whether the retransmission timeout fired. A timeout
     /// retransmits one segment per class; its acknowledgment reveals any further losses.
-    pub fn handle_timers(&mut self, now: Nanos, context: &Context) -> bool {
+    pub fn handle_timers(&mut self, now: Nanos) -> bool {
         if now >= self.loss_check_at {
             self.detect_losses(now);
         }
-        if now >= self.timeout_at
-            && let Some(span) = self.spans.front()
-        {
-            self.timeout_at = self
-                .timeout_at
-                .max(span.sent_at + context.get_min_timeout());
-        }
+
         if now < self.timeout_at {
             return false;
         }
@@ -560,7 +544,7 @@ impl Sender {
                 self.mark_for_repair(index, State::TimedOut);
             }
         }
-        self.stall_timeout_ns = context.scale_timeout(now, STALL_NS);
+
         self.timeout_count += 1;
         self.attempt_count += 1;
         let ack_policy = self

@@ -1,21 +1,17 @@
 //! A fallback path: the same records, back to back on a kernel TCP connection.
 
-use std::cell::Cell;
+use bytes::Bytes;
 
 use super::FlowKey;
-use crate::context::Context;
-use crate::group::Mail;
+use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use crate::wire::record::{self, AckPolicy};
 use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
 
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
 
-thread_local! {
-    /// The write buffer of the last flushed stream. Streams that do not block all use this one, so
-    /// it stays in the cache.
-    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
+/// IPv4 and TCP with timestamps.
+const HEADER_BYTES: usize = 52;
 
 pub struct Stream {
     pub id: StreamId,
@@ -71,9 +67,14 @@ impl Stream {
     }
 
     /// Appends and seals one record. `write_record` begins it and adds its frames.
-    pub fn append_record(&mut self, key: u64, write_record: impl FnOnce(&mut Vec<u8>)) {
+    pub fn append_record(
+        &mut self,
+        key: u64,
+        writer: &mut PacketWriter<'_, impl Output>,
+        write_record: impl FnOnce(&mut Vec<u8>),
+    ) {
         if self.unwritten.capacity() == 0 {
-            self.unwritten = SPARE_BUFFER.try_with(Cell::take).unwrap_or_default();
+            self.unwritten = std::mem::take(writer.buffer);
         }
         let start = self.unwritten.len();
         write_record(&mut self.unwritten);
@@ -87,26 +88,25 @@ impl Stream {
         self.write_position += (self.unwritten.len() - start) as u64;
     }
 
-    pub fn flush(&mut self, context: &mut Context, output: &mut impl Output) {
+    pub fn flush(&mut self, writer: &mut PacketWriter<'_, impl Output>) {
         if self.is_blocked || self.unwritten.is_empty() {
             return;
         }
         if self.is_loopback {
-            let records = context.arena.copy_bytes(&self.unwritten);
-            context
-                .group
-                .post_mail(context.index, Mail::StreamRecords(self.id, records));
+            writer
+                .loopback_records
+                .push((self.id, Bytes::copy_from_slice(&self.unwritten)));
             self.unwritten.clear();
         } else {
-            let written_length = output.write_stream(self.id, &self.unwritten);
-            context
-                .link
-                .add_stream_bytes(written_length, context.config.mtu);
+            let written_length = writer.output.write_stream(self.id, &self.unwritten);
+            let segment_count = written_length.div_ceil(writer.settings.mtu - HEADER_BYTES);
+            writer.totals.wire_bytes +=
+                (written_length + segment_count * (HEADER_BYTES + ETHERNET_OVERHEAD_BYTES)) as u64;
             self.unwritten.drain(..written_length);
             self.is_blocked = !self.unwritten.is_empty();
         }
         if self.unwritten.is_empty() {
-            _ = SPARE_BUFFER.try_with(|spare| spare.set(std::mem::take(&mut self.unwritten)));
+            *writer.buffer = std::mem::take(&mut self.unwritten);
         }
     }
 

@@ -20,7 +20,7 @@ const RECEIPT: u8 = 13;
 const QUERY: u8 = 14;
 const MISSING: u8 = 15;
 const REFUSE: u8 = 16;
-const FLOOR: u8 = 17;
+const RESOLVED: u8 = 17;
 const TOKEN: u8 = 18;
 const ECHO: u8 = 19;
 const CLOSING: u8 = 20;
@@ -35,9 +35,12 @@ const FIRST_EXTENSION: u8 = 0x80;
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    OneWay,
+    /// Deadlines are in microseconds on the sender's clock.
+    OneWay {
+        deadline_us: u64,
+    },
     Request {
-        timeout_us: u64,
+        deadline_us: u64,
     },
     Reply {
         request: u64,
@@ -131,12 +134,16 @@ pub enum Frame<'a> {
         refusal: Refusal,
     },
     /// Every lower message number has an outcome.
-    Floor(u64),
+    Resolved(u64),
     Token {
         value: u64,
         urgent: bool,
     },
-    Echo(u64),
+    /// `clock` is the sender's, and `value` the recipient's, both in microseconds.
+    Echo {
+        value: u64,
+        clock: u64,
+    },
     Closing,
     Drained,
     Goodbye,
@@ -196,9 +203,11 @@ fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
 #[inline(always)]
 fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role, length: u64) {
     match role {
-        Role::OneWay => write_fields(buffer, base_type, [number, length]),
-        Role::Request { timeout_us } => {
-            write_fields(buffer, base_type + 1, [number, timeout_us, length])
+        Role::OneWay { deadline_us } => {
+            write_fields(buffer, base_type, [number, deadline_us, length])
+        }
+        Role::Request { deadline_us } => {
+            write_fields(buffer, base_type + 1, [number, deadline_us, length])
         }
         Role::Reply { request } => write_fields(buffer, base_type + 2, [number, request, length]),
         Role::Probe => write_fields(buffer, base_type + 3, [number, length]),
@@ -306,9 +315,9 @@ impl Frame<'_> {
             Self::Refuse { number, refusal } => {
                 write_fields(buffer, REFUSE, [number, refusal as u64])
             }
-            Self::Floor(number) => write_fields(buffer, FLOOR, [number]),
+            Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
-            Self::Echo(value) => write_fields(buffer, ECHO, [value]),
+            Self::Echo { value, clock } => write_fields(buffer, ECHO, [value, clock]),
             Self::Closing => buffer.push(CLOSING),
             Self::Drained => buffer.push(DRAINED),
             Self::Goodbye => buffer.push(GOODBYE),
@@ -366,9 +375,11 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn read_role(&mut self, index: u8) -> Option<Role> {
         Some(match index {
-            0 => Role::OneWay,
+            0 => Role::OneWay {
+                deadline_us: self.read_integer()?,
+            },
             1 => Role::Request {
-                timeout_us: self.read_integer()?,
+                deadline_us: self.read_integer()?,
             },
             2 => Role::Reply {
                 request: self.read_integer()?,
@@ -430,12 +441,15 @@ impl<'a> Reader<'a> {
                     _ => Refusal::CallEnded,
                 },
             },
-            FLOOR => Frame::Floor(self.read_integer()?),
+            RESOLVED => Frame::Resolved(self.read_integer()?),
             TOKEN => Frame::Token {
                 value: self.read_integer()?,
                 urgent: self.read_integer()? & 1 != 0,
             },
-            ECHO => Frame::Echo(self.read_integer()?),
+            ECHO => Frame::Echo {
+                value: self.read_integer()?,
+                clock: self.read_integer()?,
+            },
             CLOSING => Frame::Closing,
             DRAINED => Frame::Drained,
             GOODBYE => Frame::Goodbye,

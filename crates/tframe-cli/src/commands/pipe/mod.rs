@@ -211,6 +211,7 @@ impl Pipe {
                     PeerEvent::Fallback => ("fallback", None),
                     PeerEvent::Recovered => ("recovered", None),
                     PeerEvent::Closing => ("closing", None),
+                    _ => ("other", None),
                 };
                 self.output.push_report(&Report::Peer {
                     change,

@@ -155,7 +155,7 @@ impl FramedPhase {
                     PeerEvent::Connected(path) => path == PathKind::Tcp,
                     PeerEvent::Fallback => true,
                     PeerEvent::Recovered => false,
-                    PeerEvent::Restarted | PeerEvent::Closing => return Ok(()),
+                    _ => return Ok(()),
                 };
                 let path = self.sessions.entry(identity.incarnation).or_default();
                 path.has_used_tcp |= is_on_tcp;

@@ -2,8 +2,8 @@
 
 use super::{Handshake, Remote, State};
 use crate::Engine;
+use crate::connection::{Binding, DialState};
 use crate::path::{Carrier, Cursor, Path, PathLoss};
-use crate::peer::{Binding, DialState};
 use crate::wire::frame::{Frame, Hello, Reader, Rejection};
 use crate::wire::packet::{ACK, RST, SYN, Segment};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, tag};
@@ -75,7 +75,7 @@ impl Engine {
                 flow.set_initial_rtt(now - opened_at);
                 self.send_hello(now, index, 0);
             }
-            _ => self.context.counters.dropped_stray += 1,
+            _ => self.counters.dropped_stray += 1,
         }
         Ok(())
     }
@@ -93,7 +93,9 @@ impl Engine {
         else {
             return Ok(false);
         };
-        let Some(position) = flow.handle_header(now, segment, &mut self.context)? else {
+        let Some(position) =
+            flow.handle_header(now, segment, &mut self.records, &mut self.counters)?
+        else {
             return Ok(false);
         };
         if position == 0 && !segment.payload.is_empty() {
@@ -147,7 +149,7 @@ impl Engine {
                 && (!handshake.verifies_size
                     || (handshake.path.is_flushed()
                         && handshake.path.get_flow().is_none_or(|flow| {
-                            flow.receiver.received.get_floor() > remote.hello_end
+                            flow.receiver.received.get_prefix_end() > remote.hello_end
                         })))
             {
                 self.complete_handshake(now, index);
@@ -157,12 +159,15 @@ impl Engine {
             // Messages that overtake a lost Bind stay unacknowledged, and are retransmitted.
             if let (State::AwaitingBind(_), Some(flow)) =
                 (&handshake.state, handshake.path.get_flow())
-                && position > flow.receiver.received.get_floor()
+                && position > flow.receiver.received.get_prefix_end()
                 && length > 0
             {
                 return Ok(false);
             }
-            let Some(reader) = handshake.path.read_record(now, cursor, &mut self.context)? else {
+            let Some(reader) = handshake
+                .path
+                .read_record(now, cursor, &mut self.counters)?
+            else {
                 return Ok(false);
             };
             if self.handle_handshake_record(now, index, reader, cursor.position)? {
@@ -184,8 +189,6 @@ impl Engine {
         };
         match (&mut handshake.state, reader.read_frame()) {
             (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
-                self.context
-                    .record_delay(now, now.saturating_sub(handshake.path.opened_at));
                 self.send_hello(now, index, 0)
             }
             (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}
@@ -210,14 +213,14 @@ impl Engine {
         session: u64,
         verify_size: bool,
     ) -> Box<Hello> {
-        let config = &self.context.config;
+        let config = &self.config;
         Box::new(Hello {
             versions: VERSION..VERSION + 1,
             features: 0,
             key: path.receive_key,
             incarnation: config.incarnation,
             session,
-            epoch: self.context.group.lock_directory().epoch,
+            epoch: self.group.lock_directory().epoch,
             segment_size: path.get_segment_size() as u64,
             window_scale: path
                 .get_flow()
@@ -235,11 +238,9 @@ impl Engine {
         let Some(mut handshake) = self.handshakes.entries[index as usize].take() else {
             return;
         };
-        handshake.path.receive_key = self.context.random.u64(..);
+        handshake.path.receive_key = self.random.u64(..);
         let hello = self.build_hello(&handshake.path, session, handshake.verifies_size);
-        handshake
-            .path
-            .push_handshake_frame(&Frame::Hello(hello), 0, &mut self.context.records);
+        handshake.path.push_handshake_frame(Frame::Hello(hello), 0);
         handshake.hello_sent_at = now;
         handshake.set_state(now, State::AwaitingHello);
         self.handshakes.entries[index as usize] = Some(handshake);
@@ -279,8 +280,7 @@ impl Engine {
                 Ok(admitted) => admitted,
                 Err(rejection) if dial.is_some() => return Err(PathLoss::Rejected(rejection)),
                 Err(rejection) => {
-                    self.context.counters.dropped_handshake +=
-                        u64::from(rejection == Rejection::Denied);
+                    self.counters.dropped_handshake += u64::from(rejection == Rejection::Denied);
                     if let Some(handshake) = self.remove_handshake(index) {
                         self.begin_closing(now, handshake.path, Some(Frame::Reject(rejection)));
                     }
@@ -298,11 +298,9 @@ impl Engine {
                 let timeout = VERIFICATION_TIMEOUT_NS.max(8 * elapsed);
                 handshake.step_timeout_ns = handshake.step_timeout_ns.min(timeout);
             }
-            handshake.path.push_handshake_frame(
-                &Frame::Padding,
-                handshake.path.get_segment_size(),
-                &mut self.context.records,
-            );
+            handshake
+                .path
+                .push_handshake_frame(Frame::Padding, handshake.path.get_segment_size());
         }
         let remote = Remote {
             hello,
@@ -335,7 +333,7 @@ impl Engine {
         else {
             return;
         };
-        if let Some(peer) = dial.and_then(|(peer, _)| self.peers.find(peer)) {
+        if let Some(peer) = dial.and_then(|(peer, _)| self.subflows.find(peer)) {
             peer.dialer.state = DialState::Binding;
         }
         let Remote {

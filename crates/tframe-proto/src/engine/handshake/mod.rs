@@ -16,9 +16,9 @@ use std::net::SocketAddr;
 
 use super::{Engine, Route};
 use crate::collections::TimerHeap;
-use crate::group::{Command, Target};
-use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
-use crate::peer::{DialFailure, DialResult, DialState};
+use crate::connection::{DialFailure, DialResult, DialState};
+use crate::engine::group::{Command, Target};
+use crate::path::{Carrier, Flow, FlowKey, PacketWriter, Path, PathLoss, Stream};
 use crate::wire::frame::{Frame, Hello};
 use crate::wire::packet::{self, ACK, PSH, Segment};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
@@ -139,7 +139,7 @@ impl HandshakeTable {
 
 impl Engine {
     pub(super) fn get_max_segment_size(&self) -> usize {
-        let config = &self.context.config;
+        let config = &self.config;
         config
             .mtu
             .saturating_sub(packet::get_header_length(config.address.ip()))
@@ -170,7 +170,7 @@ impl Engine {
         peer: PeerId,
         address: SocketAddr,
     ) {
-        let Some(dialer) = self.peers.find(peer).map(|peer| &peer.dialer) else {
+        let Some(dialer) = self.subflows.find(peer).map(|peer| &peer.dialer) else {
             return;
         };
         let mut handshake = match path.carrier {
@@ -182,7 +182,7 @@ impl Engine {
                     now,
                     path,
                     State::SynSent { retry_at: now },
-                    dialer.get_step_timeout(now, &self.context),
+                    dialer.get_step_timeout(),
                 )
             },
             Carrier::Stream(_) => Handshake::new(
@@ -191,12 +191,12 @@ impl Engine {
                 State::AwaitingGreeting {
                     padding_at: now + GREETING_DELAY_NS,
                 },
-                2 * dialer.get_step_timeout(now, &self.context),
+                2 * dialer.get_step_timeout(),
             ),
         };
         handshake.dial = Some((peer, address));
         let index = self.insert_handshake(handshake);
-        if let Some(peer) = self.peers.find(peer) {
+        if let Some(peer) = self.subflows.find(peer) {
             peer.dialer.state = DialState::Active(index);
         }
     }
@@ -204,28 +204,38 @@ impl Engine {
     fn can_accept(&mut self, key: FlowKey, max_handshakes: usize) -> bool {
         let is_allowed =
             self.is_ip_allowed(key.remote_ip) && self.handshakes.get_count() < max_handshakes;
-        self.context.counters.dropped_handshake += u64::from(!is_allowed);
+        self.counters.dropped_handshake += u64::from(!is_allowed);
         is_allowed
     }
 
     pub(super) fn accept_syn(&mut self, now: Nanos, key: FlowKey, segment: &Segment<'_>) {
         if !self.can_accept(key, MAX_HANDSHAKES)
             || *self
-                .context
                 .group
                 .lock_directory()
                 .flows
                 .entry(key)
-                .or_insert(self.context.index)
-                != self.context.index
+                .or_insert(self.index)
+                != self.index
         {
             return;
         }
-        let mut flow = Flow::new(key, self.get_max_segment_size(), &mut self.context);
+        let mut flow = Flow::new(
+            key,
+            self.get_max_segment_size(),
+            self.link_state.parameters.min_retransmission_ns,
+            self.index,
+            &mut self.random,
+        );
         flow.apply_syn(segment);
         let handshake = Handshake::new(
             now,
-            Path::new(now, Carrier::Flow(flow), false),
+            Path::new(
+                now,
+                Carrier::Flow(flow),
+                false,
+                self.link_state.parameters.prompt_delay_ns,
+            ),
             State::AwaitingHello,
             RESPONDER_TIMEOUT_NS,
         );
@@ -240,12 +250,17 @@ impl Engine {
         if !self.can_accept(key, MAX_STREAM_HANDSHAKES) {
             return None;
         }
-        let mut directory = self.context.group.lock_directory();
+        let mut directory = self.group.lock_directory();
         let id = directory.allocate_stream();
         *directory.streams.entry(key).or_default() += 1;
         drop(directory);
-        let mut path = Path::new(now, Carrier::Stream(Stream::new(id, key)), false);
-        path.push_handshake_frame(&Frame::Padding, 0, &mut self.context.records);
+        let mut path = Path::new(
+            now,
+            Carrier::Stream(Stream::new(id, key)),
+            false,
+            self.link_state.parameters.prompt_delay_ns,
+        );
+        path.push_handshake_frame(Frame::Padding, 0);
         self.insert_handshake(Handshake::new(
             now,
             path,
@@ -260,15 +275,11 @@ impl Engine {
         &mut self,
         now: Nanos,
         mut path: Path,
-        last_frame: Option<Frame<'_>>,
+        last_frame: Option<Frame<'static>>,
     ) {
         let with_fin = last_frame.is_none() && path.get_flow().is_some();
         if !with_fin {
-            path.push_handshake_frame(
-                &last_frame.unwrap_or(Frame::Goodbye),
-                0,
-                &mut self.context.records,
-            );
+            path.push_handshake_frame(last_frame.unwrap_or(Frame::Goodbye), 0);
         }
         let timeout = CLOSING_TIMEOUT_NS.max(4 * path.get_rtt());
         self.insert_handshake(Handshake::new(
@@ -328,12 +339,17 @@ impl Engine {
         if now >= handshake.deadline {
             self.fail_handshake(now, index, PathLoss::Stalled);
         } else if let Some(flow) = handshake.path.get_flow_mut() {
-            flow.sender.handle_timers(now, &self.context);
+            flow.sender.handle_timers(now);
         }
     }
 
-    pub(super) fn transmit_handshake(&mut self, now: Nanos, index: u32, output: &mut impl Output) {
-        let (Some(handshake), context) = (self.handshakes.get_mut(index), &mut self.context) else {
+    pub(super) fn transmit_handshake(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let Some(handshake) = self.handshakes.get_mut(index) else {
             return;
         };
         handshake.is_ready = false;
@@ -342,14 +358,15 @@ impl Engine {
         if let State::SynSent { retry_at } = &mut handshake.state {
             if now >= *retry_at {
                 *retry_at = now
-                    + context.add_jitter(
-                        (4 * context.parameters.min_retransmission_ns)
+                    + crate::connection::add_jitter(
+                        &mut self.random,
+                        (4 * self.link_state.parameters.min_retransmission_ns)
                             .max(4 * (now - path.opened_at)),
                     );
                 if !handshake.repeats_syn {
                     *retry_at = Nanos::MAX;
                 }
-                context.counters.syns_sent += 1;
+                self.counters.syns_sent += 1;
                 handshake.is_syn_due = true;
             }
             deadline = deadline.min(*retry_at);
@@ -357,7 +374,7 @@ impl Engine {
         if let State::AwaitingGreeting { padding_at } = &mut handshake.state {
             if now >= *padding_at {
                 *padding_at = Nanos::MAX;
-                path.push_handshake_frame(&Frame::Padding, 0, &mut context.records);
+                path.push_handshake_frame(Frame::Padding, 0);
             }
             deadline = deadline.min(*padding_at);
         }
@@ -365,10 +382,10 @@ impl Engine {
             .get_flow_mut()
             .filter(|_| std::mem::take(&mut handshake.is_syn_due))
         {
-            flow.send_syn(handshake.syn_flags, context, output);
+            flow.send_syn(handshake.syn_flags, writer);
         }
-        path.send_control(now, context, output, |_| {});
-        path.flush(now, context, output);
+        path.send_control(now, &mut self.records, writer, |_| {});
+        path.flush(now, writer);
         let is_flushed = path.is_flushed();
         if let (
             State::Closing {
@@ -380,14 +397,14 @@ impl Engine {
             && is_flushed
             && !std::mem::replace(has_sent_fin, true)
         {
-            flow.build_fin().send_empty(&[], context, output);
+            flow.build_fin().send_empty(&[], writer);
         }
         if let Some(flow) = path.get_flow() {
             deadline = deadline
                 .min(flow.sender.get_repair_deadline())
                 .min(flow.receiver.ack_deadline);
         }
-        if path.has_control() && !output.has_capacity() {
+        if path.has_control() && !writer.has_capacity() {
             deadline = now;
         }
         self.handshakes.timers.arm(index, deadline);

@@ -44,9 +44,11 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
     let (number, value) = (pick_integer(random), pick_integer(random));
     let range = number..number + value.min(MAX_INTEGER - number);
     let role = [
-        Role::OneWay,
+        Role::OneWay {
+            deadline_us: MAX_INTEGER,
+        },
         Role::Probe,
-        Role::Request { timeout_us: value },
+        Role::Request { deadline_us: value },
         Role::Reply { request: value },
     ][random.usize(..4)];
     let data = &data[..random.usize(..=data.len())];
@@ -80,12 +82,15 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
             number,
             refusal: Refusal::TooLarge,
         },
-        31 => Frame::Floor(number),
+        31 => Frame::Resolved(number),
         32 | 33 => Frame::Token {
             value,
             urgent: random.bool(),
         },
-        34 | 35 => Frame::Echo(value),
+        34 | 35 => Frame::Echo {
+            value,
+            clock: value,
+        },
         36 => Frame::Closing,
         37 => Frame::Drained,
         38 => [Frame::Goodbye, Frame::Reject(Rejection::UseTcp)][random.usize(..2)].clone(),
@@ -184,7 +189,7 @@ proptest! {
     #[test]
     fn arbitrary_frames_leave_each_send_one_outcome(seed: u64) {
         let (mut pair, mut random) = (Pair::new(), Rng::with_seed(seed));
-        let data = create_payload(0, 900);
+
         for (tag, length) in (0..).zip(LENGTHS) {
             pair.send_to(1, tag, length);
             let options = SendOptions { tag, ..SendOptions::default() };
@@ -193,14 +198,14 @@ proptest! {
             for _ in 0..8 {
                 pair.run(random.u64(..20_000));
                 let engine = &mut pair.engines[0];
-                if let Some(peer) = engine.peers.get_mut(0) && let Some(path) = &mut peer.path {
-                    path.push_handshake_frame(&pick_frame(&mut random, &data), 0, &mut engine.context.records);
-                    peer.mark_ready(&mut engine.context);
+                if let Some(peer) = engine.subflows.mark_ready(0) && let Some(path) = peer.session.get_path_mut() {
+                    path.push_handshake_frame(pick_frame(&mut random, &[7; 900]), 0);
+
                 }
             }
         }
         pair.run(6 * SECOND);
         assert_eq!(list_outcome_tags(&pair.events[1]), Vec::from_iter(0..8));
-        assert!(pair.engines[1].context.queues.received.long_bytes <= pair.engines[1].context.config.limits.receive_long_bytes);
+        assert!(pair.engines[1].receive_budget.get_usage().long_bytes <= pair.engines[1].config.limits.receive_long_bytes);
     }
 }

@@ -128,7 +128,7 @@ fn a_full_long_budget_refuses_no_short_message() {
 fn a_reply_of_any_length_passes_a_full_receive_budget() {
     for length in [100, 5000, 1 << 20] {
         let mut pair = Pair::new();
-        let mut config = (*pair.engines[0].context.config).clone();
+        let mut config = (*pair.engines[0].config).clone();
         config.limits.receive_long_bytes = 4 << 20;
         pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
         pair.engines[0].set_delivery_paused(true);

@@ -1,47 +1,13 @@
-//! Retransmission and stall timeouts, with and without recent overload.
+//! Repair under overload.
 
 use super::{Packets, Pair};
-use crate::{MILLISECOND, Nanos, SECOND};
-
-/// Sends a message whose packets are dropped for `outage`, and runs until it is confirmed.
-fn send_through_outage(pair: &mut Pair, tag: u64, outage: Nanos) {
-    pair.send_to(1, tag, 100);
-    pair.run_with(outage, |_| Vec::new());
-    pair.run(SECOND);
-    assert_eq!(pair.list_confirmed_tags().last(), Some(&tag));
-}
-
-fn create_overloaded_pair() -> Pair {
-    let mut pair = Pair::new();
-    send_through_outage(&mut pair, 0, 0);
-    send_through_outage(&mut pair, 1, 60 * MILLISECOND);
-    pair
-}
-
-#[test]
-fn stall_timeout_is_longer_for_ten_seconds_after_a_late_acknowledgment() {
-    let mut pair = create_overloaded_pair();
-    send_through_outage(&mut pair, 2, 250 * MILLISECOND);
-    assert_eq!(pair.engines[0].get_counters().flows_stalled, 0);
-    pair.run(11 * SECOND);
-    send_through_outage(&mut pair, 3, 250 * MILLISECOND);
-    assert_eq!(pair.engines[0].get_counters().flows_stalled, 1);
-}
-
-#[test]
-fn blocked_framing_is_abandoned_in_time_during_overload() {
-    let mut pair = create_overloaded_pair();
-    pair.send_to(1, 2, 100);
-    pair.run_with(650 * MILLISECOND, |_| Vec::new());
-    let counters = pair.engines[0].get_counters();
-    assert_eq!((counters.flows_stalled, counters.dials_unanswered), (1, 1));
-}
+use crate::MILLISECOND;
 
 #[test]
 fn a_stalled_reader_does_not_get_the_whole_backlog_at_every_query() {
     const MESSAGE_COUNT: u64 = 8000;
     let mut pair = Pair::new();
-    let mut config = (*pair.engines[1].context.config).clone();
+    let mut config = (*pair.engines[1].config).clone();
     config.limits.receive_short_messages = 1000;
     pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
     pair.engines[1].set_delivery_paused(true);

@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 
-use super::AmbientDelay;
-use crate::context::Context;
+use super::ambient::AmbientDelay;
+use super::state::LinkState;
+use super::tuning::CongestionControl;
 use crate::path::{Flow, Path};
-use crate::{CongestionControl, MILLISECOND, Nanos};
+use crate::{MILLISECOND, Nanos};
 
 /// Weight of a new sample of the delivery rate.
 const SAMPLE_GAIN: f64 = 0.5;
@@ -55,14 +56,14 @@ const MAX_PAUSE_ROUND_TRIPS: f64 = 16.0;
 const MAX_CONGESTION_LATENCY_NS: Nanos = MILLISECOND / 2;
 
 /// Returns whether a round trip is longer than a datacenter's switches and queues explain.
-fn is_long_round_trip(round_trip: Nanos, context: &Context) -> bool {
-    round_trip > MAX_CONGESTION_LATENCY_NS.max(4 * context.parameters.ambient_threshold_ns)
+fn is_long_round_trip(round_trip: Nanos, link_state: &LinkState) -> bool {
+    round_trip > MAX_CONGESTION_LATENCY_NS.max(4 * link_state.parameters.ambient_threshold_ns)
 }
 
 /// Returns whether this engine adds delay of its own. The limits that guard a congested uplink would
 /// then starve long messages. See `journal/bench-method.md`.
-fn is_engine_late(context: &Context) -> bool {
-    context.lateness_ns > context.parameters.burst_ns / 4
+fn is_engine_late(link_state: &LinkState) -> bool {
+    link_state.lateness_ns > link_state.parameters.burst_ns / 4
 }
 
 /// A grant whose last byte has not arrived.
@@ -85,6 +86,8 @@ pub struct Allowance {
 pub struct GrantWindow {
     pub outstanding_bytes: usize,
     arrived_bytes: u64,
+    unapplied_bytes: usize,
+    arrived_at: Nanos,
     pending: VecDeque<PendingGrant>,
     /// The delivery rate times the target round trip.
     transit_bytes: f64,
@@ -104,14 +107,24 @@ pub struct GrantWindow {
 }
 
 impl GrantWindow {
-    pub fn add_arrival(&mut self, now: Nanos, bytes: usize, context: &mut Context) {
+    pub fn add_arrival(&mut self, now: Nanos, bytes: usize) {
         self.outstanding_bytes -= bytes;
+        self.unapplied_bytes += bytes;
+        self.arrived_at = now;
+    }
+
+    /// Updates the estimates from the arrivals since the last call.
+    pub fn apply_arrivals(&mut self, link_state: &mut LinkState) {
+        let (now, bytes) = (self.arrived_at, std::mem::take(&mut self.unapplied_bytes));
+        if bytes == 0 {
+            return;
+        }
         self.arrived_bytes += bytes as u64;
-        if std::mem::take(&mut self.is_sampling) && !context.is_link_saturated {
-            self.sample_ambient_delay(now, context);
+        if std::mem::take(&mut self.is_sampling) && !link_state.is_link_saturated {
+            self.sample_ambient_delay(now, link_state);
         }
         self.active_at = now;
-        context.link.unpublished_byte_delay += bytes as u64 * self.target_rtt_ns / 1024;
+        link_state.link.unpublished_byte_delay += bytes as u64 * self.target_rtt_ns / 1024;
         while let Some(grant) = self
             .pending
             .pop_front_if(|grant| grant.end <= self.arrived_bytes)
@@ -120,37 +133,38 @@ impl GrantWindow {
             let mut sample = grant.outstanding_bytes as f64
                 * (self.target_rtt_ns as f64 / self.latency_ns as f64).min(MAX_GROWTH);
             if self.latency_ns < self.target_rtt_ns
-                && self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR > context.parameters.target_delay_ns
+                && self.base_rtt_ns / LONG_PATH_DELAY_DIVISOR
+                    > link_state.parameters.target_delay_ns
             {
                 sample = sample.max(grant.outstanding_bytes as f64 + MIN_GROWTH_BYTES);
             }
             self.transit_bytes += (sample - self.transit_bytes) * SAMPLE_GAIN;
-            if context.is_link_saturated {
+            if link_state.is_link_saturated {
                 self.ambient_delay.decay();
-                context.ambient_delay.decay();
+                link_state.ambient_delay.decay();
             }
         }
     }
 
-    fn sample_ambient_delay(&mut self, now: Nanos, context: &mut Context) {
+    fn sample_ambient_delay(&mut self, now: Nanos, link_state: &mut LinkState) {
         let latency = now.saturating_sub(self.active_at);
         let (sample, threshold) = (
             latency.saturating_sub(self.base_rtt_ns),
-            context.parameters.ambient_threshold_ns,
+            link_state.parameters.ambient_threshold_ns,
         );
         self.ambient_delay
             .add_sample(sample, PEER_THRESHOLD_FACTOR * threshold);
         // A throttled peer yields a sample with every grant. All such peers together contribute
         // at the rate of one, so that a congested uplink does not count as ambient delay.
-        let peer_count = if is_engine_late(context) {
+        let peer_count = if is_engine_late(link_state) {
             1
         } else {
-            context.waiting_peer_count.max(1)
+            link_state.waiting_peer_count.max(1)
         };
         let interval = SAMPLE_INTERVAL_ROUND_TRIPS * peer_count as u64 * latency;
         if self.sampled_at == 0 || now >= self.sampled_at + interval {
             self.sampled_at = now;
-            context.ambient_delay.add_sample(sample, threshold);
+            link_state.ambient_delay.add_sample(sample, threshold);
         }
     }
 
@@ -185,11 +199,11 @@ impl GrantWindow {
         self.active_at + STALE_ROUND_TRIPS * self.target_rtt_ns
     }
 
-    fn compute_target_rtt(&self, flow: &Flow, context: &Context) -> Nanos {
-        let (parameters, rtt) = (&context.parameters, flow.sender.rtt);
-        let ambient_delay = (self.ambient_delay.delay_ns).max(context.ambient_delay.delay_ns);
+    fn compute_target_rtt(&self, flow: &Flow, link_state: &LinkState) -> Nanos {
+        let (parameters, rtt) = (&link_state.parameters, flow.sender.rtt);
+        let ambient_delay = (self.ambient_delay.delay_ns).max(link_state.ambient_delay.delay_ns);
         let max_jitter =
-            MAX_JITTER_ROUND_TRIPS * rtt.minimum / context.waiting_peer_count.max(1) as u64;
+            MAX_JITTER_ROUND_TRIPS * rtt.minimum / link_state.waiting_peer_count.max(1) as u64;
         let mut jitter = 4 * rtt.variation;
         if !parameters.is_paced() {
             // Without a link rate, this link's queue is indistinguishable from ambient delay.
@@ -198,9 +212,9 @@ impl GrantWindow {
                 + ambient_delay.max(jitter).min(max_jitter);
         }
         // Scheduling delay varies from one round trip to the next, and a standing queue does not.
-        if !is_long_round_trip(rtt.smoothed, context) || context.is_link_saturated {
+        if !is_long_round_trip(rtt.smoothed, link_state) || link_state.is_link_saturated {
             jitter = 0;
-        } else if is_long_round_trip(rtt.minimum, context) {
+        } else if is_long_round_trip(rtt.minimum, link_state) {
             jitter = jitter.min(max_jitter);
         }
         let queue_delay = (parameters.target_delay_ns).max(rtt.minimum / LONG_PATH_DELAY_DIVISOR);
@@ -213,10 +227,10 @@ impl GrantWindow {
         now: Nanos,
         remaining_bytes: usize,
         path: &Path,
-        context: &Context,
+        link_state: &LinkState,
     ) -> Option<Allowance> {
-        let parameters = &context.parameters;
-        let burst_bytes = context.get_burst_bytes(now);
+        let parameters = &link_state.parameters;
+        let burst_bytes = link_state.get_burst_bytes(now);
         let mut slack =
             (parameters.window_slack_bytes * burst_bytes / parameters.burst_bytes) as f64;
         self.base_rtt_ns = path
@@ -224,11 +238,11 @@ impl GrantWindow {
             .map_or(path.get_rtt(), |flow| flow.sender.rtt.minimum);
         self.target_rtt_ns = match path.get_flow() {
             Some(flow) => {
-                if is_long_round_trip(self.base_rtt_ns, context) {
+                if is_long_round_trip(self.base_rtt_ns, link_state) {
                     let path_bytes = parameters.bytes_per_ns * self.base_rtt_ns as f64;
                     slack = slack.max((path_bytes / 2.0).min(LONG_PATH_SLACK_BYTES));
                 }
-                self.compute_target_rtt(flow, context)
+                self.compute_target_rtt(flow, link_state)
             }
             None => {
                 slack = STREAM_SLACK_BYTES as f64;
@@ -242,22 +256,23 @@ impl GrantWindow {
         if is_idle && paced_flow.is_some() {
             self.transit_bytes = INITIAL_SHARE * link_bytes;
         }
-        let window = match (context.config.tuning.congestion_control, paced_flow) {
+        let window = match (link_state.congestion_control, paced_flow) {
             (CongestionControl::GrantsOnly, Some(_)) => link_bytes + slack,
             (CongestionControl::Homa, _) => 200_000.0,
             (_, Some(flow)) if self.latency_ns < MAX_CONGESTION_LATENCY_NS => {
                 // A low rate means that many peers share the bottleneck, so each queues less there.
                 // A shorter message queues more, which gives it a larger share.
                 // Ambient delay lowers the rate without such a bottleneck, so it is left out.
-                let ambient_bytes = parameters.bytes_per_ns * context.ambient_delay.delay_ns as f64;
+                let ambient_bytes =
+                    parameters.bytes_per_ns * link_state.ambient_delay.delay_ns as f64;
                 let rate = self.transit_bytes / (FULL_SLACK_SHARE * (link_bytes - ambient_bytes));
-                let max_factor = if is_engine_late(context) {
+                let max_factor = if is_engine_late(link_state) {
                     1.0
                 } else {
                     MAX_SLACK_PER_RATE * rate
                 };
                 slack *= rate.sqrt().min(max_factor).min(1.0);
-                let max_weight = (TOTAL_SIZE_WEIGHT / context.waiting_peer_count as f64)
+                let max_weight = (TOTAL_SIZE_WEIGHT / link_state.waiting_peer_count as f64)
                     .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
                 slack *= (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
                     .sqrt()
@@ -274,7 +289,7 @@ impl GrantWindow {
             // short messages then wait for kernel TCP's loss recovery.
             (_, None) if parameters.is_paced() => {
                 self.resume_at = 0;
-                (link_bytes + slack) / context.waiting_peer_count.max(1) as f64
+                (link_bytes + slack) / link_state.waiting_peer_count.max(1) as f64
             }
             _ => {
                 self.resume_at = 0;

@@ -12,11 +12,6 @@ const MEMBER_SLOTS: usize = 64;
 /// A member that has not published for this long is not being polled, and is ignored.
 const MEMBER_TIMEOUT_NS: Nanos = 5 * MILLISECOND;
 
-/// Ethernet header, frame check sequence, preamble and inter-frame gap.
-pub(crate) const ETHERNET_OVERHEAD_BYTES: usize = 38;
-/// IPv4 and TCP with timestamps.
-const STREAM_HEADER_BYTES: usize = 52;
-
 #[derive(Debug, Default)]
 #[repr(align(64))]
 struct MemberSlot {
@@ -64,7 +59,7 @@ impl Link {
 }
 
 /// The grants of one or several engines on a link.
-pub(crate) struct GrantSummary {
+pub struct GrantSummary {
     pub outstanding_bytes: u64,
     /// The best priority among their messages that wait for the budget; lower is better.
     pub blocked_priority: u64,
@@ -73,7 +68,7 @@ pub(crate) struct GrantSummary {
 }
 
 /// One engine's view of its link. Updates are batched, so that packets cost no atomic operation.
-pub(crate) struct LinkMember {
+pub struct LinkMember {
     shared: Arc<Shared>,
     slot: usize,
     /// 0 if the rate is unknown.
@@ -112,16 +107,10 @@ impl LinkMember {
         self.idle_at = now.max(self.shared.idle_at.load(Relaxed));
     }
 
-    pub fn add_sent_bytes(&mut self, wire_bytes: usize) {
-        self.unpublished_sent_bytes += wire_bytes as u64;
-    }
-
-    /// Charges the link for one write to a kernel TCP connection.
-    pub fn add_stream_bytes(&mut self, length: usize, mtu: usize) {
-        let segment_count = length.div_ceil(mtu - STREAM_HEADER_BYTES);
-        self.add_sent_bytes(
-            length + segment_count * (STREAM_HEADER_BYTES + ETHERNET_OVERHEAD_BYTES),
-        );
+    /// Sets the wire bytes that this engine has sent since `begin_transmit`.
+    #[inline(always)]
+    pub fn set_sent_bytes(&mut self, wire_bytes: u64) {
+        self.unpublished_sent_bytes = wire_bytes;
     }
 
     pub fn end_transmit(&mut self, now: Nanos) {

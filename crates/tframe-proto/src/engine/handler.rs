@@ -4,8 +4,6 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 
-use crate::context::Context;
-use crate::peer::Peer;
 use crate::{
     Engine, Event, Message, MessageId, MessageKind, Nanos, Payload, PeerIdentity, SendError,
     SendOptions,
@@ -52,12 +50,10 @@ pub struct MessageView<'a> {
     pub kind: MessageKind,
     /// The payload.
     pub data: &'a [u8],
-    pub(crate) source: Source<'a>,
-}
-
-pub(crate) enum Source<'a> {
-    Packet(&'a mut Peer, &'a mut Context, Nanos),
-    Queue(&'a mut Engine, &'a Message, Nanos),
+    /// `None` if `data` is lent from a packet.
+    pub(super) queued: Option<&'a Message>,
+    pub(super) engine: &'a mut Engine,
+    pub(super) now: Nanos,
 }
 
 impl<'a> MessageView<'a> {
@@ -68,22 +64,23 @@ impl<'a> MessageView<'a> {
 
     /// Returns the sender's name and incarnation.
     pub fn get_sender(&self) -> &PeerIdentity {
-        match &self.source {
-            Source::Packet(peer, ..) => peer
-                .identity
-                .as_ref()
-                .expect("a peer with a path has an identity"),
-            Source::Queue(_, message, _) => &message.from,
-        }
+        let identity = match self.queued {
+            Some(message) => Some(&message.from),
+            None => self
+                .engine
+                .subflows
+                .get(self.id.peer.index)
+                .and_then(|subflow| subflow.identity.as_ref()),
+        };
+        identity.expect("a subflow with a path has an identity")
     }
 
     /// Returns `data` in a form that is sent or kept without a copy if the message is long.
     #[inline(always)]
     pub fn get_payload(&self) -> Payload<'a> {
-        match self.source {
-            Source::Packet(..) => Payload::Slice(self.data),
-            Source::Queue(_, message, _) => Payload::Shared(&message.data),
-        }
+        self.queued.map_or(Payload::Slice(self.data), |message| {
+            Payload::Shared(&message.data)
+        })
     }
 
     /// Returns `data` as an owned buffer.
@@ -98,15 +95,8 @@ impl<'a> MessageView<'a> {
         payload: impl Into<Payload<'payload>>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        match &mut self.source {
-            Source::Packet(peer, context, now) => {
-                peer.submit_reply(*now, self.id, payload.into(), options, context)
-            }
-            Source::Queue(engine, _, now) => {
-                std::hint::cold_path();
-                engine.reply(*now, self.id, payload.into(), options)
-            }
-        }
+        self.engine
+            .reply(self.now, self.id, payload.into(), options)
     }
 }
 
@@ -123,16 +113,5 @@ impl Recipient<Infallible, fn() -> Nanos> {
             handler: None,
             read_clock: || Nanos::MAX,
         }
-    }
-}
-
-impl<H, C> Recipient<H, C> {
-    /// Returns the handler, unless an event would overtake a queued one.
-    #[inline(always)]
-    pub fn get_handler(&mut self, context: &Context) -> Option<&mut H> {
-        let queues = &context.queues;
-        self.handler
-            .as_mut()
-            .filter(|_| !queues.has_events() && !queues.is_delivery_paused)
     }
 }

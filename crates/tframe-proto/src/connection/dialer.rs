@@ -2,8 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::context::Context;
-use crate::path::{Path, PathLoss, STALL_NS};
+use crate::path::{Path, PathLoss};
 use crate::wire::frame::Rejection;
 use crate::{FailureReason, MILLISECOND, Nanos, PathKind, PeerId, SECOND};
 
@@ -91,7 +90,7 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(now: Nanos, context: &mut Context) -> Self {
+    pub fn new(now: Nanos, random: &mut fastrand::Rng) -> Self {
         Self {
             state: DialState::Idle(now + FORGET_ANONYMOUS_NS),
             address: None,
@@ -99,7 +98,7 @@ impl Dialer {
             uses_push_mark: false,
             size_reduction: 0,
             verifies_size: false,
-            port_index: context.random.usize(..1 << 16),
+            port_index: random.usize(..1 << 16),
             was_unanswered: false,
             round_count: 0,
             earliest_at: 0,
@@ -148,7 +147,7 @@ impl Dialer {
 
     /// Returns how long one step of a handshake may take. For a peer that was never reached it
     /// grows with each round, so that a slow path is found eventually.
-    pub fn get_step_timeout(&self, now: Nanos, context: &Context) -> Nanos {
+    pub fn get_step_timeout(&self) -> Nanos {
         let timeout = match self.last_rtt_ns {
             None => (STEP_TIMEOUT_NS << self.round_count.min(4)).max(FIRST_STEP_TIMEOUT_NS),
             // Round trips of milliseconds have a long tail, and get the timeout for overload.
@@ -156,7 +155,7 @@ impl Dialer {
                 .min(SECOND)
                 .max((64 * rtt).min(2 * STEP_TIMEOUT_NS)),
         };
-        timeout.max(context.scale_timeout(now, STEP_TIMEOUT_NS))
+        timeout.max(STEP_TIMEOUT_NS)
     }
 
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
@@ -193,12 +192,12 @@ impl Dialer {
         self.state = DialState::Scheduled(at);
     }
 
-    pub fn schedule_probe(&mut self, now: Nanos, context: &mut Context) {
+    pub fn schedule_probe(&mut self, now: Nanos, random: &mut fastrand::Rng) {
         self.verifies_size = true;
-        self.restart_round(now + context.add_jitter(self.probe_interval_ns));
+        self.restart_round(now + add_jitter(random, self.probe_interval_ns));
     }
 
-    pub fn handle_path_opened(&mut self, now: Nanos, path: &Path, context: &mut Context) {
+    pub fn handle_path_opened(&mut self, now: Nanos, path: &Path, random: &mut fastrand::Rng) {
         self.round_count = 0;
         self.required_until = 0;
         self.last_rtt_ns = Some(path.get_rtt());
@@ -209,7 +208,7 @@ impl Dialer {
         } else if path.is_initiator {
             self.probe_interval_ns =
                 (MIN_PROBE_INTERVAL_NS << self.strike_count.min(8)).min(5 * MAX_PROBE_INTERVAL_NS);
-            self.schedule_probe(now, context);
+            self.schedule_probe(now, random);
         } else {
             self.degradation
                 .get_or_insert("the peer connected over kernel TCP");
@@ -222,7 +221,7 @@ impl Dialer {
         now: Nanos,
         path: &Path,
         loss: PathLoss,
-        context: &mut Context,
+        random: &mut fastrand::Rng,
     ) -> Option<FailureReason> {
         self.last_rtt_ns = Some(path.get_rtt());
         let is_orderly = matches!(
@@ -260,21 +259,23 @@ impl Dialer {
                     now,
                     DialFailure::Lost(PathLoss::Rejected(rejection)),
                     false,
-                    context,
+                    random,
                 );
             }
-            // A longer stall timeout has used part of the time until fallback.
-            PathLoss::Stalled | PathLoss::TagsFailed if !path.is_initiator => {
-                RESPONDER_DELAY_NS + STALL_NS - context.scale_timeout(now, STALL_NS)
-            }
-            PathLoss::ResetByPeer | PathLoss::ProtocolError if !path.is_initiator => {
+
+            PathLoss::Stalled
+            | PathLoss::TagsFailed
+            | PathLoss::ResetByPeer
+            | PathLoss::ProtocolError
+                if !path.is_initiator =>
+            {
                 RESPONDER_DELAY_NS
             }
             // One path may end at once in a simultaneous open. More must not cause a tight loop.
             _ if now < path.opened_at + 10 * MILLISECOND
                 && (is_orderly || self.strike_count > 1) =>
             {
-                context.add_jitter(10 * MILLISECOND)
+                add_jitter(random, 10 * MILLISECOND)
             }
             _ => 0,
         };
@@ -292,13 +293,13 @@ impl Dialer {
         now: Nanos,
         failure: DialFailure,
         has_path: bool,
-        context: &mut Context,
+        random: &mut fastrand::Rng,
     ) -> Option<FailureReason> {
         self.state = DialState::Scheduled(now);
         let mut fatal_reason = None;
         match (self.step, failure) {
             (_, DialFailure::Lost(PathLoss::Rejected(Rejection::Retry))) if !has_path => {
-                self.restart_round(now + context.add_jitter(20 * MILLISECOND));
+                self.restart_round(now + add_jitter(random, 20 * MILLISECOND));
                 return None;
             }
             (_, DialFailure::Lost(PathLoss::Rejected(Rejection::Denied))) => {
@@ -338,10 +339,7 @@ impl Dialer {
             }
             (DialStep::Tcp, _) => {}
         }
-        if failure == DialFailure::Unanswered && self.last_rtt_ns.is_none() && self.round_count == 0
-        {
-            context.record_unanswered_peer(now);
-        }
+
         self.round_count += 1;
         // A middlebox or the peer's kernel may hold state for the 4-tuple that a SYN does not replace.
         // Probes visit every port; other rounds skip the one that the kernel has dialled from.
@@ -350,7 +348,7 @@ impl Dialer {
             self.probe_interval_ns = self
                 .probe_interval_ns
                 .max((2 * self.probe_interval_ns).min(MAX_PROBE_INTERVAL_NS));
-            self.schedule_probe(now, context);
+            self.schedule_probe(now, random);
             return None;
         }
         // A known peer may be restarting, and its messages must then fail within a second.
@@ -361,7 +359,7 @@ impl Dialer {
         } else {
             2 * SECOND
         });
-        self.restart_round(now + context.add_jitter(delay));
+        self.restart_round(now + add_jitter(random, delay));
         fatal_reason
     }
 }
@@ -379,4 +377,9 @@ fn describe_failure(failure: DialFailure) -> &'static str {
         DialFailure::Lost(PathLoss::Stalled) => "the SYN passes and framed segments do not",
         DialFailure::Lost(_) => "the framed handshake was reset",
     }
+}
+
+/// Returns a time between half of `delay` and all of it.
+pub fn add_jitter(random: &mut fastrand::Rng, delay: Nanos) -> Nanos {
+    random.u64(delay / 2..=delay)
 }

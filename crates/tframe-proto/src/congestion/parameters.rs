@@ -1,7 +1,9 @@
 //! Scheduling parameters, derived from the link rate. `journal/congestion-control.md` has the
 //! measurements behind the factors.
 
-use crate::{Config, CongestionControl, MICROSECOND, MILLISECOND, Nanos};
+use super::link::Link;
+use super::tuning::{CongestionControl, Tuning};
+use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// Bursts stay at least this long on slow links, where the cost per burst would dominate.
 const MIN_BURST_BYTES: usize = 6000;
@@ -40,14 +42,11 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    pub fn new(config: &Config) -> Self {
-        let mut parameters = config
-            .link
-            .get_rate()
-            .map_or(Self::UNPACED, |bits_per_second| {
-                Self::derive_from_rate(bits_per_second as f64 / 8e9, config.tuning.burst_ns)
-            });
-        if config.tuning.congestion_control == CongestionControl::Homa {
+    pub fn new(link: &Link, tuning: &Tuning) -> Self {
+        let mut parameters = link.get_rate().map_or(Self::UNPACED, |bits_per_second| {
+            Self::derive_from_rate(bits_per_second as f64 / 8e9, tuning.burst_ns)
+        });
+        if tuning.congestion_control == CongestionControl::Homa {
             parameters.burst_bytes = 64_000;
             parameters.bulk_burst_bytes = 64_000;
             parameters.unscheduled_bytes = 40_000;

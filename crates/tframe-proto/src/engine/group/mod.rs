@@ -1,4 +1,4 @@
-//! What the engines of one endpoint share: a directory and mailboxes.
+//! What the engines of one endpoint share: a directory and hand-off queues.
 
 mod directory;
 
@@ -12,14 +12,16 @@ use bytes::Bytes;
 pub use directory::Directory;
 use rustc_hash::FxHashMap;
 
+use super::held::HeldMessage;
+use super::subflow::Subflow;
 use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
+use crate::connection::{Binding, DialResult};
 use crate::path::FlowKey;
-use crate::peer::{Binding, DialResult, HeldMessage, Peer, Submission};
-use crate::queues::Charge;
+use crate::session::{Charge, Submission};
 use crate::{Event, MessageId, Nanos, PeerId, StreamId};
 
-/// Packets are not forwarded to a mailbox that holds this much. Other mail is bounded by budgets.
-const MAX_MAILBOX_LENGTH: usize = 8192;
+/// Packets are not forwarded to a hand-off queue that holds this much. Other hand-offs are bounded by budgets.
+const MAX_QUEUE_LENGTH: usize = 8192;
 
 /// A resolved destination that can be resolved again if its peer is forgotten in the meantime.
 #[derive(Clone, Copy)]
@@ -44,23 +46,23 @@ pub enum Command {
     FinishDial(DialResult),
 }
 
-pub enum Mail {
+pub enum Handoff {
     Command(Target, Command),
     Outcome(Event, Option<Charge>),
     /// A packet whose checksum has been verified, and the engine at which it arrived.
     Packet(Bytes, usize),
     StreamRecords(StreamId, Bytes),
     Binding(Box<(Binding, ExportedRecords)>),
-    Peer(Box<Peer>, Box<ExportedRecords>),
+    Peer(Box<Subflow>, Box<ExportedRecords>),
     /// Asks for an idle path to be closed, if the flow budget is still exhausted.
     Evict,
 }
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Mailbox {
-    mail: Mutex<Vec<Mail>>,
-    has_mail: AtomicBool,
+struct HandoffQueue {
+    handoffs: Mutex<Vec<Handoff>>,
+    has_handoffs: AtomicBool,
     is_full: AtomicBool,
     waker: Mutex<Option<Waker>>,
 }
@@ -77,11 +79,11 @@ struct Shared {
     directory: Mutex<Directory>,
     /// Increases when a cached lookup may have become wrong.
     version: AtomicU64,
-    mailboxes: Box<[Mailbox]>,
+    queues: Box<[HandoffQueue]>,
     progress: Box<[Progress]>,
 }
 
-/// One engine's handle on its group, with cached lookups and unsent mail.
+/// One engine's handle on its group, with cached lookups and unsent handoffs.
 pub struct Group {
     shared: Arc<Shared>,
     index: usize,
@@ -90,7 +92,7 @@ pub struct Group {
     ipv4_cache: Ipv4Map<PeerId>,
     owner_cache: FxHashMap<PeerId, usize>,
     flow_cache: FxHashMap<FlowKey, usize>,
-    unsent: Vec<Vec<Mail>>,
+    unsent: Vec<Vec<Handoff>>,
     has_unsent: bool,
 }
 
@@ -104,7 +106,7 @@ impl Group {
         let shared = Arc::new(Shared {
             directory: Mutex::new(Directory::new(engine_count)),
             version: AtomicU64::new(0),
-            mailboxes: (0..engine_count).map(|_| Mailbox::default()).collect(),
+            queues: (0..engine_count).map(|_| HandoffQueue::default()).collect(),
             progress: (0..engine_count).map(|_| Progress::default()).collect(),
         });
         (0..engine_count).map(move |index| Self {
@@ -189,57 +191,57 @@ impl Group {
     }
 
     pub fn set_waker(&self, waker: Waker) {
-        *lock(&self.shared.mailboxes[self.index].waker) = Some(waker);
+        *lock(&self.shared.queues[self.index].waker) = Some(waker);
     }
 
-    pub fn is_mailbox_full(&self, engine: usize) -> bool {
-        self.unsent[engine].len() >= MAX_MAILBOX_LENGTH
-            || self.shared.mailboxes[engine].is_full.load(Relaxed)
+    pub fn is_queue_full(&self, engine: usize) -> bool {
+        self.unsent[engine].len() >= MAX_QUEUE_LENGTH
+            || self.shared.queues[engine].is_full.load(Relaxed)
     }
 
-    /// Queues mail until the next `flush_mail`.
-    pub fn post_mail(&mut self, engine: usize, mail: Mail) {
-        self.unsent[engine].push(mail);
+    /// Queues a hand-off until the next `flush_handoffs`.
+    pub fn post_handoff(&mut self, engine: usize, handoff: Handoff) {
+        self.unsent[engine].push(handoff);
         self.has_unsent = true;
     }
 
     #[inline]
-    pub fn flush_mail(&mut self) {
+    pub fn flush_handoffs(&mut self) {
         if !std::mem::take(&mut self.has_unsent) {
             return;
         }
-        for (mailbox, unsent) in self
+        for (queue, unsent) in self
             .shared
-            .mailboxes
+            .queues
             .iter()
             .zip(&mut self.unsent)
             .filter(|(_, unsent)| !unsent.is_empty())
         {
-            let mut mail = lock(&mailbox.mail);
-            mail.append(unsent);
-            mailbox
+            let mut handoffs = lock(&queue.handoffs);
+            handoffs.append(unsent);
+            queue
                 .is_full
-                .store(mail.len() >= MAX_MAILBOX_LENGTH, Relaxed);
-            let had_mail = mailbox.has_mail.swap(true, SeqCst);
-            drop(mail);
-            if !had_mail {
-                mailbox.wake_engine();
+                .store(handoffs.len() >= MAX_QUEUE_LENGTH, Relaxed);
+            let had_handoffs = queue.has_handoffs.swap(true, SeqCst);
+            drop(handoffs);
+            if !had_handoffs {
+                queue.wake_engine();
             }
         }
     }
 
     #[inline]
-    pub fn has_mail(&self) -> bool {
-        self.has_unsent || self.shared.mailboxes[self.index].has_mail.load(SeqCst)
+    pub fn has_handoffs(&self) -> bool {
+        self.has_unsent || self.shared.queues[self.index].has_handoffs.load(SeqCst)
     }
 
-    /// Exchanges the mailbox's contents for `empty`.
-    pub fn take_mail(&self, empty: &mut Vec<Mail>) {
-        let mailbox = &self.shared.mailboxes[self.index];
-        let mut mail = lock(&mailbox.mail);
-        std::mem::swap(&mut *mail, empty);
-        mailbox.has_mail.store(false, SeqCst);
-        mailbox.is_full.store(false, Relaxed);
+    /// Exchanges the hand-off queue's contents for `empty`.
+    pub fn take_handoffs(&self, empty: &mut Vec<Handoff>) {
+        let queue = &self.shared.queues[self.index];
+        let mut handoffs = lock(&queue.handoffs);
+        std::mem::swap(&mut *handoffs, empty);
+        queue.has_handoffs.store(false, SeqCst);
+        queue.is_full.store(false, Relaxed);
     }
 
     pub fn publish_work(&self, work: u64) {
@@ -269,7 +271,10 @@ impl Group {
             .swap(is_drained, SeqCst)
             != is_drained
         {
-            self.shared.mailboxes.iter().for_each(Mailbox::wake_engine);
+            self.shared
+                .queues
+                .iter()
+                .for_each(HandoffQueue::wake_engine);
         }
     }
 
@@ -281,7 +286,7 @@ impl Group {
     }
 }
 
-impl Mailbox {
+impl HandoffQueue {
     fn wake_engine(&self) {
         if let Some(waker) = &*lock(&self.waker) {
             waker.wake_by_ref();

@@ -1,0 +1,367 @@
+//! Passing a subflow's records to its session, and turning the results into events.
+
+use super::Engine;
+use super::handler::{Handler, MessageView, Recipient};
+use crate::Nanos;
+use crate::event::{Event, MessageId, PathKind, PeerEvent};
+use crate::path::{Cursor, Path, PathLoss};
+use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, Ticket};
+use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
+use crate::wire::frame::{Frame, Role};
+use crate::wire::packet::Segment;
+use crate::wire::record::AckPolicy;
+
+impl Engine {
+    /// Processes a segment of a ready subflow's flow.
+    #[inline(always)]
+    pub(super) fn handle_segment(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        segment: &Segment<'_>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        let Some(subflow) = self.subflows.get_mut(index) else {
+            return Ok(());
+        };
+        let Some(path) = subflow.session.get_path_mut() else {
+            return Ok(());
+        };
+        let Some(cursor) =
+            path.handle_segment(now, segment, &mut self.records, &mut self.counters)?
+        else {
+            return Ok(());
+        };
+        let window = segment.header.window;
+        if !subflow.session.is_tag_bound(window) || cursor.bytes.is_empty() {
+            return self.handle_records(now, index, cursor, recipient);
+        }
+        match subflow
+            .session
+            .place_tagged(now, window, &cursor, &mut self.counters)
+        {
+            Some(number) => self.complete_long_message(now, index, number),
+            None => Ok(()),
+        }
+    }
+
+    /// Processes records of a ready subflow's path.
+    #[inline]
+    pub(super) fn handle_records(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut cursor: Cursor<'_>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        while !cursor.bytes.is_empty()
+            && let Some(path) = self
+                .subflows
+                .get_mut(index)
+                .and_then(|subflow| subflow.session.get_path_mut())
+            && let Some(mut reader) = path.read_record(now, &mut cursor, &mut self.counters)?
+        {
+            while !reader.is_empty() {
+                match reader.read_frame() {
+                    Some(Frame::Padding) => {}
+                    Some(Frame::Message { number, role, data }) => {
+                        self.handle_message(now, index, number, role, data, recipient)
+                    }
+                    Some(Frame::Receipt(numbers)) => {
+                        self.handle_receipt(now, index, numbers, recipient)
+                    }
+                    frame => self.handle_control_frame(now, index, frame, cursor.position)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn handle_message(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        number: u64,
+        role: Role,
+        data: &[u8],
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) {
+        self.link_state.short_message_at = Some(now);
+        let Some(subflow) = self.subflows.get_mut(index) else {
+            return;
+        };
+        if !subflow
+            .session
+            .is_acceptable(number, data.len() as u64, &mut self.counters)
+        {
+            return;
+        }
+        // Replies are bounded by the calls that this endpoint has made.
+        if !matches!(role, Role::Reply { .. }) && !self.receive_budget.has_room(data.len(), 0) {
+            self.counters.dropped_queue_full += 1;
+            return;
+        }
+        let Some((id, ticket)) = self.accept_message(now, index, number, role) else {
+            return;
+        };
+        if let Some(handler) = &mut recipient.handler
+            && self.events.can_bypass()
+            && ticket.is_none_or(|ticket| self.events.is_local(ticket))
+            && let Some(subflow) = self.subflows.get_mut(index)
+            && let Some((kind, _)) = subflow.check_lease((recipient.read_clock)(), id, ticket)
+        {
+            self.send_budget
+                .release(ticket.and_then(|ticket| ticket.charge));
+            self.counters.messages_delivered += 1;
+            subflow.confirm_message(now, id);
+            handler.handle_message(MessageView {
+                id,
+                kind,
+                data,
+                queued: None,
+                engine: self,
+                now,
+            });
+        } else {
+            let data = self.arena.copy_bytes(data);
+            self.queue_message(now, id, ticket, data);
+        }
+    }
+
+    /// Accepts a message. If it is for the application, returns its identifier, and for a reply its
+    /// call's ticket.
+    #[inline(always)]
+    fn accept_message(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        number: u64,
+        role: Role,
+    ) -> Option<(MessageId, Option<Ticket>)> {
+        let subflow = self.subflows.get_mut(index)?;
+        Some(
+            match subflow
+                .session
+                .accept_message(now, number, role, &mut self.records)?
+            {
+                Arrival::OneWay { deadline_us } => (
+                    subflow.build_message_id(number, AckPolicy::Immediate, deadline_us),
+                    None,
+                ),
+                Arrival::Request { deadline_us } => (
+                    subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
+                    None,
+                ),
+                Arrival::Reply(call) => {
+                    let id = subflow.build_message_id(number, AckPolicy::Delayed, call.deadline);
+                    self.record_confirmation(now, index, &call);
+                    (id, Some(call.ticket))
+                }
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn handle_receipt(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut numbers: std::ops::Range<u64>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) {
+        while !numbers.is_empty()
+            && let Some(subflow) = self.subflows.get_mut(index)
+            && let Some(confirmation) = subflow
+                .session
+                .confirm_next(&mut numbers, &mut self.records)
+        {
+            let path = subflow
+                .session
+                .get_path()
+                .map_or(PathKind::Framed, Path::get_kind);
+            self.record_confirmation(now, index, &confirmation);
+            let ticket = confirmation.ticket;
+            let create_event = || Event::Confirmed {
+                tag: ticket.tag,
+                path,
+            };
+            match &mut recipient.handler {
+                _ if confirmation.is_call => {}
+                Some(handler) if self.events.can_bypass() && self.events.is_local(ticket) => {
+                    self.send_budget.release(ticket.charge);
+                    handler.handle_event(create_event());
+                }
+                _ => self.events.report_outcome(ticket, create_event()),
+            }
+        }
+    }
+
+    /// Adds a confirmed message to the counters and latency statistics.
+    #[inline(always)]
+    fn record_confirmation(&mut self, now: Nanos, index: u32, confirmation: &Confirmation) {
+        let latency = now.saturating_sub(confirmation.accepted_at);
+        match confirmation.body {
+            ConfirmedBody::Repeated => return,
+            ConfirmedBody::Long => self.latencies.long.add_sample(latency),
+            // The receipt of a reply is delayed on purpose.
+            ConfirmedBody::ShortReply => {}
+            ConfirmedBody::Short { record, length } => {
+                self.latencies.short.add_sample(latency);
+                if latency > SLOW_MESSAGE_NS
+                    && self.latencies.accepts_slow_message(now)
+                    && let Some(peer) = self
+                        .subflows
+                        .get(index)
+                        .and_then(|subflow| subflow.identity.clone())
+                {
+                    let record = &self.records[record];
+                    let first_sent_at = record.first_sent_at.unwrap_or(now);
+                    let acknowledged_at = record.acknowledged_at.unwrap_or(now);
+                    self.latencies.add_slow_message(SlowMessage {
+                        peer,
+                        length: length.into(),
+                        confirmed_at: now,
+                        send_queue_ns: first_sent_at.saturating_sub(confirmation.accepted_at),
+                        retransmission_ns: record.last_sent_at.saturating_sub(first_sent_at),
+                        network_ns: acknowledged_at.saturating_sub(record.last_sent_at),
+                        reader_ns: now.saturating_sub(acknowledged_at),
+                    });
+                }
+            }
+        }
+        self.counters.messages_confirmed += 1;
+    }
+
+    /// Queues a long message that has just made progress, if it is complete.
+    fn complete_long_message(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        number: u64,
+    ) -> Result<(), PathLoss> {
+        let Some(subflow) = self.subflows.get_mut(index) else {
+            return Ok(());
+        };
+        let message = subflow.session.take_complete(
+            now,
+            number,
+            &mut self.receive_budget,
+            &mut self.counters,
+        )?;
+        self.grants.check_update(index, &mut subflow.session);
+        if let Some(message) = message
+            && let Some((id, ticket)) =
+                self.accept_message(now, index, message.number, message.role)
+        {
+            self.queue_message(now, id, ticket, message.data);
+        }
+        Ok(())
+    }
+
+    /// Processes any frame off the short-message path. Its record ends at `position`.
+    #[inline(never)]
+    fn handle_control_frame(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        frame: Option<Frame<'_>>,
+        position: u64,
+    ) -> Result<(), PathLoss> {
+        let Some(subflow) = self.subflows.get_mut(index) else {
+            return Ok(());
+        };
+        let (session, budget) = (&mut subflow.session, &mut self.receive_budget);
+        match frame {
+            Some(Frame::Announce {
+                number,
+                role,
+                length,
+                unscheduled,
+            }) => {
+                let announcement = Announcement {
+                    number,
+                    role,
+                    length,
+                    is_unscheduled: unscheduled,
+                };
+                session.handle_announcement(now, announcement, budget, &mut self.counters)?;
+            }
+            Some(Frame::Chunk {
+                number,
+                offset,
+                data,
+            }) => {
+                if session
+                    .get_reassembly_mut()
+                    .is_some_and(|reassembly| reassembly.place_chunk(now, number, offset, data))
+                {
+                    return self.complete_long_message(now, index, number);
+                }
+            }
+            Some(Frame::Finish { number, checksum }) => {
+                if let Some(reassembly) = session.get_reassembly_mut() {
+                    reassembly.set_checksum(number, checksum);
+                }
+                return self.complete_long_message(now, index, number);
+            }
+            Some(Frame::Grant {
+                number,
+                slot,
+                limit,
+            }) => {
+                let slot = if subflow.dialer.allows_tags(now) {
+                    slot
+                } else {
+                    0
+                };
+                session.handle_grant(now, number, slot, limit);
+            }
+            Some(Frame::Cancel { number }) => {
+                if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
+                    let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);
+                    self.events.push_inbound(Event::Cancelled(id), budget);
+                }
+            }
+            Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,
+            Some(Frame::Missing(numbers)) => {
+                self.counters.messages_resent +=
+                    session.handle_missing(now, numbers, &mut self.records)
+            }
+            Some(Frame::Refuse { number, refusal }) => {
+                self.events.report_failures(
+                    session.handle_refusal(number, refusal, &mut self.records),
+                    &mut self.counters,
+                );
+            }
+            Some(Frame::Resolved(end)) => session.handle_resolved(end, position, budget),
+            Some(Frame::Token { value, urgent }) => {
+                let is_first = session.get_lease().convert_peer_time(0).is_none();
+                session.handle_token(now, value, urgent);
+                if is_first {
+                    self.offer_held_messages(now, index);
+                }
+                return Ok(());
+            }
+            Some(Frame::Echo { value, clock }) => {
+                session.handle_echo(now, value, clock);
+                self.offer_held_messages(now, index);
+                return Ok(());
+            }
+            Some(Frame::Closing) => {
+                if session.handle_closing() {
+                    subflow.report_event(PeerEvent::Closing, &mut self.events);
+                }
+            }
+            Some(Frame::Drained) => session.handle_drained(),
+            Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
+            Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),
+            _ => {
+                self.counters.dropped_bad_record += 1;
+                return Err(PathLoss::ProtocolError);
+            }
+        }
+        self.grants.check_update(index, &mut subflow.session);
+        Ok(())
+    }
+}

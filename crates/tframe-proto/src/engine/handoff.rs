@@ -1,0 +1,141 @@
+//! Work that moves between the engines of an endpoint.
+
+use super::Engine;
+use super::group::{Command, Handoff, Target};
+use crate::session::{Failure, Submission};
+use crate::{Delivery, FailureReason, Nanos, Payload, PeerId, SECOND};
+
+/// How long `connect` keeps dialling.
+const CONNECT_NS: Nanos = 5 * SECOND;
+
+impl Engine {
+    /// Runs a command if this engine owns the target, and forwards it otherwise.
+    pub(super) fn route_command(&mut self, now: Nanos, target: Target, command: Command) {
+        let id = self.resolve_target(now, target).ok();
+        if let Some(id) = id.filter(|&id| self.subflows.find(id).is_some()) {
+            return self.run_command(now, id, command);
+        }
+        // The owner may be this engine, if the peer is still in its hand-off queue.
+        match (id.and_then(|id| self.group.find_peer_owner(id)), command) {
+            (Some(owner), command) => self
+                .group
+                .post_handoff(owner, Handoff::Command(target, command)),
+            (None, Command::Submit(submission, _)) => {
+                self.reject_submission(&submission, FailureReason::Unreachable)
+            }
+            (None, Command::Requeue(held)) => self.events.report_failures(
+                held.into_failure(FailureReason::Unreachable),
+                &mut self.counters,
+            ),
+            (None, _) => {}
+        }
+    }
+
+    fn reject_submission(&mut self, submission: &Submission, reason: FailureReason) {
+        let failure = Failure {
+            ticket: submission.ticket,
+            reason,
+            delivery: Delivery::No,
+        };
+        self.events.report_failures([failure], &mut self.counters);
+    }
+
+    /// Sends the queued hand-offs, and the outcomes of sends that other engines accepted.
+    #[inline]
+    pub(super) fn flush_handoffs(&mut self) {
+        if self.events.has_remote_outcomes() {
+            for (ticket, event) in self.events.drain_remote_outcomes() {
+                self.group.post_handoff(
+                    ticket.engine as usize,
+                    Handoff::Outcome(event, ticket.charge),
+                );
+            }
+        }
+        self.group.flush_handoffs();
+    }
+
+    fn run_command(&mut self, now: Nanos, id: PeerId, command: Command) {
+        let Some(peer) = self.subflows.activate(id) else {
+            return;
+        };
+        match command {
+            Command::Submit(submission, data) => {
+                match peer
+                    .session
+                    .check_submission(submission.role, submission.session)
+                {
+                    Ok(()) => {
+                        peer.submit(now, submission, Payload::Shared(&data), &mut self.records)
+                    }
+                    Err(error) => self.reject_submission(&submission, error.get_reason()),
+                }
+            }
+            Command::Connect if peer.session.get_path().is_none() => {
+                peer.dialer.request_path(now, CONNECT_NS);
+            }
+            Command::Connect => {}
+            Command::Redial => {
+                peer.dialer.skip_backoff(now);
+            }
+            Command::Cancel { tag, engine } => {
+                let failures = peer.session.fail_messages(
+                    FailureReason::Cancelled,
+                    &mut self.records,
+                    |submission| (submission.ticket.tag, submission.ticket.engine) == (tag, engine),
+                );
+                self.events.report_failures(failures, &mut self.counters);
+            }
+            Command::Confirm(message) => peer.confirm_message(now, message),
+            Command::Requeue(held) => self.offer_message(now, *held),
+            Command::ForceTcp(is_forced) => {
+                peer.dialer.is_forced_tcp = is_forced;
+                if let Some(entry) = self.group.lock_directory().get_entry(id) {
+                    entry.is_forced_tcp = is_forced;
+                }
+                self.enforce_tcp(now, id.index);
+            }
+            Command::FinishDial(result) => self.finish_dial(now, id.index, result),
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_handoffs(&mut self, now: Nanos) {
+        if !self.group.has_handoffs() {
+            return;
+        }
+        self.flush_handoffs();
+        let mut buffer = std::mem::take(&mut self.handoff_buffer);
+        self.group.take_handoffs(&mut buffer);
+        for handoff in buffer.drain(..) {
+            match handoff {
+                Handoff::Command(target, command) => self.route_command(now, target, command),
+                Handoff::Outcome(event, charge) => self.events.push_outcome(event, charge),
+                Handoff::Packet(packet, arrival_engine) => {
+                    self.handle_forwarded_packet(now, &packet, arrival_engine)
+                }
+                Handoff::StreamRecords(stream, records) => {
+                    self.handle_stream_records(now, stream, &records)
+                }
+                Handoff::Binding(transfer) => {
+                    let (mut binding, mut records) = *transfer;
+                    binding
+                        .path
+                        .visit_records(&mut |id| self.records.import_record(id, &mut records));
+                    if binding.path.get_flow().is_some() {
+                        self.route_binding(now, binding);
+                    } else {
+                        self.bind_path(now, binding);
+                    }
+                }
+                Handoff::Evict => {
+                    let path_count = self.group.lock_directory().path_count;
+                    if path_count >= self.config.limits.flow_budget {
+                        self.evict_path(now);
+                    }
+                }
+                Handoff::Peer(peer, records) => self.adopt_peer(now, peer, *records),
+            }
+        }
+        self.handoff_buffer = buffer;
+    }
+}

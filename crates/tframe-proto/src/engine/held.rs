@@ -1,0 +1,84 @@
+//! Received messages that wait for their sender to renew its lease.
+
+use crate::event::{Delivery, FailureReason, Message};
+use crate::session::{Failure, ReceiveBudget, Ticket};
+use crate::timeouts::MAX_HOLD_NS;
+use crate::{MICROSECOND, Nanos};
+
+/// A message that the application has not seen.
+pub struct HeldMessage {
+    pub message: Message,
+    /// For a reply, its call's ticket.
+    pub ticket: Option<Ticket>,
+    pub expires_at: Nanos,
+}
+
+impl HeldMessage {
+    #[inline(always)]
+    pub fn new(now: Nanos, message: Message, ticket: Option<Ticket>) -> Self {
+        let call_deadline = ticket.map_or(Nanos::MAX, |_| message.id.deadline);
+        Self {
+            expires_at: call_deadline.min(now + MAX_HOLD_NS),
+            message,
+            ticket,
+        }
+    }
+
+    /// Drops the message, and returns the failure of its call if it is a reply.
+    pub fn into_failure(self, reason: FailureReason) -> Option<Failure> {
+        Some(Failure {
+            ticket: self.ticket?,
+            reason,
+            delivery: Delivery::Yes,
+        })
+    }
+}
+
+pub struct HeldMessages {
+    messages: Vec<HeldMessage>,
+    expiry_at: Nanos,
+}
+
+impl Default for HeldMessages {
+    fn default() -> Self {
+        Self {
+            messages: Vec::new(),
+            expiry_at: Nanos::MAX,
+        }
+    }
+}
+
+impl HeldMessages {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        self.expiry_at
+    }
+
+    pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
+        self.messages.iter().map(|held| held.message.data.len())
+    }
+
+    pub fn push(&mut self, held: HeldMessage, budget: &mut ReceiveBudget) {
+        budget.add_held_message(held.message.data.len());
+        self.expiry_at = self.expiry_at.min(held.expires_at);
+        self.messages.push(held);
+    }
+
+    pub fn take_all(&mut self, budget: &mut ReceiveBudget) -> Vec<HeldMessage> {
+        self.iter_lengths()
+            .for_each(|length| budget.remove_held_message(length));
+        std::mem::take(self).messages
+    }
+
+    /// Bounds the number of scans when many messages expire one after another.
+    pub fn postpone_scan(&mut self, now: Nanos) {
+        self.expiry_at = self
+            .expiry_at
+            .max(now + self.messages.len() as u64 * MICROSECOND);
+    }
+}

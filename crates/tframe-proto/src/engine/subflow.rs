@@ -1,0 +1,320 @@
+//! A subflow: one session, the identity at its other end, and the dialer that keeps it connected.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::events::EventQueues;
+use super::held::HeldMessages;
+use crate::Nanos;
+use crate::collections::{RecordStore, prefetch_bytes, prefetch_element};
+use crate::connection::{Dialer, Incumbent};
+use crate::event::{
+    Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity,
+};
+use crate::path::Path;
+use crate::session::{ReceiveBudget, Session, Submission, Ticket};
+use crate::stats::{Counters, PeerStatus};
+use crate::wire::frame::Refusal;
+use crate::wire::record::AckPolicy;
+
+pub struct Subflow {
+    pub id: PeerId,
+    /// Whether the subflow is in its table's ready queue.
+    is_ready: bool,
+    /// Whether the subflow is in the engine's list of senders of long data.
+    pub is_sending: bool,
+    /// When long data was last sent.
+    pub served_at: Nanos,
+    pub session: Session,
+    pub held: HeldMessages,
+    pub identity: Option<Arc<PeerIdentity>>,
+    pub incumbent: Incumbent,
+    pub dialer: Dialer,
+    /// The kind of the session's last path.
+    pub path_kind: Option<PathKind>,
+}
+
+impl Subflow {
+    pub fn new(id: PeerId, session: Session, dialer: Dialer) -> Self {
+        Self {
+            id,
+            is_ready: false,
+            is_sending: false,
+            served_at: 0,
+            session,
+            held: HeldMessages::default(),
+            identity: None,
+            incumbent: Incumbent::default(),
+            dialer,
+            path_kind: None,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_deadline(&self) -> Nanos {
+        self.session
+            .get_deadline()
+            .min(self.held.get_deadline())
+            .min(self.dialer.get_deadline())
+    }
+
+    /// Returns whether closing the path would interrupt nothing.
+    pub fn is_idle(&self) -> bool {
+        self.session.is_idle() && self.held.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn submit(
+        &mut self,
+        now: Nanos,
+        submission: Submission,
+        payload: Payload<'_>,
+        records: &mut RecordStore,
+    ) {
+        self.session.submit(now, submission, payload, records);
+        if self.session.get_path().is_none() {
+            self.dialer.request_path(now, 0);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_identity(&self) {
+        if let Some(identity) = &self.identity {
+            // The reference counts precede the value.
+            prefetch_bytes(Arc::as_ptr(identity).cast::<u8>().wrapping_sub(16), 1);
+        }
+    }
+
+    #[inline(always)]
+    pub fn build_message_id(
+        &self,
+        number: u64,
+        receipt_policy: AckPolicy,
+        deadline: u64,
+    ) -> MessageId {
+        MessageId {
+            peer: self.id,
+            session: self.session.get_serial(),
+            number,
+            receipt_policy,
+            deadline,
+        }
+    }
+
+    /// Returns a message's kind and until when it may be delivered, if the lease is valid at `now`.
+    #[inline(always)]
+    pub fn check_lease(
+        &self,
+        now: Nanos,
+        id: MessageId,
+        ticket: Option<Ticket>,
+    ) -> Option<(MessageKind, Nanos)> {
+        let lease = self.session.get_lease();
+        if now >= lease.get_end() {
+            return None;
+        }
+        if let Some(ticket) = ticket {
+            return Some((MessageKind::Reply { tag: ticket.tag }, lease.get_end()));
+        }
+        let deadline = lease.convert_peer_time(id.deadline)?;
+        let kind = if id.receipt_policy == AckPolicy::Prompt {
+            MessageKind::Request { deadline }
+        } else {
+            MessageKind::OneWay
+        };
+        Some((kind, lease.get_end()))
+    }
+
+    /// Returns the session of a received message, if it is still current, for its receipt or refusal.
+    #[inline(always)]
+    fn release_message(&mut self, id: MessageId) -> Option<&mut Session> {
+        let session =
+            Some(&mut self.session).filter(|session| session.get_serial() == id.session)?;
+        if id.is_reply() {
+            session.release_reply();
+        }
+        Some(session)
+    }
+
+    /// Records that the application has a message, and schedules its receipt.
+    #[inline(always)]
+    pub fn confirm_message(&mut self, now: Nanos, id: MessageId) {
+        if let Some(session) = self.release_message(id) {
+            session.confirm_message(now, id.number, id.receipt_policy);
+        }
+    }
+
+    /// Tells the sender that an accepted message is never delivered.
+    pub fn refuse_message(&mut self, id: MessageId, refusal: Refusal) {
+        if let Some(session) = self.release_message(id) {
+            session.refuse_message(id.number, refusal);
+        }
+    }
+
+    pub fn report_event(&self, event: PeerEvent, events: &mut EventQueues) {
+        if let Some(identity) = self.identity.clone() {
+            events.push_outcome(
+                Event::Peer {
+                    peer: self.id,
+                    identity,
+                    event,
+                },
+                None,
+            );
+        }
+    }
+
+    /// Reports a new path if it is the session's first or changes its kind.
+    pub fn report_path_kind(
+        &mut self,
+        kind: PathKind,
+        events: &mut EventQueues,
+        counters: &mut Counters,
+    ) {
+        let event = match (self.path_kind.replace(kind), kind) {
+            (None, _) => PeerEvent::Connected(kind),
+            (Some(PathKind::Framed), PathKind::Tcp) => PeerEvent::Fallback,
+            (Some(PathKind::Tcp), PathKind::Framed) => PeerEvent::Recovered,
+            _ => return,
+        };
+        counters.fallbacks += u64::from(kind == PathKind::Tcp);
+        counters.recoveries += u64::from(event == PeerEvent::Recovered);
+        self.report_event(event, events);
+    }
+
+    /// Adds the subflow's received messages to an engine's budget, or removes them.
+    pub fn account_received(&self, is_added: bool, budget: &mut ReceiveBudget) {
+        for length in self
+            .session
+            .get_reassembly()
+            .into_iter()
+            .flat_map(|reassembly| reassembly.iter_reserved_lengths())
+        {
+            if is_added {
+                budget.add_message(length)
+            } else {
+                budget.remove_message(length)
+            }
+        }
+        for length in self.held.iter_lengths() {
+            if is_added {
+                budget.add_held_message(length)
+            } else {
+                budget.remove_held_message(length)
+            }
+        }
+    }
+
+    pub fn get_status(&self, now: Nanos) -> PeerStatus {
+        let path = self.session.get_path();
+        let flow = path.and_then(Path::get_flow);
+        let tagged = flow.is_some_and(|flow| flow.receives_tags) && self.dialer.allows_tags(now);
+        let tag_degradation = match flow {
+            Some(flow) if !flow.receives_tags => Some("the path rewrites the TCP window field"),
+            Some(_) if !tagged => Some("tagged segments were dropped, merged or damaged"),
+            _ => None,
+        };
+        PeerStatus {
+            peer: self.id,
+            identity: self.identity.clone(),
+            address: path
+                .map(|path| path.get_key().get_remote())
+                .or(self.dialer.address),
+            path: path.map(Path::get_kind),
+            tagged,
+            degradation: self.dialer.degradation.or(tag_degradation),
+            segment_size: flow.map_or(0, |flow| flow.sender.segment_size),
+            rtt_ns: path.map_or(0, Path::get_rtt),
+            unresolved_messages: self.session.get_unresolved_count(),
+            messages_sent: self.session.get_sent_count(),
+            messages_received: self.session.get_received_count(),
+            bytes_retransmitted: flow.map_or(0, |flow| flow.sender.retransmitted_bytes),
+        }
+    }
+}
+
+/// An engine's subflows, indexed by `PeerId::index`, which is the same on all engines.
+#[derive(Default)]
+pub struct SubflowTable {
+    entries: Vec<Option<Box<Subflow>>>,
+    /// Indices of the subflows with something to transmit or a timer to arm.
+    ready: VecDeque<u32>,
+}
+
+impl SubflowTable {
+    #[inline(always)]
+    pub fn get(&self, index: u32) -> Option<&Subflow> {
+        self.entries.get(index as usize)?.as_deref()
+    }
+
+    #[inline(always)]
+    pub fn get_mut(&mut self, index: u32) -> Option<&mut Subflow> {
+        self.entries.get_mut(index as usize)?.as_deref_mut()
+    }
+
+    #[inline(always)]
+    pub fn find(&mut self, id: PeerId) -> Option<&mut Subflow> {
+        self.get_mut(id.index).filter(|subflow| subflow.id == id)
+    }
+
+    /// Returns a subflow that the caller is about to change, and makes it ready, so that the next
+    /// transmission pass visits it and rearms its timer.
+    #[inline(always)]
+    pub fn mark_ready(&mut self, index: u32) -> Option<&mut Subflow> {
+        let subflow = self.entries.get_mut(index as usize)?.as_deref_mut()?;
+        if !std::mem::replace(&mut subflow.is_ready, true) {
+            self.ready.push_back(index);
+        }
+        Some(subflow)
+    }
+
+    /// Like `mark_ready`, for an identifier that may be stale or belong to another engine.
+    #[inline(always)]
+    pub fn activate(&mut self, id: PeerId) -> Option<&mut Subflow> {
+        self.mark_ready(id.index).filter(|subflow| subflow.id == id)
+    }
+
+    #[inline]
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn pop_ready(&mut self) -> Option<&mut Subflow> {
+        let index = self.ready.pop_front()?;
+        let subflow = self.get_mut(index)?;
+        subflow.is_ready = false;
+        Some(subflow)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_entry(&self, index: u32) {
+        prefetch_element(&self.entries, index as usize);
+    }
+
+    /// Adds a subflow and makes it ready.
+    pub fn insert(&mut self, subflow: Box<Subflow>) {
+        let index = subflow.id.index;
+        if self.entries.len() <= index as usize {
+            self.entries.resize_with(index as usize + 1, || None);
+        }
+        self.entries[index as usize] = Some(subflow);
+        self.mark_ready(index);
+    }
+
+    pub fn remove(&mut self, index: u32) -> Option<Box<Subflow>> {
+        let mut subflow = self.entries.get_mut(index as usize)?.take()?;
+        if std::mem::take(&mut subflow.is_ready) {
+            self.ready.retain(|&ready| ready != index);
+        }
+        Some(subflow)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Subflow> {
+        self.entries.iter().flatten().map(|subflow| &**subflow)
+    }
+
+    pub fn list_indices(&self) -> Vec<u32> {
+        self.iter().map(|subflow| subflow.id.index).collect()
+    }
+}

@@ -1,0 +1,44 @@
+//! Bounds on message sizes, queues and tables.
+
+/// Messages of at most this length are short: they have their own budget and are sent first.
+pub const SHORT_MESSAGE_BYTES: usize = 1024;
+
+/// Bounds on queues and tables. Totals apply to each engine unless stated otherwise. A reply is
+/// accepted up to twice the send limits.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Largest message sent or received.
+    pub max_message_bytes: usize,
+    /// Short messages and calls without an outcome, to one peer.
+    pub short_messages_per_peer: usize,
+    /// Short messages and calls without an outcome, in total.
+    pub short_messages: usize,
+    /// Bytes of long messages without an outcome, to one peer.
+    pub long_bytes_per_peer: usize,
+    /// Bytes of long messages without an outcome, in total.
+    pub long_bytes: usize,
+    /// Short messages received and not yet dequeued.
+    pub receive_short_messages: usize,
+    /// Bytes of long messages in reassembly or not yet dequeued.
+    pub receive_long_bytes: usize,
+    /// Open paths of the endpoint. At the limit, the least recently used idle path is closed.
+    pub flow_budget: usize,
+    /// Peers that the endpoint keeps state for.
+    pub max_peers: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_message_bytes: 4 << 20,
+            short_messages_per_peer: 8192,
+            short_messages: 65_536,
+            long_bytes_per_peer: 128 << 20,
+            long_bytes: 512 << 20,
+            receive_short_messages: 65_536,
+            receive_long_bytes: 256 << 20,
+            flow_budget: 16_384,
+            max_peers: 32_768,
+        }
+    }
+}

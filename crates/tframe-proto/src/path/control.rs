@@ -1,0 +1,66 @@
+//! Control frames that wait for transmission. They refer to one path's state, and are dropped with it.
+
+use std::collections::VecDeque;
+
+use crate::collections::{RecordId, RecordStore};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::wire::record::AckPolicy;
+
+/// Frames beyond this number are dropped. Queries and repeated announcements recover from that, and
+/// a peer that stops acknowledging cannot claim more memory.
+const MAX_QUEUED_FRAMES: usize = 16_384;
+
+enum Packing {
+    /// The frame shares a record with its neighbours.
+    Shared(AckPolicy),
+    /// The frame has a record of its own, padded to at least this length.
+    Alone(u16),
+}
+
+#[derive(Default)]
+pub struct ControlQueue(VecDeque<(Frame<'static>, Packing)>);
+
+impl ControlQueue {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn push_shared(&mut self, frame: Frame<'static>, ack_policy: AckPolicy) {
+        if self.0.len() < MAX_QUEUED_FRAMES {
+            self.0.push_back((frame, Packing::Shared(ack_policy)));
+        }
+    }
+
+    pub fn push_alone(&mut self, frame: Frame<'static>, record_length: u16) {
+        self.0.push_back((frame, Packing::Alone(record_length)));
+    }
+
+    /// Moves the first frames into a new record of at most `capacity` bytes.
+    pub fn build_record(&mut self, capacity: usize, records: &mut RecordStore) -> RecordId {
+        let id = records.allocate(AckPolicy::Background);
+        let record = &mut records[id];
+        if let Some((frame, Packing::Alone(length))) = self
+            .0
+            .pop_front_if(|(_, packing)| matches!(packing, Packing::Alone(_)))
+        {
+            frame.encode(&mut record.bytes);
+            record.pad_to(length.into());
+            record.ack_policy = AckPolicy::Immediate;
+            record.is_open = false;
+        }
+        while record.has_room(MAX_CONTROL_BYTES, capacity)
+            && let Some((frame, Packing::Shared(ack_policy))) = self.0.front()
+        {
+            frame.encode(&mut record.bytes);
+            record.ack_policy = record.ack_policy.min(*ack_policy);
+            self.0.pop_front();
+        }
+        id
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+}

@@ -1,0 +1,76 @@
+//! Where paths write during one transmission pass.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+
+use crate::driver::{Output, StreamId};
+
+/// Ethernet header, frame check sequence, preamble and inter-frame gap.
+pub const ETHERNET_OVERHEAD_BYTES: usize = 38;
+
+/// The header fields and sizes that are the same for all paths of an endpoint.
+#[derive(Clone, Copy)]
+pub struct WriterSettings {
+    pub source_ip: IpAddr,
+    pub short_dscp: u8,
+    pub mtu: usize,
+}
+
+/// What has been written in one pass.
+#[derive(Clone, Copy, Default)]
+pub struct WriteTotals {
+    pub packets: u64,
+    pub segments: u64,
+    /// TCP payload on flows.
+    pub payload_bytes: u64,
+    pub retransmitted_bytes: u64,
+    /// Bytes on the link, for flows and streams.
+    pub wire_bytes: u64,
+    pub has_short_messages: bool,
+}
+
+/// Wraps the driver's output, and counts what passes.
+pub struct PacketWriter<'a, O> {
+    pub(super) output: &'a mut O,
+    pub(super) settings: WriterSettings,
+    pub(super) totals: WriteTotals,
+    /// Joins the records of a burst, and is lent to a stream until it is flushed. All paths use this
+    /// one buffer, so it stays in the cache.
+    pub(super) buffer: &'a mut Vec<u8>,
+    pub(super) loopback_records: Vec<(StreamId, Bytes)>,
+}
+
+impl<'a, O: Output> PacketWriter<'a, O> {
+    #[inline]
+    pub fn new(output: &'a mut O, settings: WriterSettings, buffer: &'a mut Vec<u8>) -> Self {
+        Self {
+            output,
+            settings,
+            totals: WriteTotals::default(),
+            buffer,
+            loopback_records: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_capacity(&mut self) -> bool {
+        self.output.has_capacity()
+    }
+
+    #[inline(always)]
+    pub fn get_totals(&self) -> &WriteTotals {
+        &self.totals
+    }
+
+    #[inline(always)]
+    pub fn record_short_messages(&mut self) {
+        self.totals.has_short_messages = true;
+    }
+
+    /// Returns the records that the endpoint has written to itself.
+    #[inline]
+    pub fn into_loopback_records(self) -> Vec<(StreamId, Bytes)> {
+        self.loopback_records
+    }
+}

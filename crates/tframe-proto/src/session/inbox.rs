@@ -1,0 +1,215 @@
+//! Deduplication of received messages, and their receipts.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::outgoing::Confirmation;
+use crate::Nanos;
+use crate::collections::{RangeSet, StoredRecord};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::wire::record::AckPolicy;
+
+/// Bounds the deduplication sets and the unsent receipts of a session.
+const MAX_RANGES: usize = 1 << 16;
+/// This many consecutive receipts are sent without delay, because each holds budget at its sender.
+const MAX_DELAYED_RECEIPTS: u64 = 512;
+
+/// An accepted message for the application, apart from its number and bytes. Deadlines are on the
+/// sender's clock.
+#[derive(Clone, Copy)]
+pub enum Arrival {
+    OneWay {
+        deadline_us: u64,
+    },
+    Request {
+        deadline_us: u64,
+    },
+    /// It has ended this call.
+    Reply(Confirmation),
+}
+
+pub struct Inbox {
+    /// Numbers that are never accepted again.
+    accepted: RangeSet,
+    /// Numbers that the application has dequeued, or that the sender has resolved.
+    confirmed: RangeSet,
+    receipts: SmallVec<[Range<u64>; 2]>,
+    receipt_deadline: Nanos,
+    /// For a record that carries only these receipts.
+    receipt_ack_policy: AckPolicy,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self {
+            accepted: RangeSet::default(),
+            confirmed: RangeSet::default(),
+            receipts: SmallVec::new(),
+            receipt_deadline: Nanos::MAX,
+            receipt_ack_policy: AckPolicy::Background,
+        }
+    }
+}
+
+impl Inbox {
+    pub fn has_receipts(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        self.receipt_deadline
+    }
+
+    #[inline(always)]
+    pub fn is_duplicate(&self, number: u64) -> bool {
+        self.accepted.contains(number)
+    }
+
+    /// Returns whether `number` can be recorded without exceeding the bound on ranges.
+    #[inline]
+    pub fn has_room(&self, number: u64) -> bool {
+        self.accepted
+            .get_ranges()
+            .len()
+            .max(self.confirmed.get_ranges().len())
+            < MAX_RANGES
+            || number <= self.accepted.get_prefix_end()
+    }
+
+    #[inline(always)]
+    pub fn accept_number(&mut self, number: u64) {
+        self.accepted.insert(number..number + 1);
+    }
+
+    /// Records that the application has a message, whose receipt must leave by `deadline`.
+    #[inline(always)]
+    pub fn confirm_number(&mut self, number: u64, policy: AckPolicy, deadline: Nanos) {
+        self.confirmed.insert(number..number + 1);
+        self.add_receipt(number..number + 1, policy, deadline);
+    }
+
+    #[inline(always)]
+    fn add_receipt(&mut self, numbers: Range<u64>, policy: AckPolicy, deadline: Nanos) {
+        let range_count = self.receipts.len();
+        match self.receipts.last_mut() {
+            Some(last) if last.end == numbers.start => last.end = numbers.end,
+            _ if range_count < MAX_RANGES => self.receipts.push(numbers),
+            _ => return,
+        }
+        self.receipt_deadline = self.receipt_deadline.min(deadline);
+        if policy < AckPolicy::Delayed {
+            self.receipt_ack_policy = AckPolicy::Delayed;
+        }
+    }
+
+    /// A reply stands for its request's receipt.
+    #[inline(always)]
+    pub fn confirm_by_reply(&mut self, request: u64) {
+        self.confirmed.insert(request..request + 1);
+        if let Some(last) = self.receipts.last_mut() {
+            if last.end == request + 1 {
+                last.end -= 1;
+            } else if last.start == request {
+                last.start += 1;
+            }
+            if last.start == last.end {
+                self.pop_receipt();
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn pop_receipt(&mut self) -> Option<Range<u64>> {
+        if self.receipts.len() <= 1 {
+            self.receipt_deadline = Nanos::MAX;
+            self.receipt_ack_policy = AckPolicy::Background;
+        }
+        self.receipts.pop()
+    }
+
+    #[inline(always)]
+    pub fn append_receipts(&mut self, record: &mut StoredRecord, capacity: usize) {
+        while !self.receipts.is_empty()
+            && record.has_room(MAX_CONTROL_BYTES, capacity)
+            && let Some(numbers) = self.pop_receipt()
+        {
+            Frame::Receipt(numbers).encode(&mut record.bytes);
+        }
+    }
+
+    /// Returns the policy of a record for the receipts, if they can wait no longer. If
+    /// `has_more_messages`, their records can carry a few overdue receipts.
+    #[inline(always)]
+    pub fn get_due_policy(&self, now: Nanos, has_more_messages: bool) -> Option<AckPolicy> {
+        let has_many = self
+            .receipts
+            .last()
+            .is_some_and(|last| last.end - last.start >= MAX_DELAYED_RECEIPTS);
+        (has_many || (!has_more_messages && now >= self.receipt_deadline))
+            .then_some(self.receipt_ack_policy)
+    }
+
+    /// Closes the gaps that failed messages left below `end`.
+    pub fn handle_resolved(&mut self, end: u64) {
+        self.accepted.insert(0..end);
+        self.confirmed.insert(0..end);
+    }
+
+    /// Repeats the receipts in `numbers`, and passes the other answers to `push_answer`. Messages
+    /// that wait for the application get none.
+    pub fn answer_query(
+        &mut self,
+        now: Nanos,
+        numbers: Range<u64>,
+        mut push_answer: impl FnMut(Frame<'static>),
+    ) {
+        let mut start = numbers.start;
+        while start < numbers.end {
+            let unconfirmed = self
+                .confirmed
+                .find_gap(start..numbers.end)
+                .unwrap_or(numbers.end..numbers.end);
+            if start < unconfirmed.start {
+                self.add_receipt(start..unconfirmed.start, AckPolicy::Immediate, now);
+            }
+            start = unconfirmed.end;
+        }
+        start = numbers.start;
+        while let Some(missing) = self.accepted.find_gap(start..numbers.end) {
+            start = missing.end;
+            push_answer(Frame::Missing(missing));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_gets_no_answer_for_a_message_that_waits_for_the_application() {
+        let mut inbox = Inbox::default();
+        inbox.accept_number(0);
+        inbox.accept_number(1);
+        inbox.confirm_number(0, AckPolicy::Immediate, 5);
+        inbox.pop_receipt();
+        let mut answers = Vec::new();
+        inbox.answer_query(9, 0..4, |frame| answers.push(frame));
+        assert_eq!(answers, [Frame::Missing(2..4)]);
+        assert_eq!(
+            (inbox.pop_receipt(), inbox.pop_receipt()),
+            (Some(0..1), None)
+        );
+    }
+
+    #[test]
+    fn a_reply_replaces_the_receipt_of_its_request() {
+        let mut inbox = Inbox::default();
+        inbox.confirm_number(3, AckPolicy::Prompt, 5);
+        assert_eq!(inbox.get_due_policy(5, false), Some(AckPolicy::Delayed));
+        inbox.confirm_by_reply(3);
+        assert_eq!(inbox.get_due_policy(5, false), None);
+    }
+}

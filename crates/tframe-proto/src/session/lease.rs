@@ -1,0 +1,234 @@
+//! The lease, and the offset between the two clocks that the same exchange bounds.
+//!
+//! A token is this endpoint's clock. An echo of it proves that the peer ran after that time, and a
+//! successor of the peer is silent for one lease after the peer stopped. So no successor is ready
+//! before the echoed time plus the lease.
+//!
+//! The peer adds the time for which it has held the token, so a message that follows a silence
+//! renews the lease without a round trip.
+
+use crate::collections::StoredRecord;
+use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, TOKEN_INTERVAL_NS};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::{MICROSECOND, Nanos};
+
+/// Keeps arithmetic on a peer's clock within 63 bits.
+const MAX_CLOCK_US: u64 = (1 << 62) / MICROSECOND;
+
+#[inline(always)]
+fn convert_to_nanos(clock_us: u64) -> i64 {
+    (clock_us.min(MAX_CLOCK_US) * MICROSECOND) as i64
+}
+
+/// The peer's newest token on the current path.
+struct PeerToken {
+    value: u64,
+    held_since: Nanos,
+    /// Whether `held_since` was read after the token arrived. A driver reads the clock before the
+    /// packets, and a pause between the two must not count as holding time.
+    is_time_valid: bool,
+}
+
+impl PeerToken {
+    /// Returns a lower bound on the peer's clock at `now`, in microseconds.
+    fn compute_echo(&self, now: Nanos) -> u64 {
+        let held_ns = now.saturating_sub(self.held_since) * u64::from(self.is_time_valid);
+        self.value + (held_ns - held_ns / CLOCK_RATE_DIVISOR) / MICROSECOND
+    }
+}
+
+#[derive(Default)]
+pub struct Lease {
+    valid_until: Nanos,
+    /// This endpoint's clock less the peer's. It moves only when a token or an echo excludes it, so
+    /// a delayed frame does not make the messages beside it look recent.
+    clock_offset_ns: Option<i64>,
+    next_token_at: Nanos,
+    peer_token: Option<PeerToken>,
+    is_echo_due: bool,
+    /// When the unanswered urgent token was queued.
+    requested_at: Option<Nanos>,
+}
+
+impl Lease {
+    /// Starts on a new path, whose handshake proved that the peer ran at `valid_until` less a lease.
+    pub fn restart(&mut self, valid_until: Nanos) {
+        *self = Self {
+            valid_until: self.valid_until.max(valid_until),
+            ..Self::default()
+        };
+    }
+
+    #[inline(always)]
+    pub fn get_end(&self) -> Nanos {
+        self.valid_until
+    }
+
+    /// Converts a time on the peer's clock to this endpoint's, if a token has arrived on the path.
+    #[inline(always)]
+    pub fn convert_peer_time(&self, peer_clock_us: u64) -> Option<Nanos> {
+        Some(
+            convert_to_nanos(peer_clock_us)
+                .saturating_add(self.clock_offset_ns?)
+                .max(0) as Nanos,
+        )
+    }
+
+    /// Starts a new token's holding time, if `now` is a later clock reading than that of its arrival.
+    #[inline(always)]
+    pub fn start_holding_time(&mut self, now: Nanos) {
+        if let Some(token) = &mut self.peer_token
+            && !token.is_time_valid
+            && now > token.held_since
+        {
+            token.held_since = now;
+            token.is_time_valid = true;
+        }
+    }
+
+    /// Drops a token whose holding time has not started, before the session moves to an engine whose
+    /// clock reading may precede the token's arrival.
+    pub fn discard_new_token(&mut self) {
+        self.peer_token.take_if(|token| !token.is_time_valid);
+    }
+
+    /// Returns whether the peer's lease on this endpoint may end soon.
+    pub fn is_renewal_due(&self, now: Nanos) -> bool {
+        now >= self.next_token_at + TOKEN_INTERVAL_NS
+    }
+
+    pub fn create_token(&mut self, now: Nanos, urgent: bool) -> Frame<'static> {
+        self.next_token_at = now + TOKEN_INTERVAL_NS;
+        Frame::Token {
+            value: now / MICROSECOND,
+            urgent,
+        }
+    }
+
+    /// Adds a token and an echo to a record that is being sent anyway.
+    #[inline(always)]
+    pub fn append_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
+        if (now >= self.next_token_at || self.is_echo_due)
+            && record.has_room(MAX_CONTROL_BYTES, capacity)
+        {
+            if now >= self.next_token_at {
+                self.create_token(now, false).encode(&mut record.bytes);
+            }
+            self.is_echo_due = false;
+            if let Some(token) = &self.peer_token {
+                Frame::Echo {
+                    value: token.compute_echo(now),
+                    clock: now / MICROSECOND,
+                }
+                .encode(&mut record.bytes);
+            }
+        }
+    }
+
+    /// Returns an urgent token, unless a request for an echo is outstanding.
+    pub fn request_echo(&mut self, now: Nanos) -> Option<Frame<'static>> {
+        self.requested_at.is_none().then(|| {
+            self.requested_at = Some(now);
+            self.create_token(now, true)
+        })
+    }
+
+    #[inline]
+    pub fn get_request_time(&self) -> Option<Nanos> {
+        self.requested_at
+    }
+
+    pub fn take_request_time(&mut self) -> Option<Nanos> {
+        self.requested_at.take()
+    }
+
+    /// Records that the peer's clock showed `peer_clock_us` between `earliest` and `latest`. The
+    /// lower bound prevails, because `latest` may have been read before a pause.
+    fn bound_offset(&mut self, peer_clock_us: u64, earliest: i64, latest: Nanos) {
+        let peer_clock = convert_to_nanos(peer_clock_us);
+        let offset = self.clock_offset_ns.unwrap_or(i64::MAX);
+        self.clock_offset_ns = Some(
+            offset
+                .min(latest as i64 - peer_clock)
+                .max(earliest - peer_clock),
+        );
+    }
+
+    /// Returns the echo to send at once, if the token is urgent.
+    pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) -> Option<Frame<'static>> {
+        self.bound_offset(value, 0, now);
+        if self
+            .peer_token
+            .as_ref()
+            .is_none_or(|token| value > token.value)
+        {
+            self.peer_token = Some(PeerToken {
+                value: value.min(MAX_CLOCK_US),
+                held_since: now,
+                is_time_valid: false,
+            });
+            self.is_echo_due = !urgent;
+        }
+        urgent.then_some(Frame::Echo {
+            value,
+            clock: now / MICROSECOND,
+        })
+    }
+
+    pub fn handle_echo(&mut self, now: Nanos, value: u64, peer_clock_us: u64) {
+        let time = convert_to_nanos(value);
+        self.bound_offset(peer_clock_us, time, now);
+        // An echo from the future shows that one of the two clocks stopped or jumped.
+        if time as Nanos <= now {
+            self.valid_until = self.valid_until.max(time as Nanos + LEASE_NS);
+        }
+        self.requested_at = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    #[test]
+    fn an_echo_renews_the_lease_from_the_echoed_time() {
+        let mut lease = Lease::default();
+        lease.handle_echo(SECOND + 40 * MILLISECOND, 1_000_000, 0);
+        assert_eq!(lease.get_end(), SECOND + LEASE_NS);
+        lease.handle_echo(2 * SECOND, 2_000_001, 0);
+        assert_eq!(
+            lease.get_end(),
+            SECOND + LEASE_NS,
+            "the echo is ahead of the clock"
+        );
+    }
+
+    #[test]
+    fn holding_time_starts_at_the_next_clock_reading_and_omits_the_drift() {
+        let mut lease = Lease::default();
+        lease.handle_token(SECOND, 500, false);
+        let compute_echo =
+            |lease: &Lease, now| lease.peer_token.as_ref().unwrap().compute_echo(now);
+        assert_eq!(compute_echo(&lease, 3 * SECOND), 500);
+        lease.start_holding_time(3 * SECOND);
+        assert_eq!(compute_echo(&lease, 4 * SECOND), 500 + 980_000);
+    }
+
+    #[test]
+    fn a_delayed_token_does_not_move_the_offset() {
+        let mut lease = Lease::default();
+        assert_eq!(lease.convert_peer_time(0), None);
+        lease.handle_token(10 * SECOND, 1_000_000, false);
+        lease.handle_token(14 * SECOND, 2_000_000, false);
+        assert_eq!(lease.convert_peer_time(3_000_000), Some(12 * SECOND));
+    }
+
+    #[test]
+    fn an_echo_corrects_the_offset_after_the_peers_clock_has_stopped() {
+        let mut lease = Lease::default();
+        lease.handle_token(10 * SECOND, 1_000_000, false);
+        lease.handle_echo(30 * SECOND + MILLISECOND, 30_000_000, 2_000_000);
+        assert_eq!(lease.convert_peer_time(3_000_000), Some(31 * SECOND));
+    }
+}

@@ -1,0 +1,25 @@
+//! A session: message numbers, deduplication, receipts, the lease and outcomes. It outlives the
+//! paths that carry it.
+
+mod budget;
+mod drain;
+mod inbox;
+mod incoming;
+mod lease;
+mod long_message;
+mod outbox;
+mod outgoing;
+mod query;
+mod reassembly;
+mod receive;
+mod repair;
+mod send;
+mod slots;
+mod state;
+
+pub use budget::{Charge, ReceiveBudget, SendBudget, Usage, is_within_share};
+pub use inbox::Arrival;
+pub use incoming::Announcement;
+pub use outbox::BurstLimit;
+pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket, hash_address};
+pub use state::{Session, SessionSettings};

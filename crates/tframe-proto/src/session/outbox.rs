@@ -1,0 +1,353 @@
+//! Sent messages that have no outcome yet, and the packing of short ones into records.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::long_message::LongMessage;
+use super::outgoing::{Body, Confirmation, Outgoing, Submission};
+use crate::Nanos;
+use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
+use crate::driver::Output;
+use crate::event::Payload;
+use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
+use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES};
+use crate::wire::record::{self, AckPolicy};
+
+/// A scan for expired messages is repeated no sooner than this time per message.
+const EXPIRY_SCAN_NS_PER_MESSAGE: Nanos = 50;
+
+/// How records of short messages may be joined into one burst on a flow.
+#[derive(Clone, Copy)]
+pub struct BurstLimit {
+    pub max_bytes: usize,
+    /// Whether padding costs link time, so that only nearly full records share a burst.
+    pub is_paced: bool,
+}
+
+pub struct Outbox {
+    messages: NumberTable<Outgoing>,
+    next_number: u64,
+    /// Records of messages that wait for transmission. They do not depend on the path.
+    unsent: VecDeque<RecordId>,
+    record_capacity: usize,
+    /// No message expires before this time.
+    expiry_at: Nanos,
+    /// The highest failed message that no `Resolved` frame has covered.
+    uncovered_failure: Option<u64>,
+}
+
+impl Default for Outbox {
+    fn default() -> Self {
+        Self {
+            messages: NumberTable::default(),
+            next_number: 0,
+            unsent: VecDeque::new(),
+            record_capacity: MAX_SHORT_RECORD_BYTES,
+            expiry_at: Nanos::MAX,
+            uncovered_failure: None,
+        }
+    }
+}
+
+impl Outbox {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    #[inline]
+    pub fn get_expiry_time(&self) -> Nanos {
+        self.expiry_at
+    }
+
+    #[inline(always)]
+    pub fn prefetch_first(&self) {
+        self.messages.prefetch_first();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Outgoing)> {
+        self.messages.iter()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut Outgoing> {
+        self.messages.get_mut(number)
+    }
+
+    pub fn find_first(&mut self, numbers: Range<u64>) -> Option<(u64, &mut Outgoing)> {
+        let number = self.messages.find_first(numbers)?;
+        Some((number, self.messages.get_mut(number)?))
+    }
+
+    /// Returns a long message and when it was accepted.
+    #[inline]
+    pub fn get_long_message(&mut self, number: u64) -> Option<(&mut LongMessage, Nanos)> {
+        match self.messages.get_mut(number)? {
+            Outgoing {
+                body: Body::Long(message),
+                submission,
+                ..
+            } => Some((message, submission.accepted_at)),
+            _ => None,
+        }
+    }
+
+    pub fn select_numbers(&self, predicate: impl Fn(&Outgoing) -> bool) -> Vec<u64> {
+        self.iter()
+            .filter(|(_, message)| predicate(message))
+            .map(|(number, _)| number)
+            .collect()
+    }
+
+    /// Adds a message. Returns its number if it is long, and so must be started on the path.
+    #[inline(always)]
+    pub fn push(
+        &mut self,
+        submission: Submission,
+        payload: Payload<'_>,
+        records: &mut RecordStore,
+    ) -> Option<u64> {
+        let number = self.next_number;
+        self.next_number += 1;
+        self.expiry_at = self.expiry_at.min(submission.deadline);
+        let body = self.build_body(number, &submission, payload, records);
+        let is_long = matches!(body, Body::Long(_));
+        self.messages.push(number, || Outgoing {
+            submission,
+            body,
+            was_sent: false,
+            is_announced: false,
+        });
+        is_long.then_some(number)
+    }
+
+    /// Writes a message that fits a record into the last unsent one. Others become long messages.
+    #[inline(always)]
+    fn build_body(
+        &mut self,
+        number: u64,
+        submission: &Submission,
+        payload: Payload<'_>,
+        records: &mut RecordStore,
+    ) -> Body {
+        let (data, role) = (payload.as_slice(), submission.role);
+        let frame_length = data.len() + MAX_DATA_HEADER_BYTES;
+        if frame_length + record::OVERHEAD_BYTES > self.record_capacity {
+            return Body::Long(Box::new(LongMessage::new(number, role, payload.to_bytes())));
+        }
+        let ack_policy = if submission.is_reply() {
+            AckPolicy::Delayed
+        } else {
+            AckPolicy::Prompt
+        };
+        let id = match self.unsent.back() {
+            Some(&id) if records[id].has_room(frame_length, self.record_capacity) => id,
+            _ => {
+                let id = records.allocate(ack_policy);
+                self.unsent.push_back(id);
+                id
+            }
+        };
+        let record = &mut records[id];
+        let start = record.bytes.len() as u16;
+        Frame::Message { number, role, data }.encode(&mut record.bytes);
+        record.ack_policy = record.ack_policy.min(ack_policy);
+        record.reference_count += 1;
+        Body::Inline {
+            record: id,
+            frame: start..record.bytes.len() as u16,
+            length: data.len() as u16,
+        }
+    }
+
+    /// Queues a message again from its first byte.
+    pub fn requeue_message(&mut self, number: u64, records: &mut RecordStore) {
+        let Some(message) = self.messages.get_mut(number) else {
+            return;
+        };
+        message.was_sent |= message.get_sent_time(records).is_some();
+        let (submission, data) = (message.submission, message.body.copy_data(records));
+        message.body.release(records);
+        let body = self.build_body(number, &submission, Payload::Shared(&data), records);
+        if let Some(message) = self.messages.get_mut(number) {
+            message.body = body;
+        }
+    }
+
+    /// Adopts a new path's `record_capacity`, and returns the messages that must be requeued for it.
+    /// Those that were sent completely are queried instead.
+    pub fn prepare_restart(
+        &mut self,
+        record_capacity: usize,
+        records: &mut RecordStore,
+    ) -> Vec<u64> {
+        let must_repack =
+            record_capacity < std::mem::replace(&mut self.record_capacity, record_capacity);
+        if must_repack {
+            self.unsent
+                .iter()
+                .for_each(|&id| records[id].is_open = false);
+        }
+        self.select_numbers(|message| {
+            let is_affected = matches!(message.body, Body::Long(_))
+                || (must_repack && matches!(message.body, Body::Inline { .. }));
+            is_affected && message.get_sent_time(records).is_none()
+        })
+    }
+
+    /// Confirms the first message in `numbers`, and advances `numbers` past it. A call stays.
+    #[inline(always)]
+    pub fn confirm_next(
+        &mut self,
+        numbers: &mut Range<u64>,
+        records: &mut RecordStore,
+    ) -> Option<Confirmation> {
+        let number = self.messages.find_first(numbers.clone())?;
+        numbers.start = number + 1;
+        let message = self.messages.get_mut(number)?;
+        let confirmation = message.confirm(records);
+        if confirmation.is_call {
+            message.body = Body::Delivered;
+        } else {
+            self.messages.delete(number);
+        }
+        Some(confirmation)
+    }
+
+    /// Ends the call that a reply answers.
+    #[inline(always)]
+    pub fn take_call(&mut self, request: u64, records: &mut RecordStore) -> Option<Confirmation> {
+        let call = self
+            .messages
+            .get_mut(request)
+            .filter(|message| message.submission.is_call())?;
+        let confirmation = call.confirm(records);
+        self.messages.delete(request);
+        Some(confirmation)
+    }
+
+    /// Removes a message that the peer will not confirm. The caller releases its body.
+    pub fn remove_failed(&mut self, number: u64) -> Option<Outgoing> {
+        let message = self.messages.remove(number)?;
+        self.uncovered_failure = self.uncovered_failure.max(Some(number));
+        Some(message)
+    }
+
+    /// Returns the number below which every message has an outcome.
+    fn get_resolved_end(&self) -> u64 {
+        self.iter()
+            .next()
+            .map_or(self.next_number, |(number, _)| number)
+    }
+
+    /// Returns whether a `Resolved` frame would close a gap in the receiver's sets.
+    pub fn has_coverable_failure(&self) -> bool {
+        self.uncovered_failure
+            .is_some_and(|number| number < self.get_resolved_end())
+    }
+
+    pub fn build_resolved_frame(&mut self) -> Option<Frame<'static>> {
+        let end = self.get_resolved_end();
+        self.uncovered_failure.take_if(|number| *number < end);
+        (end > 0).then_some(Frame::Resolved(end))
+    }
+
+    /// Recomputes the expiry time after expired messages have been removed.
+    pub fn schedule_expiry(&mut self, now: Nanos) {
+        let earliest = self
+            .iter()
+            .map(|(_, message)| message.submission.deadline)
+            .min();
+        self.expiry_at = earliest
+            .unwrap_or(Nanos::MAX)
+            .max(now + self.len() as u64 * EXPIRY_SCAN_NS_PER_MESSAGE);
+    }
+
+    /// Drops unsent records that no longer hold a message.
+    pub fn drop_empty_records(&mut self, records: &mut RecordStore) {
+        self.unsent.retain(|&id| {
+            let has_message = records[id].reference_count > 1;
+            if !has_message {
+                records.release(id);
+            }
+            has_message
+        });
+    }
+
+    /// Sends one packet of unsent records, and returns whether more can follow.
+    #[inline]
+    pub fn send_records(
+        &mut self,
+        now: Nanos,
+        limit: BurstLimit,
+        path: &mut Path,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+        mut append_frames: impl FnMut(&mut StoredRecord),
+    ) -> bool {
+        let Some(&first) = self.unsent.front() else {
+            return false;
+        };
+        let room = path.get_room(Class::Short);
+        if room < self.record_capacity {
+            return false;
+        }
+        let is_flow = path.get_flow().is_some();
+        if is_flow && !writer.has_capacity() {
+            return true;
+        }
+        writer.record_short_messages();
+        append_frames(&mut records[first]);
+        let mut count = 1;
+        if self.unsent.len() > 1 {
+            let max_bytes = if is_flow { limit.max_bytes } else { usize::MAX };
+            let min_length = if is_flow && limit.is_paced {
+                self.record_capacity * 15 / 16
+            } else {
+                0
+            };
+            let full_count = self
+                .unsent
+                .iter()
+                .take(room.min(max_bytes) / self.record_capacity)
+                .take_while(|&&id| records[id].get_sealed_length() >= min_length)
+                .count();
+            count = full_count.max(1);
+        }
+        if count == 1 {
+            self.unsent.pop_front();
+            path.send_records(now, &[first], Class::Short, records, writer);
+        } else {
+            path.send_records(
+                now,
+                &self.unsent.drain(..count).collect::<RecordBatch>(),
+                Class::Short,
+                records,
+                writer,
+            );
+        }
+        !self.unsent.is_empty()
+    }
+
+    pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
+        self.unsent.iter_mut().for_each(&mut *visit);
+        for message in self.messages.values_mut() {
+            if let Body::Inline { record, .. } = &mut message.body {
+                visit(record);
+            }
+        }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.messages.shrink_to_fit();
+        self.unsent.shrink_to_fit();
+    }
+}

@@ -1,0 +1,188 @@
+//! One accepted send, from its submission to its outcome.
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
+
+use super::budget::Charge;
+use super::long_message::LongMessage;
+use crate::Nanos;
+use crate::collections::{RecordId, RecordStore};
+use crate::event::{Delivery, FailureReason};
+use crate::limits::SHORT_MESSAGE_BYTES;
+use crate::wire::frame::Role;
+
+/// Where a send's outcome goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub tag: u64,
+    pub engine: u32,
+    /// Released when the application dequeues the outcome.
+    pub charge: Option<Charge>,
+}
+
+/// An accepted send, apart from its bytes.
+#[derive(Clone, Copy)]
+pub struct Submission {
+    pub ticket: Ticket,
+    pub role: Role,
+    /// For a reply, the serial number of the request's session.
+    pub session: u32,
+    /// The hash of the address that the message is for, whoever answers there. 0 if it is for the
+    /// peer. A peer behind a load balancer has several addresses.
+    pub address_hash: u32,
+    pub accepted_at: Nanos,
+    pub deadline: Nanos,
+    /// Whether the message fails instead of waiting for a peer that is not ready.
+    pub is_fail_fast: bool,
+}
+
+/// Returns the value of `Submission::address_hash` for `address`.
+#[inline(always)]
+pub fn hash_address(address: SocketAddr) -> u32 {
+    (FxBuildHasher.hash_one(address) as u32).max(1)
+}
+
+impl Submission {
+    pub fn is_call(&self) -> bool {
+        matches!(self.role, Role::Request { .. })
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self.role, Role::Reply { .. })
+    }
+}
+
+/// The outcome of a send that failed.
+#[derive(Clone, Copy, Debug)]
+pub struct Failure {
+    pub ticket: Ticket,
+    pub reason: FailureReason,
+    pub delivery: Delivery,
+}
+
+/// What a receipt or a reply has confirmed.
+#[derive(Clone, Copy)]
+pub enum ConfirmedBody {
+    /// A request whose receipt had arrived before.
+    Repeated,
+    Long,
+    ShortReply,
+    /// `record` keeps its transmission times until the store's next allocation.
+    Short {
+        record: RecordId,
+        length: u16,
+    },
+}
+
+/// A sent message that the receiving application has.
+#[derive(Clone, Copy)]
+pub struct Confirmation {
+    pub ticket: Ticket,
+    /// A call has its outcome only with the reply.
+    pub is_call: bool,
+    pub accepted_at: Nanos,
+    pub deadline: Nanos,
+    pub body: ConfirmedBody,
+}
+
+pub enum Body {
+    /// The message's frame is `frame` in `record`, and ends with `length` bytes of data.
+    Inline {
+        record: RecordId,
+        frame: Range<u16>,
+        length: u16,
+    },
+    Long(Box<LongMessage>),
+    /// A call whose request is confirmed.
+    Delivered,
+}
+
+impl Body {
+    /// A frame that has not been sent becomes padding, so it never will be.
+    #[inline(always)]
+    pub fn release(&self, records: &mut RecordStore) {
+        if let Self::Inline {
+            record, ref frame, ..
+        } = *self
+        {
+            if records[record].first_sent_at.is_none() {
+                records[record].bytes[frame.start.into()..frame.end.into()].fill(0);
+            }
+            records.release(record);
+        }
+    }
+
+    pub fn copy_data(&self, records: &RecordStore) -> Bytes {
+        match self {
+            Self::Inline {
+                record,
+                frame,
+                length,
+            } => Bytes::copy_from_slice(
+                &records[*record].bytes[usize::from(frame.end - length)..frame.end.into()],
+            ),
+            Self::Long(message) => message.get_data().clone(),
+            Self::Delivered => Bytes::new(),
+        }
+    }
+}
+
+pub struct Outgoing {
+    pub(super) submission: Submission,
+    pub(super) body: Body,
+    /// Whether an earlier body was sent completely.
+    pub(super) was_sent: bool,
+    /// Whether the current session has been told of this long message.
+    pub(super) is_announced: bool,
+}
+
+impl Outgoing {
+    /// Returns when the current body was sent completely.
+    pub fn get_sent_time(&self, records: &RecordStore) -> Option<Nanos> {
+        match &self.body {
+            Body::Inline { record, .. } => records[*record].first_sent_at,
+            Body::Long(message) => message.get_finish_time(),
+            Body::Delivered => None,
+        }
+    }
+
+    pub fn get_delivery(&self, records: &RecordStore) -> Delivery {
+        match self.body {
+            Body::Delivered => Delivery::Yes,
+            _ if self.was_sent || self.get_sent_time(records).is_some() => Delivery::Unknown,
+            _ => Delivery::No,
+        }
+    }
+
+    /// Returns whether no incarnation has seen any part of the message, so that any may get it.
+    pub fn is_unseen(&self, records: &RecordStore) -> bool {
+        !self.is_announced && self.get_delivery(records) == Delivery::No
+    }
+
+    /// Releases the body, which the caller must then replace or drop.
+    #[inline(always)]
+    pub fn confirm(&self, records: &mut RecordStore) -> Confirmation {
+        let submission = &self.submission;
+        let body = match self.body {
+            Body::Delivered => ConfirmedBody::Repeated,
+            Body::Inline { length, .. } if usize::from(length) > SHORT_MESSAGE_BYTES => {
+                ConfirmedBody::Long
+            }
+            Body::Long(_) => ConfirmedBody::Long,
+            Body::Inline { .. } if submission.is_reply() => ConfirmedBody::ShortReply,
+            Body::Inline { record, length, .. } => ConfirmedBody::Short { record, length },
+        };
+        self.body.release(records);
+        Confirmation {
+            ticket: submission.ticket,
+            is_call: submission.is_call(),
+            accepted_at: submission.accepted_at,
+            deadline: submission.deadline,
+            body,
+        }
+    }
+}

@@ -1,0 +1,429 @@
+//! The long messages in progress on one path: grants, and placing each segment from its own header.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::budget::ReceiveBudget;
+use super::incoming::{CompleteMessage, Incoming};
+use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
+use super::slots::{Slot, SlotTable};
+use crate::Nanos;
+use crate::congestion::{GrantWindow, LinkState};
+use crate::path::{Cursor, Flow, Path, PathLoss};
+use crate::stats::Counters;
+use crate::timeouts::RESERVATION_TIMEOUT_NS;
+use crate::wire::frame::Frame;
+use crate::wire::tag::{self, MAX_GRANTED_SEGMENTS, SLOT_COUNT};
+
+/// Announcements kept per peer. The sender repeats those that are dropped.
+const MAX_ANNOUNCEMENTS: usize = 4096;
+
+#[derive(Default)]
+pub struct Reassembly {
+    messages: BTreeMap<u64, Box<Incoming>>,
+    /// Messages without a grant, by priority.
+    waiting: BTreeSet<(u64, u64)>,
+    /// Those among them that answer a call of this endpoint.
+    waiting_replies: BTreeSet<(u64, u64)>,
+    /// Messages that are granted in part.
+    started: Vec<u64>,
+    slots: SlotTable,
+    reserved_bytes: usize,
+    /// When the peer last sent long data, or was given something new to send.
+    progress_at: Nanos,
+    window: GrantWindow,
+    /// Whether an announcement, an arrival or a removal may allow new grants.
+    has_grant_update: bool,
+}
+
+impl Reassembly {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    pub fn get_window(&self) -> &GrantWindow {
+        &self.window
+    }
+
+    pub fn get_window_mut(&mut self) -> &mut GrantWindow {
+        &mut self.window
+    }
+
+    #[inline]
+    pub fn take_grant_update(&mut self) -> bool {
+        std::mem::take(&mut self.has_grant_update)
+    }
+
+    /// Returns when the peer will have held reserved memory for too long without sending.
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        let is_waiting_for_peer = self.reserved_bytes > 0
+            && (self.window.outstanding_bytes > 0 || self.started.is_empty());
+        if is_waiting_for_peer {
+            self.progress_at + RESERVATION_TIMEOUT_NS
+        } else {
+            Nanos::MAX
+        }
+    }
+
+    /// Ends the path of a peer that holds memory without sending, if that memory is scarce.
+    pub fn check_progress(&mut self, now: Nanos, budget: &ReceiveBudget) -> Result<(), PathLoss> {
+        if now >= self.get_deadline() {
+            if budget.is_long_memory_scarce() {
+                return Err(PathLoss::Stalled);
+            }
+            self.progress_at = now;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a message lacks granted tagged bytes, and no long data came after `cutoff`.
+    pub fn is_stalled(&self, number: u64, cutoff: Nanos) -> bool {
+        self.progress_at < cutoff
+            && self.messages.get(&number).is_some_and(|message| {
+                message.slot != 0 && message.get_received_bytes() < message.granted_bytes
+            })
+    }
+
+    pub fn has_bound_slots(&self) -> bool {
+        !self.slots.is_unused()
+    }
+
+    #[inline]
+    pub fn is_slot_bound(&self, index: usize) -> bool {
+        self.slots.get(index) != Slot::Free
+    }
+
+    pub fn has_granted_messages(&self, numbers: Range<u64>) -> bool {
+        self.messages
+            .range(numbers)
+            .any(|(_, message)| message.granted_bytes > 0 && !message.is_unscheduled)
+    }
+
+    pub fn iter_reserved_lengths(&self) -> impl Iterator<Item = usize> {
+        self.messages
+            .values()
+            .filter(|message| message.granted_bytes > 0)
+            .map(|message| message.length)
+    }
+
+    /// Returns the priority of the best message with bytes to grant, whether or not it can have them.
+    pub fn get_priority(&self) -> Option<u64> {
+        self.find_best_started()
+            .into_iter()
+            .chain(self.waiting.first().copied())
+            .min()
+            .map(|(priority, _)| priority)
+    }
+
+    fn find_best_started(&self) -> Option<(u64, u64)> {
+        self.started
+            .iter()
+            .map(|number| (self.messages[number].get_priority(), *number))
+            .min()
+    }
+
+    /// Returns whether a reply may exceed the receive budget. The reader of other messages may be
+    /// waiting for it, and one per peer bounds the excess.
+    fn can_exempt_reply(&self) -> bool {
+        self.reserved_bytes == 0
+    }
+
+    /// Returns the best message that has memory or can reserve it.
+    fn find_grantable(&self, budget: &ReceiveBudget) -> Option<u64> {
+        let waiting = self.waiting.first().copied().filter(|(_, number)| {
+            self.started.len() < SLOT_COUNT
+                && budget.has_room(self.messages[number].length, self.reserved_bytes)
+        });
+        let waiting = waiting.or_else(|| {
+            self.waiting_replies
+                .first()
+                .copied()
+                .filter(|_| self.can_exempt_reply())
+        });
+        self.find_best_started()
+            .into_iter()
+            .chain(waiting)
+            .min()
+            .map(|(_, number)| number)
+    }
+
+    /// Repeats the last grant of a message, and returns whether the message is known.
+    pub fn repeat_grant(&self, number: u64, path: &mut Path) -> bool {
+        let Some(message) = self.messages.get(&number) else {
+            return false;
+        };
+        if !message.is_unscheduled && message.granted_bytes > 0 {
+            path.push_control(Frame::Grant {
+                number,
+                slot: message.slot,
+                limit: message.granted_bytes as u64,
+            });
+        }
+        true
+    }
+
+    /// Adds a newly announced message, and returns whether there was room for it.
+    pub fn add_message(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        mut message: Incoming,
+        is_awaited_reply: bool,
+        budget: &mut ReceiveBudget,
+    ) -> bool {
+        if message.is_unscheduled {
+            let has_room = (is_awaited_reply && self.can_exempt_reply())
+                || budget.has_room(message.length, self.reserved_bytes);
+            if message.length > MAX_UNSCHEDULED_BYTES || !has_room {
+                return false;
+            }
+            if self.reserved_bytes == 0 {
+                self.progress_at = now;
+            }
+            message.granted_bytes = message.length;
+            self.reserved_bytes += reserve_memory(&mut message, budget);
+        } else {
+            if self.waiting.len() >= MAX_ANNOUNCEMENTS {
+                return false;
+            }
+            let key = (message.get_priority(), number);
+            self.waiting.insert(key);
+            if is_awaited_reply {
+                self.waiting_replies.insert(key);
+            }
+            self.has_grant_update = true;
+        }
+        self.messages.insert(number, Box::new(message));
+        true
+    }
+
+    /// Grants bytes of the best message, at most `link_room` on a flow. Returns the bytes granted,
+    /// which are 0 if `link_room` is too small, or `None` if the peer can take no grant.
+    pub fn issue_grant(
+        &mut self,
+        now: Nanos,
+        link_room: usize,
+        allows_tags: bool,
+        path: &mut Path,
+        link_state: &LinkState,
+        budget: &mut ReceiveBudget,
+    ) -> Option<usize> {
+        let number = self.find_grantable(budget)?;
+        let message = self.messages.get_mut(&number)?;
+        let ungranted_bytes = message.length - message.granted_bytes;
+        let allowance = self
+            .window
+            .update_allowance(now, ungranted_bytes, path, link_state)?;
+        let flow = path.get_flow();
+        let is_first = message.granted_bytes == 0;
+        let is_tagged = if is_first {
+            flow.is_some_and(|flow| flow.receives_tags) && allows_tags
+        } else {
+            message.slot != 0
+        };
+        let unit = flow.map_or(1, |flow| {
+            flow.receive_segment_size - if is_tagged { 0 } else { CHUNK_OVERHEAD_BYTES }
+        });
+        // A tag resolves only near the first missing segment.
+        let reach = if is_tagged {
+            (message.get_first_missing_offset() / unit + MAX_GRANTED_SEGMENTS) * unit
+        } else {
+            usize::MAX
+        };
+        let min_bytes = ((allowance.min_grant_bytes / unit).max(1) * unit).min(ungranted_bytes);
+        let peer_room = allowance.room_bytes.min(reach - message.granted_bytes);
+        if peer_room < min_bytes
+            && (self.window.outstanding_bytes > 0 || reach - message.granted_bytes < min_bytes)
+        {
+            return None;
+        }
+        let link_room = if flow.is_some() {
+            link_room
+        } else {
+            usize::MAX
+        };
+        if link_room < min_bytes.min(link_state.parameters.burst_bytes) {
+            return Some(0);
+        }
+        let room = peer_room.min(link_room).max(min_bytes);
+        let bytes = if room >= ungranted_bytes {
+            ungranted_bytes
+        } else {
+            room - room % unit
+        };
+
+        if is_first {
+            let key = (message.get_priority(), number);
+            self.waiting.remove(&key);
+            self.waiting_replies.remove(&key);
+            self.started.push(number);
+            self.reserved_bytes += reserve_memory(message, budget);
+            if let Some(flow) = flow.filter(|_| is_tagged) {
+                message.slot = self
+                    .slots
+                    .bind_slot(number, flow.receiver.received.get_prefix_end());
+            }
+        }
+        message.granted_bytes += bytes;
+        if bytes == ungranted_bytes {
+            self.started.retain(|&started| started != number);
+        }
+        if self.window.outstanding_bytes == 0 {
+            self.progress_at = now;
+        }
+        self.window.add_grant(now, bytes);
+        path.push_control(Frame::Grant {
+            number,
+            slot: message.slot,
+            limit: message.granted_bytes as u64,
+        });
+        Some(bytes)
+    }
+
+    /// Places the new segments of a tagged packet, and returns the number of their message.
+    pub fn place_tagged(
+        &mut self,
+        now: Nanos,
+        window: u16,
+        packet: &Cursor<'_>,
+        ack_deadline: Nanos,
+        flow: &mut Flow,
+        counters: &mut Counters,
+    ) -> Option<u64> {
+        let slot = self.slots.get(tag::get_slot(window));
+        let segment_size = flow.receive_segment_size;
+        let end = packet.position + packet.bytes.len() as u64;
+        if flow.receiver.received.contains(packet.position) {
+            counters.dropped_duplicate_segment += 1;
+            flow.receiver.add_duplicate(packet.position);
+        }
+        while let Some(gap) = flow.receiver.received.find_gap(packet.position..end) {
+            let start = (gap.start - packet.position) as usize;
+            let data = &packet.bytes[start..(gap.end - packet.position) as usize];
+            let is_valid = match slot {
+                Slot::Bound { number } => self.messages.get_mut(&number).is_some_and(|message| {
+                    let offset = tag::resolve_offset(
+                        window,
+                        gap.start,
+                        message.get_first_missing_offset(),
+                        segment_size,
+                    );
+                    let is_whole = start.is_multiple_of(segment_size)
+                        && (data.len().is_multiple_of(segment_size)
+                            || offset + data.len() == message.length);
+                    let is_placed = is_whole && message.place_bytes(offset, data);
+                    if is_placed {
+                        self.window.add_arrival(now, data.len());
+                    }
+                    is_placed
+                }),
+                Slot::Draining { until_position } => gap.end <= until_position,
+                Slot::Free => false,
+            };
+            if !is_valid {
+                counters.dropped_bad_tag += 1;
+                break;
+            }
+            flow.receiver.add_arrival(gap, ack_deadline, ack_deadline);
+        }
+        match slot {
+            Slot::Bound { number } => Some(number),
+            _ => None,
+        }
+    }
+
+    /// Places a chunk, and returns whether it was expected.
+    pub fn place_chunk(&mut self, now: Nanos, number: u64, offset: u64, data: &[u8]) -> bool {
+        let Some(message) = self.messages.get_mut(&number) else {
+            return false;
+        };
+        let is_placed = message.place_bytes(offset as usize, data);
+        if is_placed && !message.is_unscheduled {
+            self.window.add_arrival(now, data.len());
+        }
+        is_placed
+    }
+
+    pub fn set_checksum(&mut self, number: u64, checksum: u64) {
+        if let Some(message) = self.messages.get_mut(&number) {
+            message.set_checksum(checksum);
+        }
+    }
+
+    /// Records progress of a message, and removes it if all its bytes and its checksum have arrived.
+    pub fn take_complete(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        budget: &mut ReceiveBudget,
+        counters: &mut Counters,
+    ) -> Result<Option<CompleteMessage>, PathLoss> {
+        let Some(message) = self.messages.get(&number) else {
+            return Ok(None);
+        };
+        self.has_grant_update |= !message.is_unscheduled;
+        self.progress_at = now;
+        if !message.is_complete() {
+            return Ok(None);
+        }
+        let role = message.role;
+        let buffer = self
+            .remove_message(number, 0, budget)
+            .and_then(|message| message.into_verified_buffer());
+        counters.long_checksum_failures += u64::from(buffer.is_none());
+        let data = budget
+            .get_pool()
+            .freeze_buffer(buffer.ok_or(PathLoss::TagsFailed)?);
+        Ok(Some(CompleteMessage { number, role, data }))
+    }
+
+    /// Discards unfinished messages of which the sender sends nothing after `position`.
+    pub fn discard_messages(
+        &mut self,
+        numbers: Range<u64>,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) {
+        while let Some((&number, _)) = self.messages.range(numbers.clone()).next() {
+            self.remove_message(number, position, budget);
+            self.has_grant_update = true;
+        }
+    }
+
+    /// Removes a message. If bytes are missing, their positions lie below `position`.
+    fn remove_message(
+        &mut self,
+        number: u64,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) -> Option<Box<Incoming>> {
+        let message = self.messages.remove(&number)?;
+        if message.granted_bytes == 0 {
+            let key = (message.get_priority(), number);
+            self.waiting.remove(&key);
+            self.waiting_replies.remove(&key);
+            return Some(message);
+        }
+        self.started.retain(|&started| started != number);
+        self.reserved_bytes -= message.length;
+        budget.remove_message(message.length);
+        let received_bytes = message.get_received_bytes();
+        if !message.is_unscheduled {
+            self.window
+                .withdraw_grant(message.granted_bytes - received_bytes);
+        }
+        self.slots.release_slot(
+            message.slot,
+            (received_bytes < message.length).then_some(position),
+        );
+        Some(message)
+    }
+}
+
+/// Gives `message` its buffer, and returns the bytes reserved.
+fn reserve_memory(message: &mut Incoming, budget: &mut ReceiveBudget) -> usize {
+    message.set_buffer(budget.get_pool().allocate_buffer(message.length));
+    budget.add_message(message.length);
+    message.length
+}

@@ -1,0 +1,223 @@
+//! The receiving side of a session: accepting each message once, and confirming or refusing it.
+
+use super::budget::ReceiveBudget;
+use super::inbox::Arrival;
+use super::incoming::{Announcement, CompleteMessage, Incoming};
+use super::long_message::create_digest;
+use super::state::Session;
+use crate::Nanos;
+use crate::collections::RecordStore;
+use crate::congestion::LinkState;
+use crate::path::{Cursor, PathLoss};
+use crate::stats::Counters;
+use crate::wire::frame::{Frame, Refusal, Role};
+use crate::wire::record::AckPolicy;
+use crate::wire::tag;
+
+impl Session {
+    /// Returns whether a message is new and within the limits.
+    #[inline(always)]
+    pub fn is_acceptable(&mut self, number: u64, length: u64, counters: &mut Counters) -> bool {
+        if self.inbox.is_duplicate(number) {
+            counters.dropped_duplicate_message += 1;
+        } else if !self.inbox.has_room(number) {
+            counters.dropped_queue_full += 1;
+        } else if length > self.settings.max_message_bytes as u64 {
+            self.refuse_message(number, Refusal::TooLarge);
+        } else {
+            return true;
+        }
+        false
+    }
+
+    /// Records that a message is never delivered, and tells its sender.
+    pub fn refuse_message(&mut self, number: u64, refusal: Refusal) {
+        self.inbox.accept_number(number);
+        self.push_control(Frame::Refuse { number, refusal });
+    }
+
+    /// Records an acceptable message as accepted, and returns it if it is for the application.
+    #[inline(always)]
+    pub fn accept_message(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        role: Role,
+        records: &mut RecordStore,
+    ) -> Option<Arrival> {
+        self.inbox.accept_number(number);
+        self.received_count += 1;
+        match role {
+            Role::OneWay { deadline_us } => Some(Arrival::OneWay { deadline_us }),
+            Role::Request { deadline_us } => Some(Arrival::Request { deadline_us }),
+            Role::Reply { request } => {
+                let Some(call) = self.outbox.take_call(request, records) else {
+                    self.refuse_message(number, Refusal::CallEnded);
+                    return None;
+                };
+                self.unconfirmed_replies += 1;
+                Some(Arrival::Reply(call))
+            }
+            Role::Probe => {
+                self.confirm_message(now, number, AckPolicy::Immediate);
+                None
+            }
+        }
+    }
+
+    /// Records that the application has a message, and schedules its receipt.
+    #[inline(always)]
+    pub fn confirm_message(&mut self, now: Nanos, number: u64, policy: AckPolicy) {
+        let deadline = self
+            .get_path()
+            .map_or(now, |path| path.get_ack_deadline(now, policy));
+        self.inbox.confirm_number(number, policy, deadline);
+    }
+
+    /// Records that an accepted reply was confirmed or refused.
+    #[inline(always)]
+    pub fn release_reply(&mut self) {
+        self.unconfirmed_replies = self.unconfirmed_replies.saturating_sub(1);
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        now: Nanos,
+        announcement: Announcement,
+        budget: &mut ReceiveBudget,
+        counters: &mut Counters,
+    ) -> Result<(), PathLoss> {
+        let Announcement {
+            number,
+            role,
+            length,
+            ..
+        } = announcement;
+        self.check_announcement(now, number)?;
+        if let (Some(reassembly), Some(path)) = (&self.reassembly, &mut self.path)
+            && reassembly.repeat_grant(number, path)
+        {
+            return Ok(());
+        }
+        if length > 0
+            && self.is_acceptable(number, length, counters)
+            && let Some(path) = &self.path
+        {
+            let is_awaited_reply = matches!(role, Role::Reply { request } if self.outbox.get_mut(request).is_some_and(|call| call.submission.is_call()));
+            let digest = create_digest(path, path.receive_key, number, length as usize);
+            let message = Incoming::new(
+                announcement,
+                self.settings.compute_age_priority(now),
+                digest,
+            );
+            let is_added = self.reassembly.get_or_insert_default().add_message(
+                now,
+                number,
+                message,
+                is_awaited_reply,
+                budget,
+            );
+            counters.dropped_queue_full += u64::from(!is_added);
+        }
+        Ok(())
+    }
+
+    /// See [`Reassembly::issue_grant`](super::reassembly::Reassembly::issue_grant).
+    pub fn issue_grant(
+        &mut self,
+        now: Nanos,
+        link_room: usize,
+        allows_tags: bool,
+        link_state: &LinkState,
+        budget: &mut ReceiveBudget,
+    ) -> Option<usize> {
+        self.reassembly.as_mut()?.issue_grant(
+            now,
+            link_room,
+            allows_tags,
+            self.path.as_mut()?,
+            link_state,
+            budget,
+        )
+    }
+
+    /// Returns whether a window field names a slot in use. Any other payload must verify as records.
+    #[inline]
+    pub fn is_tag_bound(&self, window: u16) -> bool {
+        let slot = tag::get_slot(window);
+        slot != 0
+            && self
+                .get_reassembly()
+                .is_some_and(|reassembly| reassembly.is_slot_bound(slot))
+    }
+
+    /// Places the new segments of a tagged packet, and returns the number of their message.
+    pub fn place_tagged(
+        &mut self,
+        now: Nanos,
+        window: u16,
+        packet: &Cursor<'_>,
+        counters: &mut Counters,
+    ) -> Option<u64> {
+        let path = self.path.as_mut()?;
+        let ack_deadline = path.get_ack_deadline(now, AckPolicy::Prompt);
+        self.reassembly.as_mut()?.place_tagged(
+            now,
+            window,
+            packet,
+            ack_deadline,
+            path.get_flow_mut()?,
+            counters,
+        )
+    }
+
+    /// Returns a long message that has just made progress, if it is complete and acceptable.
+    pub fn take_complete(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        budget: &mut ReceiveBudget,
+        counters: &mut Counters,
+    ) -> Result<Option<CompleteMessage>, PathLoss> {
+        let Some(reassembly) = &mut self.reassembly else {
+            return Ok(None);
+        };
+        let message = reassembly.take_complete(now, number, budget, counters)?;
+        // A copy sent inline on an earlier path may have been accepted in the meantime.
+        Ok(message.filter(|_| self.is_acceptable(number, 0, counters)))
+    }
+
+    /// Handles a `Cancel` that ends at `position`. Returns whether the message had been accepted.
+    pub fn handle_cancel(
+        &mut self,
+        number: u64,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) -> bool {
+        let was_accepted = self.inbox.is_duplicate(number);
+        if !was_accepted && self.inbox.has_room(number) {
+            self.inbox.accept_number(number);
+        }
+        self.discard_incoming(number..number + 1, position, budget);
+        was_accepted
+    }
+
+    pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) {
+        if let Some(echo) = self.lease.handle_token(now, value, urgent) {
+            self.push_control(echo);
+        }
+    }
+
+    pub fn handle_echo(&mut self, now: Nanos, value: u64, peer_clock_us: u64) {
+        self.lease.handle_echo(now, value, peer_clock_us);
+    }
+
+    /// Returns whether this is the peer's first `Closing` on the path.
+    pub fn handle_closing(&mut self) -> bool {
+        self.drain.handle_closing()
+    }
+
+    pub fn handle_drained(&mut self) {
+        self.drain.handle_drained();
+    }
+}

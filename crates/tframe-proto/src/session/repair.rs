@@ -1,0 +1,347 @@
+//! Carrying a session across lost paths and full queues.
+//!
+//! A message that was acknowledged and has no receipt may have been dropped at a full queue or lost
+//! with its path, so the sender asks, and resends what is missing.
+
+use std::ops::Range;
+
+use super::budget::ReceiveBudget;
+use super::drain::Drain;
+use super::inbox::Inbox;
+use super::outgoing::{Body, Failure};
+use super::state::Session;
+use crate::collections::RecordStore;
+use crate::event::FailureReason;
+use crate::path::{Path, PathLoss};
+use crate::stats::Counters;
+use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS};
+use crate::wire::frame::Frame;
+use crate::{MILLISECOND, Nanos};
+
+const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
+
+impl Session {
+    /// Adopts a path whose handshake renewed the lease until `lease_end`. After `keepalive_ns` of
+    /// silence the session asks for an echo.
+    pub fn attach_path(
+        &mut self,
+        now: Nanos,
+        mut path: Path,
+        lease_end: Nanos,
+        keepalive_ns: Nanos,
+        records: &mut RecordStore,
+    ) {
+        self.lease.restart(lease_end);
+        self.keepalive_ns = keepalive_ns;
+        // The peer needs a token to read deadlines.
+        path.push_control(self.lease.create_token(now, false));
+        if let Some(frame) = self.outbox.build_resolved_frame() {
+            path.push_control(frame);
+        }
+        let unsent_numbers = self
+            .outbox
+            .prepare_restart(path.get_short_capacity(), records);
+        self.path = Some(path);
+        self.queries.start_unlimited_round();
+        self.send_queries(Nanos::MAX, records);
+        self.sendable.clear();
+        for number in unsent_numbers {
+            self.resend_message(now, number, records);
+        }
+        self.outbox.drop_empty_records(records);
+    }
+
+    /// Removes the path, with the state that refers to its slots and positions.
+    pub fn take_path(&mut self, budget: &mut ReceiveBudget) -> Option<Path> {
+        self.discard_incoming(0..u64::MAX, 0, budget);
+        self.reassembly = None;
+        self.drain = Drain::default();
+        self.path.take()
+    }
+
+    /// Starts a new session, without a path, because the peer restarted or forgot this one. Messages
+    /// that were never sent, other than replies, pass to it.
+    #[must_use]
+    pub fn restart(&mut self, records: &mut RecordStore) -> Vec<Failure> {
+        self.inbox = Inbox::default();
+        self.received_count = 0;
+        self.unconfirmed_replies = 0;
+        self.serial = self.serial.wrapping_add(1);
+        self.fail_outgoing(records, |message, records| {
+            (message.submission.is_reply() || !message.is_unseen(records))
+                .then_some(FailureReason::PeerRestarted)
+        })
+    }
+
+    pub(super) fn discard_incoming(
+        &mut self,
+        numbers: Range<u64>,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) {
+        if let Some(reassembly) = &mut self.reassembly {
+            reassembly.discard_messages(numbers, position, budget);
+        }
+    }
+
+    fn resend_message(&mut self, now: Nanos, number: u64, records: &mut RecordStore) {
+        self.outbox.requeue_message(number, records);
+        self.start_long_message(now, number);
+    }
+
+    /// Returns when `expire_messages` and `handle_timers` are due.
+    #[inline(always)]
+    pub fn get_deadline(&self) -> Nanos {
+        let expiry_at = self.outbox.get_expiry_time();
+        let Some(path) = &self.path else {
+            return expiry_at;
+        };
+        expiry_at
+            .min(path.get_deadline())
+            .min(self.inbox.get_deadline())
+            .min(self.queries.get_deadline())
+            .min(self.get_liveness_deadline(path))
+            .min(
+                self.get_reassembly()
+                    .map_or(Nanos::MAX, |reassembly| reassembly.get_deadline()),
+            )
+    }
+
+    #[inline]
+    fn get_liveness_deadline(&self, path: &Path) -> Nanos {
+        self.lease
+            .get_request_time()
+            .map_or(path.received_at + self.keepalive_ns, |time| {
+                time + ECHO_TIMEOUT_NS + 4 * path.get_rtt()
+            })
+    }
+
+    /// Runs the timers that depend on the path.
+    pub fn handle_timers(
+        &mut self,
+        now: Nanos,
+        records: &RecordStore,
+        budget: &ReceiveBudget,
+        random: &mut fastrand::Rng,
+        counters: &mut Counters,
+    ) -> Result<(), PathLoss> {
+        self.query_messages(now, records, random);
+        if let Some(reassembly) = &mut self.reassembly {
+            reassembly.check_progress(now, budget)?;
+        }
+        self.check_flow(now, counters)?;
+        self.check_liveness(now)
+    }
+
+    fn check_flow(&mut self, now: Nanos, counters: &mut Counters) -> Result<(), PathLoss> {
+        let Some(path) = &mut self.path else {
+            return Ok(());
+        };
+        let is_peer_responsive = path.received_at + 80 * MILLISECOND > now;
+        let Some(flow) = path.get_flow_mut() else {
+            return Ok(());
+        };
+        if now >= flow.sender.get_stall_time() {
+            return Err(
+                if is_peer_responsive && flow.sender.is_first_span_tagged() {
+                    PathLoss::TagsFailed
+                } else {
+                    PathLoss::Stalled
+                },
+            );
+        }
+        if flow.sender.handle_timers(now) {
+            counters.retransmission_timeouts += 1;
+            // An answer to this token shows that only the tagged segments are being dropped.
+            if flow.sender.timeout_count > 2 && flow.sender.is_first_span_tagged() {
+                self.send_urgent_token(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_liveness(&mut self, now: Nanos) -> Result<(), PathLoss> {
+        let Some(path) = self
+            .path
+            .as_ref()
+            .filter(|path| now >= self.get_liveness_deadline(path))
+        else {
+            return Ok(());
+        };
+        if self
+            .lease
+            .take_request_time()
+            .is_some_and(|time| path.received_at < time)
+        {
+            return Err(PathLoss::Stalled);
+        }
+        if self.is_idle() {
+            self.release_idle_memory();
+        }
+        self.request_echo(now);
+        Ok(())
+    }
+
+    fn release_idle_memory(&mut self) {
+        self.outbox.shrink_to_fit();
+        self.sendable.shrink_to_fit();
+        self.reassembly
+            .take_if(|reassembly| !reassembly.has_bound_slots());
+        if let Some(path) = &mut self.path {
+            path.shrink_to_fit();
+        }
+    }
+
+    fn query_messages(&mut self, now: Nanos, records: &RecordStore, random: &mut fastrand::Rng) {
+        let Some(path) = &mut self.path else { return };
+        if now < self.queries.get_deadline() {
+            return;
+        }
+        let min_age = path
+            .get_stream_mut()
+            .map_or(0, |stream| stream.get_min_query_age(now))
+            .max(4 * path.get_rtt());
+        let cutoff = now.saturating_sub(self.queries.get_interval().max(min_age));
+        let is_silent = path.received_at + MAX_QUERY_INTERVAL_NS <= now;
+        let (mut is_overdue, mut is_resending) = (false, false);
+        // While older bytes are unacknowledged, TCP-level repair is still responsible.
+        if is_settled_until(path, cutoff) {
+            is_resending = self
+                .queries
+                .start_round(self.outbox.get_next_number() - self.outbox.len() as u64);
+            is_overdue = self.send_queries(cutoff, records) | self.repeat_announcements(cutoff);
+        }
+        if self.outbox.has_coverable_failure()
+            && let Some(frame) = self.outbox.build_resolved_frame()
+        {
+            self.push_control(frame);
+        }
+        if self.outbox.is_empty() {
+            return self.queries.stop();
+        }
+        if is_silent {
+            self.request_echo(now);
+        }
+        self.queries
+            .schedule_round(now, is_resending, is_overdue, random);
+    }
+
+    /// Queries the messages that were sent completely by `cutoff`, and returns whether there are any.
+    fn send_queries(&mut self, cutoff: Nanos, records: &RecordStore) -> bool {
+        let numbers = self.outbox.select_numbers(|message| {
+            message
+                .get_sent_time(records)
+                .is_some_and(|time| time <= cutoff)
+        });
+        for run in numbers.chunk_by(|previous, next| previous + 1 == *next) {
+            self.push_control(Frame::Query(run[0]..run[0] + run.len() as u64));
+        }
+        !numbers.is_empty()
+    }
+
+    /// Repeats announcements if no grant has arrived since `cutoff`, and returns whether it did.
+    /// The receiver drops announcements when its table is full.
+    fn repeat_announcements(&mut self, cutoff: Nanos) -> bool {
+        let Some(path) = self.path.as_mut().filter(|_| self.granted_at <= cutoff) else {
+            return false;
+        };
+        let announcements = self
+            .outbox
+            .iter()
+            .filter_map(|(_, outgoing)| match &outgoing.body {
+                Body::Long(message)
+                    if !message.has_granted_bytes()
+                        && message.get_finish_time().is_none()
+                        && outgoing.submission.accepted_at <= cutoff =>
+                {
+                    Some(message.build_announcement())
+                }
+                _ => None,
+            });
+        let mut has_repeated = false;
+        for announcement in announcements.take(MAX_REPEATED_ANNOUNCEMENTS) {
+            path.push_control(announcement);
+            has_repeated = true;
+        }
+        has_repeated
+    }
+
+    /// Handles a `Resolved` frame that ends at `position`.
+    pub fn handle_resolved(&mut self, end: u64, position: u64, budget: &mut ReceiveBudget) {
+        self.inbox.handle_resolved(end);
+        self.discard_incoming(0..end, position, budget);
+    }
+
+    /// Answers a `Query` that ends at `position`.
+    pub fn handle_query(
+        &mut self,
+        now: Nanos,
+        numbers: Range<u64>,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) -> Result<(), PathLoss> {
+        // Every byte of a queried message was acknowledged. If a granted one is still incomplete,
+        // some other packet has claimed its positions.
+        if self
+            .get_reassembly()
+            .is_some_and(|reassembly| reassembly.has_granted_messages(numbers.clone()))
+        {
+            return Err(PathLoss::TagsFailed);
+        }
+        self.discard_incoming(numbers.clone(), position, budget);
+        if let Some(path) = &mut self.path {
+            self.inbox
+                .answer_query(now, numbers, |frame| path.push_control(frame));
+        }
+        Ok(())
+    }
+
+    /// A sender repeats an announcement once all that it sent of the message is acknowledged. If it
+    /// has the grants too and bytes are still missing, some other packet has claimed their positions,
+    /// as when LRO merges them with a cancelled message's segments. No query would ever follow.
+    pub(super) fn check_announcement(&self, now: Nanos, number: u64) -> Result<(), PathLoss> {
+        let cutoff = now.saturating_sub(MAX_QUERY_INTERVAL_NS);
+        if self
+            .get_reassembly()
+            .is_some_and(|reassembly| reassembly.is_stalled(number, cutoff))
+            && self
+                .get_path()
+                .is_some_and(|path| is_settled_until(path, cutoff + MAX_QUERY_INTERVAL_NS / 2))
+        {
+            return Err(PathLoss::TagsFailed);
+        }
+        Ok(())
+    }
+
+    /// Resends the messages that the peer lacks, and returns how many.
+    pub fn handle_missing(
+        &mut self,
+        now: Nanos,
+        mut numbers: Range<u64>,
+        records: &mut RecordStore,
+    ) -> u64 {
+        if let Some(stream) = self.get_path_mut().and_then(Path::get_stream_mut) {
+            stream.missing_at = Some(now);
+        }
+        let mut resent_count = 0;
+        while let Some((number, message)) = self.outbox.find_first(numbers.clone()) {
+            numbers.start = number + 1;
+            if message.get_sent_time(records).is_some() {
+                if !self.queries.take_resend() {
+                    break;
+                }
+                resent_count += 1;
+                self.resend_message(now, number, records);
+            }
+        }
+        resent_count
+    }
+}
+
+/// Returns whether `path` has no queued control frame, and all that it sent up to `time` is acknowledged.
+fn is_settled_until(path: &Path, time: Nanos) -> bool {
+    !path.has_control()
+        && path
+            .get_flow()
+            .is_none_or(|flow| flow.sender.is_acknowledged_until(time))
+}

@@ -1,0 +1,322 @@
+//! The sending side of a session: submission, transmission and outcomes.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::outbox::BurstLimit;
+use super::outgoing::{Body, Confirmation, Failure, Outgoing, Submission};
+use super::state::Session;
+use crate::Nanos;
+use crate::collections::RecordStore;
+use crate::driver::Output;
+use crate::event::{Delivery, FailureReason, Payload, SendError};
+use crate::path::{Class, PacketWriter};
+use crate::wire::frame::{Frame, Refusal, Role};
+use crate::wire::record::AckPolicy;
+
+impl Session {
+    /// Returns why the session cannot take a submission, if it cannot.
+    #[inline(always)]
+    pub fn check_submission(&self, role: Role, serial: u32) -> Result<(), SendError> {
+        match role {
+            Role::Reply { .. } if serial != self.serial => Err(SendError::PeerRestarted),
+            Role::Reply { .. } => Ok(()),
+            _ if self.drain.is_peer_closing() => Err(SendError::Unreachable),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline(always)]
+    pub fn submit(
+        &mut self,
+        now: Nanos,
+        submission: Submission,
+        payload: Payload<'_>,
+        records: &mut RecordStore,
+    ) {
+        if self.outbox.is_empty() {
+            self.queries.restart(now);
+        }
+        if let Some(number) = self.outbox.push(submission, payload, records) {
+            self.start_long_message(now, number);
+        }
+        if let Role::Reply { request } = submission.role {
+            self.inbox.confirm_by_reply(request);
+        }
+    }
+
+    /// Announces a long message on the current path, if there is one.
+    pub(super) fn start_long_message(&mut self, now: Nanos, number: u64) {
+        let (
+            Some(path),
+            Some(Outgoing {
+                submission,
+                body: Body::Long(message),
+                is_announced,
+                ..
+            }),
+        ) = (&mut self.path, self.outbox.get_mut(number))
+        else {
+            return;
+        };
+        *is_announced = true;
+        message.start(path, self.settings.unscheduled_bytes);
+        if message.has_granted_bytes() {
+            // The records of an unscheduled message carry neither a token nor an echo.
+            if self.lease.is_renewal_due(now) {
+                path.push_control_with(Frame::Padding, AckPolicy::Background);
+            }
+            let priority = message.get_remaining_bytes() as u64
+                + self.settings.compute_age_priority(submission.accepted_at);
+            self.sendable.push(Reverse((priority, number)));
+        }
+    }
+
+    /// `slot` is 0 if the bytes must go as chunks.
+    pub fn handle_grant(&mut self, now: Nanos, number: u64, slot: u8, limit: u64) {
+        let (Some(path), Some((message, accepted_at))) =
+            (&self.path, self.outbox.get_long_message(number))
+        else {
+            return;
+        };
+        if message.apply_grant(
+            path.get_flow().map_or(0, |_| slot),
+            limit,
+            path.get_segment_size(),
+        ) {
+            let priority = message.get_remaining_bytes() as u64
+                + self.settings.compute_age_priority(accepted_at);
+            self.sendable.push(Reverse((priority, number)));
+        }
+        if message.has_granted_bytes() {
+            self.granted_at = now;
+        }
+    }
+
+    /// Sends repairs, control frames, one batch of short messages, and due receipts and
+    /// acknowledgments. Returns whether it must be called again without waiting for input.
+    #[inline]
+    pub fn transmit_short(
+        &mut self,
+        now: Nanos,
+        limit: BurstLimit,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> bool {
+        self.lease.start_holding_time(now);
+        let Some(path) = &mut self.path else {
+            return false;
+        };
+        if self.drain.take_announcement(!self.outbox.is_empty()) {
+            path.push_control(Frame::Drained);
+        }
+        let capacity = path.get_short_capacity();
+        let (inbox, lease) = (&mut self.inbox, &mut self.lease);
+        let mut append_frames = |record: &mut _| {
+            inbox.append_receipts(record, capacity);
+            lease.append_frames(now, record, capacity);
+        };
+        path.send_control(now, records, writer, &mut append_frames);
+        let has_more_messages =
+            self.outbox
+                .send_records(now, limit, path, records, writer, &mut append_frames);
+        if let Some(policy) = inbox.get_due_policy(now, has_more_messages) {
+            while let Some(numbers) = inbox.pop_receipt() {
+                path.push_control_with(Frame::Receipt(numbers), policy);
+            }
+            path.send_control(now, records, writer, |record| {
+                lease.append_frames(now, record, capacity)
+            });
+        }
+        path.flush(now, writer);
+        let has_control = path.has_control()
+            || path
+                .get_flow()
+                .is_some_and(|flow| flow.sender.has_repairs(Class::Short));
+        has_more_messages || (has_control && !writer.has_capacity())
+    }
+
+    /// Returns the priority and remaining bytes of the long data that can be sent now. Repairs
+    /// come first.
+    #[inline]
+    pub fn find_long_data(&mut self) -> Option<(u64, usize)> {
+        let path = self.path.as_ref()?;
+        if path
+            .get_flow()
+            .is_some_and(|flow| flow.sender.find_repair(Class::Long).is_some())
+        {
+            return Some((0, 0));
+        }
+        loop {
+            let &Reverse((priority, number)) = self.sendable.peek()?;
+            if let Some((message, _)) = self.outbox.get_long_message(number)
+                && message.has_granted_bytes()
+            {
+                return (path.get_room(Class::Long) >= path.get_segment_size())
+                    .then_some((priority, message.get_remaining_bytes()));
+            }
+            self.sendable.pop();
+        }
+    }
+
+    /// Sends one burst of at most `max_bytes` of the data that `find_long_data` found.
+    pub fn transmit_long(
+        &mut self,
+        now: Nanos,
+        max_bytes: usize,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let Some(path) = &mut self.path else { return };
+        if path
+            .get_flow_mut()
+            .is_some_and(|flow| flow.send_repair(now, Class::Long, max_bytes, records, writer))
+        {
+            return;
+        }
+        let Some(&Reverse((_, number))) = self.sendable.peek() else {
+            return;
+        };
+        let Some((message, _)) = self.outbox.get_long_message(number) else {
+            return;
+        };
+        if path.get_flow().is_none() {
+            // Receipts and lease frames would otherwise need writes of their own.
+            let capacity = path.get_short_capacity();
+            path.push_control(Frame::Padding);
+            path.send_control(now, records, writer, |record| {
+                self.inbox.append_receipts(record, capacity);
+                self.lease.append_frames(now, record, capacity);
+            });
+        }
+        message.send_burst(now, max_bytes, path, records, writer);
+        path.flush(now, writer);
+    }
+
+    /// Applies a receipt to the first message in `numbers`, and advances `numbers` past it.
+    #[inline(always)]
+    pub fn confirm_next(
+        &mut self,
+        numbers: &mut Range<u64>,
+        records: &mut RecordStore,
+    ) -> Option<Confirmation> {
+        self.outbox.confirm_next(numbers, records)
+    }
+
+    fn fail_message(
+        &mut self,
+        number: u64,
+        reason: FailureReason,
+        records: &mut RecordStore,
+    ) -> Option<Failure> {
+        let message = self.outbox.remove_failed(number)?;
+        let delivery = message.get_delivery(records);
+        let is_cancelled_call = reason == FailureReason::Cancelled
+            && message.submission.is_call()
+            && delivery != Delivery::No;
+        if is_cancelled_call
+            || matches!(&message.body, Body::Long(long) if long.get_finish_time().is_none())
+        {
+            self.push_control(Frame::Cancel { number });
+        }
+        message.body.release(records);
+        Some(Failure {
+            ticket: message.submission.ticket,
+            reason,
+            delivery,
+        })
+    }
+
+    /// Fails each message for which `find_reason` returns a reason.
+    pub(super) fn fail_outgoing(
+        &mut self,
+        records: &mut RecordStore,
+        find_reason: impl Fn(&Outgoing, &RecordStore) -> Option<FailureReason>,
+    ) -> Vec<Failure> {
+        let selected: Vec<_> = self
+            .outbox
+            .iter()
+            .filter_map(|(number, message)| Some((number, find_reason(message, records)?)))
+            .collect();
+        let failures = selected
+            .into_iter()
+            .filter_map(|(number, reason)| self.fail_message(number, reason, records))
+            .collect();
+        self.outbox.drop_empty_records(records);
+        failures
+    }
+
+    /// Fails the messages that `predicate` selects.
+    #[must_use]
+    pub fn fail_messages(
+        &mut self,
+        reason: FailureReason,
+        records: &mut RecordStore,
+        predicate: impl Fn(&Submission) -> bool,
+    ) -> Vec<Failure> {
+        self.fail_outgoing(records, |message, _| {
+            predicate(&message.submission).then_some(reason)
+        })
+    }
+
+    #[must_use]
+    pub fn handle_refusal(
+        &mut self,
+        number: u64,
+        refusal: Refusal,
+        records: &mut RecordStore,
+    ) -> Option<Failure> {
+        let reason = match refusal {
+            Refusal::CallEnded => FailureReason::Cancelled,
+            Refusal::TooLarge => FailureReason::TooLarge,
+            Refusal::LeaseExpired => FailureReason::Timeout,
+        };
+        let failure = self.fail_message(number, reason, records)?;
+        Some(Failure {
+            delivery: Delivery::No,
+            ..failure
+        })
+    }
+
+    #[must_use]
+    pub fn expire_messages(&mut self, now: Nanos, records: &mut RecordStore) -> Vec<Failure> {
+        if now < self.outbox.get_expiry_time() {
+            return Vec::new();
+        }
+        let has_path = self.path.is_some();
+        let failures = self.fail_outgoing(records, |message, records| {
+            (message.submission.deadline <= now).then(|| {
+                if !has_path && message.get_delivery(records) == Delivery::No {
+                    FailureReason::Unreachable
+                } else {
+                    FailureReason::Timeout
+                }
+            })
+        });
+        self.outbox.schedule_expiry(now);
+        failures
+    }
+
+    /// Removes the selected messages that were never sent, and so may go to another session.
+    pub fn take_unseen_messages(
+        &mut self,
+        records: &mut RecordStore,
+        predicate: impl Fn(&Submission) -> bool,
+    ) -> Vec<(Submission, Bytes)> {
+        let numbers = self
+            .outbox
+            .select_numbers(|message| predicate(&message.submission) && message.is_unseen(records));
+        let mut messages = Vec::new();
+        for message in numbers
+            .into_iter()
+            .filter_map(|number| self.outbox.remove_failed(number))
+        {
+            messages.push((message.submission, message.body.copy_data(records)));
+            message.body.release(records);
+        }
+        self.outbox.drop_empty_records(records);
+        messages
+    }
+}

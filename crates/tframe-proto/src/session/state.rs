@@ -1,0 +1,176 @@
+//! The parts of a session, and what can be read from them.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::drain::Drain;
+use super::inbox::Inbox;
+use super::lease::Lease;
+use super::outbox::Outbox;
+use super::query::QuerySchedule;
+use super::reassembly::Reassembly;
+use crate::collections::RecordId;
+use crate::path::Path;
+use crate::wire::frame::Frame;
+use crate::{MICROSECOND, Nanos};
+
+#[derive(Clone, Copy)]
+pub struct SessionSettings {
+    pub max_message_bytes: usize,
+    /// Long messages up to this length are sent on a flow without a grant.
+    pub unscheduled_bytes: usize,
+    /// Priority that a waiting long message gains, in bytes per microsecond.
+    pub aging_bytes_per_us: u64,
+}
+
+impl SessionSettings {
+    /// Returns what is added to a long message's remaining bytes to give its priority, so that a
+    /// stream of shorter messages cannot starve a longer one.
+    pub(super) fn compute_age_priority(&self, queued_at: Nanos) -> u64 {
+        queued_at / MICROSECOND * self.aging_bytes_per_us
+    }
+}
+
+/// After any call that changes it, the owner must let it transmit and rearm its timer.
+pub struct Session {
+    /// Increases at each `restart`, which invalidates the identifiers of received messages.
+    pub(super) serial: u32,
+    pub(super) settings: SessionSettings,
+    pub(super) path: Option<Path>,
+    pub(super) outbox: Outbox,
+    pub(super) queries: QuerySchedule,
+    /// Long messages with granted bytes to send, by priority.
+    pub(super) sendable: BinaryHeap<Reverse<(u64, u64)>>,
+    pub(super) granted_at: Nanos,
+    pub(super) inbox: Inbox,
+    pub(super) received_count: u64,
+    /// Replies that the application has not confirmed. A drain waits for them.
+    pub(super) unconfirmed_replies: u32,
+    /// Long messages in progress on the current path.
+    pub(super) reassembly: Option<Box<Reassembly>>,
+    pub(super) lease: Lease,
+    pub(super) keepalive_ns: Nanos,
+    pub(super) drain: Drain,
+}
+
+impl Session {
+    pub fn new(settings: SessionSettings) -> Self {
+        Self {
+            serial: 0,
+            settings,
+            path: None,
+            outbox: Outbox::default(),
+            queries: QuerySchedule::default(),
+            sendable: BinaryHeap::new(),
+            granted_at: 0,
+            inbox: Inbox::default(),
+            received_count: 0,
+            unconfirmed_replies: 0,
+            reassembly: None,
+            lease: Lease::default(),
+            keepalive_ns: 0,
+            drain: Drain::default(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_serial(&self) -> u32 {
+        self.serial
+    }
+
+    #[inline(always)]
+    pub fn get_path(&self) -> Option<&Path> {
+        self.path.as_ref()
+    }
+
+    #[inline(always)]
+    pub fn get_path_mut(&mut self) -> Option<&mut Path> {
+        self.path.as_mut()
+    }
+
+    pub fn get_reassembly(&self) -> Option<&Reassembly> {
+        self.reassembly.as_deref()
+    }
+
+    #[inline]
+    pub fn get_reassembly_mut(&mut self) -> Option<&mut Reassembly> {
+        self.reassembly.as_deref_mut()
+    }
+
+    #[inline(always)]
+    pub fn get_lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    pub fn get_sent_count(&self) -> u64 {
+        self.outbox.get_next_number()
+    }
+
+    pub fn get_received_count(&self) -> u64 {
+        self.received_count
+    }
+
+    pub fn get_unresolved_count(&self) -> usize {
+        self.outbox.len()
+    }
+
+    pub fn has_unresolved_messages(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    /// Returns whether closing the path would interrupt nothing.
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty()
+            && !self.inbox.has_receipts()
+            && self.unconfirmed_replies == 0
+            && self.get_reassembly().is_none_or(Reassembly::is_empty)
+            && self.get_path().is_none_or(Path::is_flushed)
+    }
+
+    /// Returns whether every message of the peer has an outcome, after this endpoint's `Closing`.
+    pub fn is_peer_drained(&self) -> bool {
+        self.drain.is_peer_drained()
+    }
+
+    /// Queues a control frame on the current path. Without a path the frame is not needed: a new
+    /// path starts from a query.
+    pub fn push_control(&mut self, frame: Frame<'static>) {
+        if let Some(path) = &mut self.path {
+            path.push_control(frame);
+        }
+    }
+
+    /// Asks the peer for an echo at once, unless a request is outstanding.
+    pub fn request_echo(&mut self, now: Nanos) {
+        if let Some(token) = self.lease.request_echo(now) {
+            self.push_control(token);
+        }
+    }
+
+    pub fn send_urgent_token(&mut self, now: Nanos) {
+        let token = self.lease.create_token(now, true);
+        self.push_control(token);
+    }
+
+    /// Starts to load the allocations that a received packet is likely to touch.
+    #[inline(always)]
+    pub fn prefetch_queues(&self) {
+        self.outbox.prefetch_first();
+        if let Some(flow) = self.get_path().and_then(Path::get_flow) {
+            flow.sender.prefetch_first_span();
+        }
+    }
+
+    /// Prepares the session for another engine, whose clock readings interleave with this one's.
+    pub fn prepare_move(&mut self) {
+        self.lease.discard_new_token();
+    }
+
+    /// Visits every reference to the record store.
+    pub fn visit_records(&mut self, mut visit: impl FnMut(&mut RecordId)) {
+        self.outbox.visit_records(&mut visit);
+        if let Some(path) = &mut self.path {
+            path.visit_records(&mut visit);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The protocol's timeouts. The assertions state how they depend on each other.
+
+use crate::{MILLISECOND, Nanos, SECOND};
+
+// The lease.
+
+/// A message is delivered only while its sender has proved, within this time, that it is running.
+/// A starting endpoint is silent for slightly longer than this.
+pub const LEASE_NS: Nanos = 300 * MILLISECOND;
+/// The rates of two clocks differ by at most one part in this many.
+pub const CLOCK_RATE_DIVISOR: u64 = 50;
+/// A starting endpoint opens no session for this long.
+pub const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / CLOCK_RATE_DIVISOR;
+/// The interval between tokens on a busy session.
+pub const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
+/// A message whose sender does not renew its lease for this long is refused.
+pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
+
+// Liveness of a path.
+
+/// Time without cumulative progress after which a flow is replaced.
+pub const STALL_NS: Nanos = 200 * MILLISECOND;
+/// A path that stays silent for this long after an urgent token is dead.
+pub const ECHO_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
+/// The silence after which a path's initiator sends an urgent token.
+pub const KEEPALIVE_NS: Nanos = 10 * SECOND;
+/// The responder waits longer, so that only one side sends.
+pub const RESPONDER_KEEPALIVE_NS: Nanos = 12 * SECOND;
+/// Behind NAT only the initiator can redial, so it must notice a blocked path by itself.
+pub const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
+/// The shortest idle timeout of a firewall that flows must survive.
+const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
+const _: () = assert!(KEEPALIVE_NS + ECHO_TIMEOUT_NS < RESPONDER_KEEPALIVE_NS);
+const _: () = assert!(2 * RESPONDER_KEEPALIVE_NS < FIREWALL_IDLE_NS);
+// A flow reports its stall, with the cause, before the session gives up on the echo.
+const _: () = assert!(STALL_NS < ECHO_TIMEOUT_NS);
+
+// Repair above TCP.
+
+/// The interval between queries while resent messages are accepted and more are missing.
+pub const RESEND_INTERVAL_NS: Nanos = 2 * MILLISECOND;
+/// The wait for a receipt before the first query.
+pub const MIN_QUERY_INTERVAL_NS: Nanos = 20 * MILLISECOND;
+/// The interval between queries backs off to this value.
+pub const MAX_QUERY_INTERVAL_NS: Nanos = 160 * MILLISECOND;
+/// A peer may hold scarce reassembly memory for this long without sending.
+pub const RESERVATION_TIMEOUT_NS: Nanos = SECOND;
+// A sender repeats a lost announcement several times before it loses its reservation.
+const _: () = assert!(4 * MAX_QUERY_INTERVAL_NS < RESERVATION_TIMEOUT_NS);
