@@ -176,6 +176,9 @@ section! {
         scope: Scope = Scope::Boundary,
         /// Also drop the out-of-window packets that current Linux kernels let pass untracked.
         strict: bool = true,
+        /// Keep an unfinished handshake's entry and its first sequence number for as long as SYNs
+        /// arrive, as Suricata 7 does inline. No later connection can use that 4-tuple.
+        keep_half_open: bool = false,
         /// Size of the connection table.
         max_entries: usize = 64_000,
         /// An entry expires after this long without an accepted packet.
@@ -239,6 +242,8 @@ choice! {
         Framed,
         /// Framed, with payload and a slot other than 0.
         Tagged,
+        /// SYN without ACK, so that only new connections are blocked.
+        Syn,
         /// Every TCP segment.
         All,
     }

@@ -59,12 +59,18 @@ impl Totals {
 
 fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
     let mut command = format!("tframe faults --seed {seed} --verbose");
-    for value in options
-        .without
-        .iter()
-        .filter_map(ValueEnum::to_possible_value)
-    {
-        command += &format!(" --without {}", value.get_name());
+    for (option, kinds) in [("--only", &options.only), ("--without", &options.without)] {
+        let values: Vec<_> = kinds
+            .iter()
+            .filter_map(ValueEnum::to_possible_value)
+            .collect();
+        let names: Vec<_> = values.iter().map(|value| value.get_name()).collect();
+        if !names.is_empty() {
+            command += &format!(" {option} {}", names.join(","));
+        }
+    }
+    if options.identity {
+        command += " --identity";
     }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");

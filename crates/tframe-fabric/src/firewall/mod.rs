@@ -1,5 +1,6 @@
 //! The stateful firewall: connection table, ISN randomization, normalizer and blocking rules.
 
+mod half_open;
 mod in_order;
 mod rewriting;
 mod tracker;
@@ -16,6 +17,7 @@ use crate::{
     BlockAction, DropReason, FirewallConfig, Header, Packet, Payload, Protocol, Stats, flags,
     segment_packet,
 };
+use half_open::{HalfOpen, Verdict};
 use in_order::InOrderQueue;
 use rewriting::{build_empty_packet, build_reset_reply};
 use tracker::{Kind, Outcome, Tracker};
@@ -26,6 +28,8 @@ const RESET_TIMEOUT_NS: u64 = 10_000_000_000;
 struct Connection<P> {
     /// Unused for UDP.
     tracker: Tracker,
+    /// With `keep_half_open`, set until the handshake ends.
+    half_open: Option<HalfOpen>,
     /// Whether the initiator is the first endpoint of the table key.
     is_initiator_first: bool,
     /// Added to the initiator's and to the responder's sequence numbers.
@@ -215,6 +219,7 @@ impl<P: Payload> Firewall<P> {
         };
         let connection = Connection {
             tracker: Tracker::from_syn(header, end),
+            half_open: self.config.keep_half_open.then(|| HalfOpen::new(end)),
             is_initiator_first,
             seq_offsets: [self.rng.u32(..) & mask, self.rng.u32(..) & mask],
             queues: [None, None],
@@ -259,6 +264,17 @@ impl<P: Payload> Firewall<P> {
                 connection.seq_offsets[usize::from(!is_reply)],
             );
             let seq_offset = connection.seq_offsets[usize::from(is_reply)];
+            if let Some(half_open) = &mut connection.half_open {
+                match half_open.inspect_segment(header, kind, end, is_reply) {
+                    Verdict::Track => {}
+                    Verdict::Finish => connection.half_open = None,
+                    Verdict::Ignore(result) => {
+                        entry.expiry_ns = now + get_idle_timeout_ns(&self.config);
+                        header.seq = header.seq.wrapping_add(seq_offset);
+                        return result;
+                    }
+                }
+            }
             let outcome =
                 connection
                     .tracker

@@ -19,6 +19,7 @@ pub(super) fn find_action<P>(rules: &[BlockRule], packet: &Packet<P>) -> Option<
                 Match::Tagged => {
                     is_framed && header.window & SLOT_MASK != 0 && packet.payload_len > 0
                 }
+                Match::Syn => header.flags & (SYN | ACK) == SYN,
                 Match::All => true,
             }
     });

@@ -323,3 +323,43 @@ fn path_mtu_drops_larger_packets_from_its_scheduled_time() {
         (1, 1361)
     );
 }
+
+#[test]
+fn kept_half_open_entry_blocks_only_its_own_ports() {
+    for (is_kept, expected) in [(true, Some(FirewallInvalidState)), (false, None)] {
+        let mut harness = Harness::new(4, &format!("firewall.keep_half_open = {is_kept}"));
+        let client = harness.create_end(3, 0, 40_000);
+        assert_eq!(
+            harness.get_drop_reason(client.with_flags(SYN).with_offset(-1), 0),
+            None
+        );
+        assert_eq!(harness.get_drop_reason(client.with_flags(RST), 0), None);
+        harness.run_for(20 * SECOND_NS);
+        assert_eq!(
+            harness.get_drop_reason(client.with_flags(SYN).with_offset(500), 0),
+            None
+        );
+        harness.run_for(20 * SECOND_NS);
+        assert_eq!(
+            harness.try_connect(client.with_offset(1000)).err(),
+            expected
+        );
+        harness
+            .try_connect(harness.create_end(3, 0, 40_001))
+            .unwrap();
+    }
+}
+
+#[test]
+fn syn_rule_blocks_new_connections_in_one_direction() {
+    let mut harness = Harness::new(
+        4,
+        r#"firewall.rules = [{ matches = "syn", direction = "inbound" }]"#,
+    );
+    assert_eq!(
+        harness.try_connect(harness.create_end(3, 0, 40_000)).err(),
+        Some(FirewallRule)
+    );
+    let (_, server) = harness.connect(0, 3);
+    assert_eq!(harness.get_drop_reason(server, 10), None);
+}

@@ -24,6 +24,9 @@ const EPHEMERAL_PORTS: Range<u16> = 32768..60992;
 
 /// The application of a simulated endpoint. It outlives the endpoint's incarnations.
 pub(super) trait Program: Send {
+    /// Adjusts the settings of an incarnation that is about to start.
+    fn configure(&mut self, _config: &mut Config) {}
+
     /// Returns when `handle_timer` is due.
     fn get_next_time(&self) -> Nanos;
 
@@ -302,6 +305,7 @@ impl<P: Program> Endpoint<P> {
         let mut config = self.setup.config.clone();
         config.incarnation = incarnation;
         config.seed = self.ports.rng.u64(..);
+        self.program.configure(&mut config);
         while config.dial_ports.len() < DIAL_PORT_COUNT {
             let port = self.ports.draw_port();
             if !config.dial_ports.contains(&port) {

@@ -8,6 +8,7 @@ use tframe_fabric::{Coalescer, Delivery, Header, Network, Packet, Partition};
 use tframe_proto::Nanos;
 
 use super::endpoint::{Endpoint, Program, get_port_owner};
+use super::host_filter::HostFilter;
 use super::runner::Outbox;
 
 /// Payloads are cut from buffers of this size, which spares an allocation per packet.
@@ -55,6 +56,7 @@ pub(super) struct Nic<'a> {
     host: usize,
     departures: &'a mut VecDeque<Departure>,
     packet_log: &'a mut PacketLog,
+    filter: &'a mut HostFilter,
     pub scratch: &'a mut Scratch,
 }
 
@@ -68,11 +70,17 @@ impl Nic<'_> {
         payload: Bytes,
         segment_size: Option<u16>,
     ) {
-        let departure = Departure {
+        let mut departure = Departure {
             time,
             packet: Packet::new(header, payload),
             segment_size,
         };
+        if !self
+            .filter
+            .filter_outgoing(time, &mut departure.packet.header)
+        {
+            return self.log_packet(time, "loses", &departure.packet);
+        }
         self.log_packet(time, "sends", &departure.packet);
         let previous = self.departures.iter().rposition(|other| other.time <= time);
         let index = previous.map_or(0, |index| index + 1);
@@ -133,6 +141,7 @@ pub(super) struct Host<P> {
     arrivals: VecDeque<Delivery>,
     departures: VecDeque<Departure>,
     pub packet_log: PacketLog,
+    pub filter: HostFilter,
 }
 
 impl<P: Program> Host<P> {
@@ -143,6 +152,7 @@ impl<P: Program> Host<P> {
             arrivals: VecDeque::new(),
             departures: VecDeque::new(),
             packet_log: None,
+            filter: HostFilter::default(),
         }
     }
 
@@ -160,6 +170,7 @@ impl<P: Program> Host<P> {
             host: self.index,
             departures: &mut self.departures,
             packet_log: &mut self.packet_log,
+            filter: &mut self.filter,
             scratch,
         };
         loop {
@@ -168,7 +179,14 @@ impl<P: Program> Host<P> {
                 .min()
                 .expect("a host has an endpoint");
             let is_due = |next: &mut Delivery| next.time_ns <= step_time.min(end - 1);
-            if let Some(delivery) = self.arrivals.pop_front_if(is_due) {
+            if let Some(mut delivery) = self.arrivals.pop_front_if(is_due) {
+                if !nic
+                    .filter
+                    .filter_incoming(delivery.time_ns, &mut delivery.packet.header)
+                {
+                    nic.log_packet(delivery.time_ns, "loses", &delivery.packet);
+                    continue;
+                }
                 nic.log_packet(delivery.time_ns, "receives", &delivery.packet);
                 let index = get_port_owner(
                     delivery.packet.header.destination.port(),

@@ -8,6 +8,7 @@ mod endpoint;
 pub mod faults;
 mod floor;
 mod host;
+mod host_filter;
 mod kernel;
 mod queueing;
 mod runner;

@@ -4,8 +4,10 @@
 //! faults. After the faults end, probes check that the system recovers.
 
 mod checker;
+mod kind;
 mod network;
 mod plan;
+mod processes;
 mod program;
 mod workload;
 
@@ -17,19 +19,31 @@ use super::runner::{Cluster, StopRule};
 use super::{CostTable, SECOND};
 use crate::workload::derive_seed;
 pub use checker::{Promise, Violation};
-pub use plan::FaultKind;
+pub use kind::FaultKind;
 use plan::Plan;
 use program::{FaultProgram, Record};
 
 /// What is done with each seed.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct FaultOptions {
+    /// Give every schedule these faults [default: drawn from the seed]
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        value_name = "FAULTS",
+        hide_possible_values = true
+    )]
+    pub only: Vec<FaultKind>,
     /// Leave these faults out; the rest of each schedule stays the same
     #[arg(long, value_enum, value_delimiter = ',', value_name = "FAULTS")]
     pub without: Vec<FaultKind>,
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
+    /// Also inject and check faults of identity, addresses and reconnection
+    #[arg(long)]
+    pub identity: bool,
     /// Print the schedule and what each application saw
     #[arg(long)]
     pub verbose: bool,
@@ -90,7 +104,11 @@ pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
 fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
     let hosts = plan.endpoints.iter().enumerate().map(|(index, endpoint)| {
         let link = create_link(&plan.network);
-        let mut setup = EndpointSetup::new(&plan.network, index, 0, plan.get_name(index), link);
+        let mut setup = EndpointSetup::new(&plan.network, index, 0, String::new(), link);
+        if let Some(nat) = endpoint.filter.container {
+            setup.config.address.set_ip(nat.private.into());
+        }
+        setup.config.advertised_address = endpoint.advertised_address.map(Into::into);
         setup.config.engine_count = endpoint.engine_count;
         setup.config.limits = endpoint.limits.clone();
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
@@ -99,8 +117,9 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         setup.serializes_passes = true;
         let seed = derive_seed(plan.seed, 1000 + index as u64);
         let program = FaultProgram::new(plan, index, !seed);
-        let endpoint = Endpoint::new(setup, program, endpoint.controls.clone(), seed);
-        let mut host = Host::new(index, vec![endpoint]);
+        let process = Endpoint::new(setup, program, endpoint.controls.clone(), seed);
+        let mut host = Host::new(index, vec![process]);
+        host.filter = endpoint.filter.clone();
         host.packet_log = options.packets.then(Vec::new);
         host
     });

@@ -7,7 +7,8 @@ use tframe_fabric::{
 };
 use tframe_proto::Nanos;
 
-use super::plan::{Episode, FaultKind, draw_choice, draw_log_uniform};
+use super::kind::FaultKind;
+use super::plan::{Episode, draw_choice, draw_log_uniform};
 
 /// What an episode does to the network.
 #[derive(Clone, Debug)]
@@ -58,7 +59,7 @@ impl Effect {
         let delay_us = draw_log_uniform(rng, 1, 2_000_000);
         let host = rng.usize(..regular_count);
         Some(match kind {
-            FaultKind::Partition => Self::Partition(PartitionRule {
+            FaultKind::Partition | FaultKind::LongOutage => Self::Partition(PartitionRule {
                 hosts: vec![host],
                 peers: Vec::from_iter(rng.bool().then_some((host + 1) % regular_count)),
                 direction,
@@ -87,6 +88,21 @@ impl Effect {
                     rng,
                     [BlockAction::Drop, BlockAction::Drop, BlockAction::Reset],
                 ),
+            }),
+            FaultKind::DialBlocking => Self::Blocking(BlockRule {
+                matches: Match::Syn,
+                direction,
+                action: draw_choice(rng, [BlockAction::Drop, BlockAction::Reset]),
+            }),
+            // The firewall sees SYNs and no answers: all are lost after it, or one host's before it.
+            FaultKind::StaleHalfOpen if rng.bool() => Self::Loss {
+                before_firewall: 0.0,
+                after_firewall: 1.0,
+            },
+            FaultKind::StaleHalfOpen => Self::Partition(PartitionRule {
+                hosts: vec![host],
+                direction: Direction::Outbound,
+                ..PartitionRule::default()
             }),
             FaultKind::Normalizer => Self::Normalizer(NormalizerConfig {
                 strip_options: rng.u8(..3) == 0,
@@ -145,6 +161,7 @@ pub(super) fn draw_network(rng: &mut Rng, kinds: &[FaultKind], regular_count: us
     };
     config.switch.kind = draw_choice(rng, [SwitchKind::Fifo, SwitchKind::Priority]);
     config.firewall.scope = draw_choice(rng, [Scope::Boundary, Scope::All]);
+    config.firewall.keep_half_open = kinds.contains(&FaultKind::StaleHalfOpen);
     config.nat.preserve_ports = rng.bool();
     config.nic.receive_offload = draw_choice(rng, [ReceiveOffload::Gro, ReceiveOffload::Off]);
     config.load_balancer.backends = (1..regular_count).collect();

@@ -1,94 +1,29 @@
 //! The schedule that a seed stands for.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 
-use clap::ValueEnum;
 use fastrand::Rng;
-use tframe_fabric::{Change, Network};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use tframe_fabric::{Change, Network, SERVICE_PORT};
 use tframe_proto::{Limits, Nanos};
 
 use super::FaultOptions;
+use super::kind::{FaultKind, draw_kinds};
 use super::network::{self, Effect};
+use super::processes;
 use super::workload::{self, Operation, PlannedMessage};
 use crate::sim::endpoint::Control;
+use crate::sim::host_filter::{ContainerNat, HandshakeLoss, HostFilter};
 use crate::sim::{Device, MILLISECOND, SECOND};
 use crate::workload::derive_seed;
 
 /// Faults start here, shortly before the first incarnations are ready.
 pub(super) const FAULT_START: Nanos = 300 * MILLISECOND;
-
-/// A kind of fault, or a setting that stresses the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
-pub enum FaultKind {
-    /// Exit or power loss, and a restart on the same address
-    Restart,
-    /// A draining shutdown, and a restart
-    Shutdown,
-    /// A process stops and resumes
-    Pause,
-    /// A process stops, its name starts at another address, and the process resumes
-    Migration,
-    /// A one-way or two-way partition
-    Partition,
-    /// Loss before or after the firewall
-    Loss,
-    /// Duplicates, up to seconds late
-    Duplication,
-    /// Packets delayed by microseconds or by up to seconds
-    Reordering,
-    /// Inverted payload or header bits under a valid TCP checksum
-    Corruption,
-    /// The firewall drops or resets framed or tagged segments, once or repeatedly
-    Blocking,
-    /// Stripped options, a clamped MSS, a rewritten window or resegmentation
-    Normalizer,
-    /// A path MTU below the negotiated segment size
-    PathMtu,
-    /// The firewall holds segments that follow a hole
-    InOrder,
-    /// The firewall forgets its entries
-    FirewallFlush,
-    /// Every NIC merges segments with different tags
-    Lro,
-    /// The NAT forgets its mappings
-    NatRebinding,
-    /// Sends through a load balancer whose backends change
-    LoadBalancer,
-    /// Senders cancel messages
-    Cancellation,
-    /// Timeouts from 1 µs to 500 ms
-    ShortTimeouts,
-    /// An operator forces kernel TCP
-    ForcedTcp,
-    /// Applications defer receipts and requeue messages
-    DeferredReceipts,
-    /// An application stops reading
-    SlowReader,
-    /// Tiny queues, flow budget and switch buffer
-    SmallLimits,
-    /// In one schedule of eight, enough traffic to make peers move between engines
-    HeavyLoad,
-}
-
-impl FaultKind {
-    /// Returns whether the fault concerns only the way that packets take, so that it may delay a
-    /// message but never fail one.
-    pub(super) fn is_survivable(self) -> bool {
-        use FaultKind::*;
-        matches!(
-            self,
-            Duplication
-                | Blocking
-                | Normalizer
-                | PathMtu
-                | InOrder
-                | FirewallFlush
-                | Lro
-                | NatRebinding
-                | ForcedTcp
-        )
-    }
-}
+const CONTAINER_ADDRESS: Ipv4Addr = Ipv4Addr::new(172, 17, 0, 2);
+/// More than a connection exchanges up to its first message.
+const HANDSHAKE_PACKETS: u32 = 20;
 
 /// One occurrence of a fault.
 #[derive(Debug)]
@@ -111,6 +46,10 @@ pub(super) struct EndpointPlan {
     pub max_burst_bytes: usize,
     pub limits: Limits,
     pub defers_receipts: bool,
+    pub advertised_address: Option<SocketAddrV4>,
+    pub filter: HostFilter,
+    /// Whether a process runs here once the faults have ended.
+    pub runs_at_end: bool,
     pub controls: Vec<(Nanos, Control)>,
     /// Sorted by time.
     pub operations: Vec<(Nanos, Operation)>,
@@ -120,15 +59,20 @@ pub(super) struct Plan {
     pub seed: u64,
     pub kinds: Vec<FaultKind>,
     pub network: Network,
-    /// One per host. The last runs only in a migration, under the name of the first.
+    /// One per host. The last is the spare, which starts late and under the name of the first.
     pub endpoints: Vec<EndpointPlan>,
+    /// The configured name of each incarnation. `None` is the default name.
+    pub names: FxHashMap<u64, Option<String>>,
     pub episodes: Vec<Episode>,
     pub changes: Vec<(Nanos, Change)>,
     /// Indexed by identifier.
     pub messages: Vec<PlannedMessage>,
     /// Every fault has ended by this time.
     pub heal_time: Nanos,
+    /// When the last fault has ended and every process is ready.
+    pub recovery_time: Nanos,
     pub last_probe_time: Nanos,
+    pub checks_identity: bool,
 }
 
 /// Draws from `low..high` so that every order of magnitude is equally likely.
@@ -140,34 +84,28 @@ pub(super) fn draw_choice<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N
     choices[rng.usize(..N)]
 }
 
-/// Most seeds have few kinds, because many faults at once hide each other.
-fn draw_kinds(rng: &mut Rng) -> Vec<FaultKind> {
-    let mut kinds = FaultKind::value_variants().to_vec();
-    rng.shuffle(&mut kinds);
-    kinds.truncate(draw_choice(
-        rng,
-        [0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 4, 6, 8, 12, 99],
-    ));
-    if !kinds.is_empty() && rng.u8(..5) == 0 {
-        kinds.push(FaultKind::Restart);
-    }
-    kinds.sort();
-    kinds.dedup();
-    kinds
-}
-
 impl Plan {
     pub fn generate(seed: u64, options: &FaultOptions) -> Self {
         let mut rng = Rng::with_seed(derive_seed(seed, 0));
-        let all_kinds = draw_kinds(&mut rng);
+        let mut all_kinds = draw_kinds(&mut rng, options.identity && seed.is_multiple_of(2));
+        if !options.only.is_empty() {
+            all_kinds = options.only.iter().copied().sorted().dedup().collect();
+        }
         let mut kinds = all_kinds.clone();
         kinds.retain(|kind| !options.without.contains(kind));
         let regular_count = rng.usize(2..=4);
-        let heal_time = FAULT_START + rng.u64(300..3000) * MILLISECOND;
+        // A successor takes two leases to be accepted, and further faults need time after that.
+        let scale = if all_kinds.contains(&FaultKind::Failover) {
+            2
+        } else {
+            1
+        };
+        let mut heal_time = FAULT_START + rng.u64(300..3000) * MILLISECOND * scale;
         let mut episodes: Vec<_> = (all_kinds.iter())
             .flat_map(|&kind| draw_episodes(&mut rng, kind, regular_count, heal_time))
             .collect();
         episodes.sort_by_key(|episode| episode.interval.start);
+        heal_time += extend_outage(&mut episodes);
         let boundaries: Vec<_> = (episodes.iter())
             .flat_map(|episode| [episode.interval.start, episode.interval.end])
             .collect();
@@ -185,9 +123,13 @@ impl Plan {
             episodes,
             messages: Vec::new(),
             heal_time,
+            names: FxHashMap::default(),
+            recovery_time: 0,
+            checks_identity: options.identity,
             last_probe_time: 0,
         };
-        plan.add_process_faults(&mut rng.fork());
+        processes::add_process_faults(&mut plan, rng.fork());
+        plan.configure_endpoints(&mut Rng::with_seed(derive_seed(seed, 1)));
         workload::add_messages(&mut plan, &mut rng, boundaries);
         for endpoint in &mut plan.endpoints {
             endpoint.operations.sort_by_key(|operation| operation.0);
@@ -200,83 +142,91 @@ impl Plan {
         self.endpoints.len() - 1
     }
 
-    pub fn get_name(&self, endpoint: usize) -> String {
-        (endpoint % self.get_regular_count()).to_string()
+    pub fn uses_spare(&self) -> bool {
+        self.kinds.iter().any(|kind| kind.uses_spare())
+    }
+
+    /// Returns whether the load balancer could choose `host` at some time in `interval`.
+    pub fn is_backend(&self, host: usize, interval: Range<Nanos>) -> bool {
+        let mut is_backend = self
+            .network
+            .get_config()
+            .load_balancer
+            .backends
+            .contains(&host);
+        for (time, change) in &self.changes {
+            if let Change::Backends(hosts) = change
+                && *time <= interval.end
+            {
+                is_backend = hosts.contains(&host) || is_backend && *time > interval.start;
+            }
+        }
+        is_backend
+    }
+
+    /// Applies the faults that are settings of an endpoint or of its host.
+    fn configure_endpoints(&mut self, rng: &mut Rng) {
+        let regular_count = self.get_regular_count();
+        let peer_count = self
+            .endpoints
+            .iter()
+            .filter(|endpoint| endpoint.runs_at_end)
+            .count()
+            - 1;
+        for (host, endpoint) in self.endpoints.iter_mut().enumerate() {
+            let rng = &mut rng.fork();
+            let mut draw_fault = |kind| rng.u8(..4) > 0 && self.kinds.contains(&kind);
+            let [is_contained, has_false_address, has_small_tables] = [
+                FaultKind::Containers,
+                FaultKind::FalseAddress,
+                FaultKind::SmallTables,
+            ]
+            .map(&mut draw_fault);
+            let get_public_address = |host| {
+                self.network
+                    .get_peer_address(regular_count, host, SERVICE_PORT)
+            };
+            endpoint.advertised_address = self.network.get_forwarded_address(host, SERVICE_PORT);
+            let is_advertised = rng.u8(..4) == 0;
+            if is_contained {
+                endpoint.filter.container = Some(ContainerNat {
+                    private: CONTAINER_ADDRESS,
+                    public: self.network.get_host_address(host),
+                });
+                endpoint.advertised_address = is_advertised.then(|| get_public_address(host));
+            }
+            let other = rng.usize(..regular_count);
+            if has_false_address {
+                endpoint.advertised_address = Some(get_public_address(other));
+            }
+            if has_small_tables {
+                endpoint.limits.max_peers = peer_count.max(2) + draw_choice(rng, [0, 0, 1]);
+                endpoint.limits.flow_budget = draw_choice(rng, [1, 2, 2, 100]);
+            }
+        }
+        for episode in self
+            .episodes
+            .iter()
+            .filter(|episode| episode.kind == FaultKind::HandshakeLoss)
+        {
+            let rng = &mut Rng::with_seed(episode.seed);
+            let start = self.episodes[rng.usize(..self.episodes.len())]
+                .interval
+                .start;
+            let loss = HandshakeLoss::new(
+                if start == episode.interval.start {
+                    0
+                } else {
+                    start
+                },
+                rng.u32(..HANDSHAKE_PACKETS),
+            );
+            self.endpoints[episode.endpoint].filter.handshake_loss = Some(loss);
+        }
     }
 
     pub fn has_fault(&self, kind: FaultKind) -> bool {
         self.kinds.contains(&kind)
-    }
-
-    /// Turns episodes into controls and operations. One that finds its process down or paused is skipped.
-    fn add_process_faults(&mut self, rng: &mut Rng) {
-        let spare = self.get_regular_count();
-        let mut incarnation_count = 0;
-        // The low bits tell a reader of the log the order. The protocol must not depend on it.
-        let mut create_start = |rng: &mut Rng| {
-            incarnation_count += 1;
-            Control::Start(rng.u64(..1 << 40) * 1000 + incarnation_count)
-        };
-        let mut free_times = vec![0; spare + 1];
-        for endpoint in &mut self.endpoints[..spare] {
-            endpoint
-                .controls
-                .push((rng.u64(..20 * MILLISECOND), create_start(rng)));
-        }
-        for episode in &self.episodes {
-            let rng = &mut Rng::with_seed(episode.seed);
-            let Range { start, end } = episode.interval;
-            let EndpointPlan {
-                controls,
-                operations,
-                ..
-            } = &mut self.endpoints[episode.endpoint];
-            let is_free = free_times[episode.endpoint] < start;
-            match episode.kind {
-                FaultKind::Restart if is_free => {
-                    let exit = draw_choice(rng, [Control::Kill, Control::PowerOff]);
-                    controls.extend([(start, exit), (end, create_start(rng))]);
-                }
-                FaultKind::Shutdown if is_free => {
-                    let deadline = rng.u64(start..=end);
-                    operations.push((start, Operation::ShutDown { deadline }));
-                    controls.extend([(end, Control::Kill), (end, create_start(rng))]);
-                }
-                FaultKind::Pause if is_free => {
-                    controls.extend([(start, Control::Pause), (end, Control::Resume)])
-                }
-                FaultKind::Migration if is_free => {
-                    let heal_time = self.heal_time;
-                    controls.extend([
-                        (start, Control::Pause),
-                        (end, Control::Resume),
-                        (heal_time, Control::Kill),
-                        (heal_time, create_start(rng)),
-                    ]);
-                    self.endpoints[spare].controls =
-                        vec![(start, create_start(rng)), (heal_time, Control::Kill)];
-                    free_times[episode.endpoint] = heal_time;
-                    continue;
-                }
-                FaultKind::SlowReader => {
-                    operations.extend([
-                        (start, Operation::SetReading(false)),
-                        (end, Operation::SetReading(true)),
-                    ]);
-                    continue;
-                }
-                FaultKind::ForcedTcp => {
-                    let peer = Some(rng.usize(..spare)).filter(|&peer| peer != episode.endpoint);
-                    operations.extend(
-                        [(start, true), (end, false)]
-                            .map(|(time, forced)| (time, Operation::ForceTcp { peer, forced })),
-                    );
-                    continue;
-                }
-                _ => continue,
-            }
-            free_times[episode.endpoint] = end;
-        }
     }
 
     pub fn describe_setup(&self) -> Vec<String> {
@@ -301,8 +251,8 @@ impl Plan {
         ];
         lines.extend(self.endpoints.iter().enumerate().map(|(index, endpoint)| {
             format!(
-                "host {index}: name {}, {} engines, {:?}, steering {}, bursts of {}, deferred receipts {}, {:?}",
-                self.get_name(index),
+                "host {index}: advertises {:?}, {:?}, {} engines, {:?}, steering {}, bursts of {}, deferred receipts {}, {:?}",
+                endpoint.advertised_address, endpoint.filter,
                 endpoint.engine_count,
                 endpoint.device,
                 endpoint.can_steer,
@@ -325,6 +275,25 @@ impl Plan {
     }
 }
 
+/// Inserts time at the start of a long outage, which also extends the episodes under way.
+/// Returns the inserted time.
+fn extend_outage(episodes: &mut [Episode]) -> Nanos {
+    let Some(outage) = episodes
+        .iter()
+        .find(|episode| episode.kind == FaultKind::LongOutage)
+    else {
+        return 0;
+    };
+    let start = outage.interval.start;
+    let extension_ns = draw_choice(&mut Rng::with_seed(outage.seed), [40, 700]) * SECOND;
+    for Episode { interval, .. } in episodes {
+        for time in [&mut interval.start, &mut interval.end] {
+            *time += if *time > start { extension_ns } else { 0 };
+        }
+    }
+    extension_ns
+}
+
 fn draw_episodes(
     rng: &mut Rng,
     kind: FaultKind,
@@ -332,7 +301,12 @@ fn draw_episodes(
     heal_time: Nanos,
 ) -> Vec<Episode> {
     let count = match kind {
-        FaultKind::Migration | FaultKind::Lro => 1,
+        FaultKind::Lro | FaultKind::LongOutage | FaultKind::HandshakeLoss => 1,
+        FaultKind::Containers
+        | FaultKind::DefaultNames
+        | FaultKind::FalseAddress
+        | FaultKind::SmallTables => 0,
+        _ if kind.uses_spare() => 1,
         _ => draw_choice(rng, [1, 1, 1, 2, 3, 8]),
     };
     let draw_episode = |_| {
@@ -340,15 +314,16 @@ fn draw_episodes(
             0 => FAULT_START,
             _ => rng.u64(FAULT_START..heal_time),
         };
-        let duration = match rng.bool() {
-            true => draw_log_uniform(rng, 10_000, SECOND),
-            false => rng.u64(100 * MILLISECOND..4 * SECOND / count),
-        };
+        let duration =
+            match rng.bool() && !matches!(kind, FaultKind::Failover | FaultKind::NameCollision) {
+                true => draw_log_uniform(rng, 10_000, SECOND),
+                false => rng.u64(100 * MILLISECOND..4 * SECOND / count),
+            };
         Episode {
             interval: start..heal_time.min(start + duration),
             kind,
             endpoint: match kind {
-                FaultKind::Migration => 0,
+                _ if kind.uses_spare() => 0,
                 _ => rng.usize(..regular_count),
             },
             seed: rng.u64(..),
@@ -381,6 +356,9 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
         } else {
             Limits::default()
         },
+        advertised_address: None,
+        filter: HostFilter::default(),
+        runs_at_end: false,
         controls: Vec::new(),
         operations: Vec::new(),
     }

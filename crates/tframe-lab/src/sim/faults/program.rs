@@ -7,18 +7,16 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tframe_fabric::{LOAD_BALANCER_ADDRESS, SERVICE_PORT};
 use tframe_proto::{
-    Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, Nanos, PathKind,
-    Payload, PeerEvent, SendError, SendOptions,
+    Config, Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, Nanos,
+    PathKind, Payload, PeerEvent, SendError, SendOptions,
 };
 
 use super::plan::{Plan, draw_log_uniform};
-use super::workload::{Operation, Route};
+use super::workload::{NAMES, Operation, Route};
 use crate::sim::MILLISECOND;
 use crate::sim::core::Core;
 use crate::sim::endpoint::{Control, MAX_ENGINES, Program};
 use crate::workload::Role;
-
-const NAMES: [&str; 4] = ["0", "1", "2", "3"];
 
 /// The end of an accepted send, call or reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +30,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Debug)]
 pub(super) enum Observation {
     Started {
+        name: String,
         ready_time: Nanos,
     },
     Controlled(Control),
@@ -57,6 +56,7 @@ pub(super) enum Observation {
     },
     PeerChanged {
         name: String,
+        incarnation: u64,
         event: PeerEvent,
     },
     Ended {
@@ -91,7 +91,11 @@ impl Record {
                     message.timeout_ns as f64 / 1e6
                 )
             }
-            Observation::PeerChanged { name, event } => format!("peer {name}: {event:?}"),
+            Observation::PeerChanged {
+                name,
+                incarnation,
+                event,
+            } => format!("peer {name} #{}: {event:?}", incarnation % 1000),
             other => format!("{other:?}"),
         };
         format!(
@@ -114,6 +118,7 @@ pub(super) struct FaultProgram<'a> {
     plan: &'a Plan,
     index: usize,
     incarnation: u64,
+    name: String,
     rng: Rng,
     /// Set during a pass.
     pass_start: Option<Nanos>,
@@ -133,6 +138,7 @@ impl<'a> FaultProgram<'a> {
             plan,
             index,
             incarnation: 0,
+            name: String::new(),
             pass_start: None,
             rng: Rng::with_seed(seed),
             operations: &plan.endpoints[index].operations,
@@ -190,7 +196,7 @@ impl<'a> FaultProgram<'a> {
         let message = &self.plan.messages[id];
         match message.route {
             Route::Address => self.get_address(message.destination).into(),
-            Route::Name => Destination::Name(NAMES[message.destination]),
+            Route::Name => Destination::Name(self.plan.get_destination_name(message)),
             Route::LoadBalancer => SocketAddr::from((LOAD_BALANCER_ADDRESS, SERVICE_PORT)).into(),
         }
     }
@@ -325,6 +331,12 @@ impl<'a> FaultProgram<'a> {
 }
 
 impl Program for FaultProgram<'_> {
+    fn configure(&mut self, config: &mut Config) {
+        let name = self.plan.names[&config.incarnation].clone();
+        self.name = name.unwrap_or_else(|| format!("{}@0", config.address));
+        config.name.clone_from(&self.name);
+    }
+
     fn get_next_time(&self) -> Nanos {
         let operation_time = self.operations.first().map(|next| next.0);
         let task_time = self.delayed.first_key_value().map(|(key, _)| key.0);
@@ -396,8 +408,15 @@ impl Program for FaultProgram<'_> {
                 Some(Event::Peer {
                     identity, event, ..
                 }) => {
-                    let name = identity.name.clone();
-                    self.record(core.now, Observation::PeerChanged { name, event });
+                    let (name, incarnation) = (identity.name.clone(), identity.incarnation);
+                    self.record(
+                        core.now,
+                        Observation::PeerChanged {
+                            name,
+                            incarnation,
+                            event,
+                        },
+                    );
                 }
                 Some(Event::Cancelled(_)) => {}
                 None => break,
@@ -412,7 +431,13 @@ impl Program for FaultProgram<'_> {
         if let Control::Start(incarnation) = control {
             self.incarnation = incarnation;
             let ready_time = cores[0].engine.get_ready_time();
-            return self.record(now, Observation::Started { ready_time });
+            return self.record(
+                now,
+                Observation::Started {
+                    name: self.name.clone(),
+                    ready_time,
+                },
+            );
         }
         self.record(now, Observation::Controlled(control));
         if cores.is_empty() {

@@ -17,10 +17,7 @@ fn seeded_schedules_keep_every_promise() {
         assert!(result.delivered_count > 0);
         kinds.extend(result.kinds);
     }
-    assert_eq!(
-        kinds.len(),
-        <FaultKind as clap::ValueEnum>::value_variants().len()
-    );
+    assert_eq!(kinds.len(), FaultKind::Containers as usize);
 }
 
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
@@ -89,6 +86,7 @@ fn the_checker_catches_falsified_histories() {
     let restart = Record {
         incarnation: 0,
         observation: Observation::Started {
+            name: "0".into(),
             ready_time: history[sent].time,
         },
         ..history[sent]

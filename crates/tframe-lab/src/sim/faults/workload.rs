@@ -3,7 +3,8 @@
 use fastrand::Rng;
 use tframe_proto::{LEASE_NS, Nanos};
 
-use super::plan::{FAULT_START, FaultKind, Plan, draw_choice, draw_log_uniform};
+use super::kind::FaultKind;
+use super::plan::{FAULT_START, Plan, draw_choice, draw_log_uniform};
 use crate::sim::{MILLISECOND, SECOND};
 use crate::workload::{Role, get_expected_content};
 
@@ -13,6 +14,9 @@ pub(super) const LONG_TIMEOUT_NS: Nanos = 10 * SECOND;
 const IDENTIFIER_BYTES: usize = 4;
 /// Long messages of a schedule stop being drawn at this total.
 const LONG_BYTE_BUDGET: u64 = 5 << 20;
+
+/// The first configured name of each regular host, to which [`Route::Name`] sends.
+pub(super) const NAMES: [&str; 4] = ["0", "1", "2", "3"];
 
 /// What an application does at a scheduled time.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +60,11 @@ pub(super) struct PlannedMessage {
 }
 
 impl Plan {
+    /// Returns the name to which `message` is sent if its route is [`Route::Name`].
+    pub fn get_destination_name(&self, message: &PlannedMessage) -> &'static str {
+        NAMES[message.destination % self.get_regular_count()]
+    }
+
     pub fn create_payload(&self, id: usize) -> Vec<u8> {
         let length = self.messages[id].length;
         let mut payload = get_expected_content(id as u16, length as u32).to_vec();
@@ -78,6 +87,15 @@ impl Plan {
         };
         let expected = get_expected_content(id as u16, self.messages.get(id)?.length as u32);
         (data[start..] == *expected.get(start..)?).then_some(id)
+    }
+
+    /// Returns each source and destination among the hosts that run a process after the faults.
+    pub fn list_final_pairs(&self) -> Vec<(usize, usize)> {
+        let hosts = (0..self.endpoints.len()).filter(|&host| self.endpoints[host].runs_at_end);
+        let pairs = itertools::iproduct!(hosts.clone(), hosts);
+        pairs
+            .filter(|(source, destination)| source != destination)
+            .collect()
     }
 
     fn add_message(&mut self, time: Nanos, message: PlannedMessage) -> usize {
@@ -139,12 +157,15 @@ pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<N
         ];
         let mut time = draw_choice(rng, times);
         let source = rng.usize(..=regular_count);
-        let source = if plan.has_fault(FaultKind::Migration) {
+        let source = if plan.uses_spare() {
             source
         } else {
             source % regular_count
         };
-        let destination = (source + rng.usize(1..regular_count)) % regular_count;
+        let destination = match (source + rng.usize(1..regular_count)) % regular_count {
+            0 if plan.uses_spare() && distance.is_multiple_of(3) => regular_count,
+            destination => destination,
+        };
         let route = match rng.u8(..8) {
             0 => Route::Name,
             1..5 if source == 0 && plan.has_fault(FaultKind::LoadBalancer) => Route::LoadBalancer,
@@ -227,39 +248,46 @@ fn add_heavy_load(plan: &mut Plan, rng: &mut Rng, end: Nanos) {
     }
 }
 
-/// The first round may fail, because it can be the first that a sender hears of a restart. Some
-/// schedules idle past the firewall's timeout before the last round.
+/// Every pair of running processes retries short messages in the second after the recovery time.
+/// These may fail, because they can be the first that a sender hears of a restart. The later rounds
+/// must succeed. Some schedules idle past the firewall's timeout before the last.
 fn add_probes(plan: &mut Plan, rng: &mut Rng) {
-    let regular_count = plan.get_regular_count();
     let idle_ns = if rng.u8(..32) == 0 {
         35 * SECOND
     } else {
         3 * SECOND
     };
     plan.last_probe_time = plan.heal_time + 12 * SECOND + idle_ns;
-    for (time, expectation) in [
-        (plan.heal_time + 2500 * MILLISECOND, Expectation::None),
+    let retries = [0, 300, 600, 800, 950].map(|delay_ms| {
+        (
+            plan.recovery_time + delay_ms * MILLISECOND,
+            100,
+            Expectation::None,
+        )
+    });
+    let rounds = [
         (plan.heal_time + 5 * SECOND, Expectation::Success),
         (plan.heal_time + 12 * SECOND, Expectation::Success),
         (plan.last_probe_time, Expectation::FramedSuccess),
-    ] {
-        for source in 0..regular_count {
-            for destination in (0..regular_count).filter(|&other| other != source) {
-                for length in [100, 20_000] {
-                    let probe = PlannedMessage {
-                        source,
-                        destination,
-                        route: Route::Address,
-                        role: Role::OneWay,
-                        length,
-                        timeout_ns: 2 * SECOND,
-                        engine: rng.usize(..12),
-                        delay_ns: 0,
-                        expectation,
-                    };
-                    plan.add_message(time, probe);
-                }
-            }
+    ];
+    let rounds = rounds
+        .into_iter()
+        .flat_map(|(time, expectation)| [100, 20_000].map(|length| (time, length, expectation)));
+    let pairs = plan.list_final_pairs();
+    for (time, length, expectation) in retries.into_iter().chain(rounds) {
+        for &(source, destination) in &pairs {
+            let probe = PlannedMessage {
+                source,
+                destination,
+                route: Route::Address,
+                role: Role::OneWay,
+                length,
+                timeout_ns: 2 * SECOND,
+                engine: rng.usize(..12),
+                delay_ns: 0,
+                expectation,
+            };
+            plan.add_message(time, probe);
         }
     }
 }

@@ -1,11 +1,16 @@
 //! Checks what the applications saw against the promises. It knows nothing of the protocol.
 
+mod identity;
+
 use std::ops::Range;
 
-use tframe_proto::{Delivery, FailureReason, Nanos, PathKind, SHORT_MESSAGE_BYTES, SendError};
+use tframe_proto::{
+    Delivery, FailureReason, Nanos, PathKind, PeerEvent, SHORT_MESSAGE_BYTES, SendError,
+};
 
 use super::SeedResult;
-use super::plan::{FaultKind, Plan};
+use super::kind::FaultKind;
+use super::plan::Plan;
 use super::program::{Observation, Outcome, Record};
 use super::workload::{Expectation, Operation, PlannedMessage, Route};
 use crate::sim::endpoint::Control;
@@ -22,8 +27,10 @@ const MAX_IDLE_PASSES: u32 = 120;
 pub enum Promise {
     /// The engine does not panic.
     NoPanic,
-    /// A delivered message is whole, from its stated sender and at its destination.
+    /// A delivered message is whole and from its stated sender.
     Integrity,
+    /// A message reaches only the owner of its address or name, and a reply only its caller.
+    Destination,
     /// No message is delivered twice.
     AtMostOnce,
     /// Success is reported only after the receiving application has the message.
@@ -34,12 +41,18 @@ pub enum Promise {
     OneOutcome,
     /// Nothing from a previous incarnation is delivered.
     Incarnation,
+    /// A process that answers keeps its name against a newer one.
+    LiveName,
+    /// Only a name that two hosts have used is rejected.
+    DistinctNames,
     /// Nothing fails unless a fault excuses it.
     NoNeedlessFailure,
     /// A single middlebox fault delays a short message by less than a second.
     FallbackInTime,
     /// A restarted receiver fails unconfirmed messages back within a second of being ready.
     RestartInTime,
+    /// Within a second after the faults end, every pair exchanges a message.
+    ReconnectInTime,
     /// After the faults end, every pair exchanges messages again.
     Liveness,
     /// After the faults end, every session returns to framing.
@@ -60,7 +73,8 @@ pub struct Violation {
 }
 
 /// One incarnation of an endpoint.
-struct Lifetime {
+struct Lifetime<'a> {
+    name: &'a str,
     endpoint: usize,
     incarnation: u64,
     start: Nanos,
@@ -81,11 +95,10 @@ struct Trail<'a> {
 struct Checker<'a> {
     plan: &'a Plan,
     trails: Vec<Trail<'a>>,
-    lifetimes: Vec<Lifetime>,
+    lifetimes: Vec<Lifetime<'a>>,
     /// Times at which an endpoint was paused or not reading, in order of their start.
     absences: Vec<(usize, Range<Nanos>)>,
-    /// The receiver's incarnation, the sender's name and its incarnation, by first delivery.
-    senders: Vec<(u64, &'a str, u64)>,
+    acceptances: Vec<identity::Acceptance>,
     violations: Vec<Violation>,
 }
 
@@ -96,7 +109,7 @@ pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
         trails: vec![Trail::default(); plan.messages.len()],
         lifetimes: Vec::new(),
         absences: Vec::new(),
-        senders: Vec::new(),
+        acceptances: Vec::new(),
         violations: Vec::new(),
     };
     for record in history {
@@ -104,6 +117,15 @@ pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
     }
     for id in 0..plan.messages.len() {
         checker.check_message(id);
+    }
+    checker.check_reconnection();
+    if !plan.checks_identity {
+        checker.violations.retain(|violation| {
+            !matches!(
+                violation.promise,
+                Promise::ReconnectInTime | Promise::Destination
+            ) && !violation.detail.starts_with("the receiver has accepted")
+        });
     }
     let count_trails = |matches: fn(&Trail) -> bool| {
         checker.trails.iter().filter(|trail| matches(trail)).count() as u64
@@ -127,7 +149,7 @@ impl<'a> Checker<'a> {
         self.violations.push(Violation { promise, detail });
     }
 
-    fn get_lifetime(&self, incarnation: u64) -> &Lifetime {
+    fn get_lifetime(&self, incarnation: u64) -> &Lifetime<'a> {
         (self.lifetimes.iter())
             .find(|lifetime| lifetime.incarnation == incarnation)
             .expect("an incarnation starts before it acts")
@@ -141,7 +163,11 @@ impl<'a> Checker<'a> {
             ..
         } = *record;
         match record.observation {
-            Observation::Started { ready_time: ready } => self.lifetimes.push(Lifetime {
+            Observation::Started {
+                ref name,
+                ready_time: ready,
+            } => self.lifetimes.push(Lifetime {
+                name,
                 endpoint,
                 incarnation,
                 start: time,
@@ -199,6 +225,11 @@ impl<'a> Checker<'a> {
             {
                 self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
             }
+            Observation::PeerChanged {
+                incarnation,
+                event: PeerEvent::Connected(_) | PeerEvent::Restarted,
+                ..
+            } => self.add_acceptance(record, incarnation),
             Observation::Ended { .. }
             | Observation::Operated(_)
             | Observation::PeerChanged { .. } => {}
@@ -215,49 +246,14 @@ impl<'a> Checker<'a> {
         if self.trails[id].delivered.replace(record).is_some() {
             self.report_record(Promise::AtMostOnce, record, "a second delivery");
         }
-        let (plan, message) = (self.plan, &self.plan.messages[id]);
-        let is_at_destination = match (role, message.route) {
-            (Role::Reply, _) => true, // The outcome of the call is checked against its sender.
-            (_, Route::LoadBalancer) => record.endpoint != message.source,
-            _ => plan.get_name(record.endpoint) == plan.get_name(message.destination),
-        };
-        let is_from_sender = self.trails[id].sent.is_some_and(|(sent, _)| {
-            sent.incarnation == incarnation && plan.get_name(sent.endpoint) == name
+        let sent = self.trails[id].sent.map(|(sent, _)| sent).filter(|sent| {
+            sent.incarnation == incarnation && self.get_lifetime(incarnation).name == name
         });
-        if !is_at_destination || !is_from_sender || role != message.role {
-            return self.report_record(
-                Promise::Integrity,
-                record,
-                "wrong sender, receiver or role",
-            );
-        }
-
-        let sender = self.get_lifetime(incarnation);
-        let has_successor = self.lifetimes.iter().any(|other| {
-            other.endpoint == sender.endpoint
-                && other.start > sender.start
-                && other.ready <= record.time
-        });
-        if has_successor {
-            self.report_record(
-                Promise::Incarnation,
-                record,
-                "the sender's successor is ready",
-            );
-        }
-        let entry = (record.incarnation, name, incarnation);
-        let latest = self
-            .senders
-            .iter()
-            .rfind(|other| (other.0, other.1) == (entry.0, name));
-        if !self.senders.contains(&entry) {
-            self.senders.push(entry);
-        } else if latest != Some(&entry) {
-            self.report_record(
-                Promise::Incarnation,
-                record,
-                "the receiver has accepted a successor",
-            );
+        match sent {
+            Some(sent) if role == self.plan.messages[id].role => {
+                self.check_identities(id, sent, record)
+            }
+            _ => self.report_record(Promise::Integrity, record, "wrong sender or role"),
         }
     }
 
@@ -318,7 +314,9 @@ impl<'a> Checker<'a> {
         if self.plan.kinds.iter().all(|kind| kind.is_survivable()) {
             Some(Promise::NoNeedlessFailure)
         } else {
-            (message.expectation != Expectation::None).then_some(Promise::Liveness)
+            (message.expectation != Expectation::None
+                && !self.is_pair_fenced(message.source, message.destination))
+            .then_some(Promise::Liveness)
         }
     }
 
@@ -350,6 +348,9 @@ impl<'a> Checker<'a> {
                 if end < deadline && message.role != Role::Reply =>
             {
                 Some(Promise::OneOutcome)
+            }
+            Outcome::Failed(FailureReason::Rejected, _) if !self.plan.uses_spare() => {
+                Some(Promise::DistinctNames)
             }
             Outcome::Failed(..) => self.check_failure(message),
             Outcome::Confirmed(PathKind::Tcp)
@@ -387,7 +388,8 @@ impl<'a> Checker<'a> {
                 .max(self.get_lifetime(sent.incarnation).ready);
             return (end > ready + SECOND).then_some(Promise::RestartInTime);
         }
-        let is_late = plan.episodes.len() <= 1
+        let is_late = plan.episodes.len()
+            <= 1 + usize::from(plan.has_fault(FaultKind::HandshakeLoss))
             && plan.kinds.iter().all(|kind| kind.is_survivable())
             && message.length <= SHORT_MESSAGE_BYTES
             && trail.delivered?.time > sent.time + SECOND;

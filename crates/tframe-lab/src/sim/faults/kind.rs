@@ -1,0 +1,152 @@
+//! The kinds of fault, and how a seed selects among them.
+
+use clap::ValueEnum;
+use fastrand::Rng;
+
+use super::plan::draw_choice;
+
+/// A kind of fault, or a setting that stresses the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum FaultKind {
+    /// Exit or power loss, and a restart on the same address
+    Restart,
+    /// A draining shutdown, and a restart
+    Shutdown,
+    /// A process stops and resumes
+    Pause,
+    /// A process stops, its name starts at another address, and the process resumes
+    Migration,
+    /// A one-way or two-way partition
+    Partition,
+    /// Loss before or after the firewall
+    Loss,
+    /// Duplicates, up to seconds late
+    Duplication,
+    /// Packets delayed by microseconds or by up to seconds
+    Reordering,
+    /// Inverted payload or header bits under a valid TCP checksum
+    Corruption,
+    /// The firewall drops or resets framed or tagged segments, once or repeatedly
+    Blocking,
+    /// Stripped options, a clamped MSS, a rewritten window or resegmentation
+    Normalizer,
+    /// A path MTU below the negotiated segment size
+    PathMtu,
+    /// The firewall holds segments that follow a hole
+    InOrder,
+    /// The firewall forgets its entries
+    FirewallFlush,
+    /// Every NIC merges segments with different tags
+    Lro,
+    /// The NAT forgets its mappings
+    NatRebinding,
+    /// Sends through a load balancer whose backends change
+    LoadBalancer,
+    /// Senders cancel messages
+    Cancellation,
+    /// Timeouts from 1 µs to 500 ms
+    ShortTimeouts,
+    /// An operator forces kernel TCP
+    ForcedTcp,
+    /// Applications defer receipts and requeue messages
+    DeferredReceipts,
+    /// An application stops reading
+    SlowReader,
+    /// Tiny queues, flow budget and switch buffer
+    SmallLimits,
+    /// In one schedule of eight, enough traffic to make peers move between engines
+    HeavyLoad,
+    /// Endpoints bind one private address, each behind its own NAT
+    Containers,
+    /// Endpoints have default names, on machines with one machine ID
+    DefaultNames,
+    /// A second process starts under the name of a running one
+    NameCollision,
+    /// A process stops or exits, and its name starts at another address and may stay there
+    Failover,
+    /// A process exits, and one with another name takes its address
+    Replacement,
+    /// An endpoint advertises the address of another
+    FalseAddress,
+    /// A max_peers with no room to spare, and a flow_budget as low as 1
+    SmallTables,
+    /// A partition of 40 or 700 s, in which middleboxes and peers forget their state
+    LongOutage,
+    /// The firewall blocks new connections
+    DialBlocking,
+    /// A host is cut off behind a firewall that keeps half-open entries
+    StaleHalfOpen,
+    /// One of the first packets of one connection is lost
+    HandshakeLoss,
+}
+
+impl FaultKind {
+    /// Returns whether the fault concerns only the way that packets take, so that it may delay a
+    /// message but never fail one.
+    pub(super) fn is_survivable(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            Duplication
+                | Blocking
+                | Normalizer
+                | PathMtu
+                | InOrder
+                | FirewallFlush
+                | Lro
+                | NatRebinding
+                | ForcedTcp
+                | Containers
+                | DefaultNames
+                | FalseAddress
+                | HandshakeLoss
+        )
+    }
+
+    /// Returns whether the fault starts a process on the spare host.
+    pub(super) fn uses_spare(self) -> bool {
+        matches!(self, Self::Migration | Self::NameCollision | Self::Failover)
+    }
+}
+
+/// Returns the kinds that concern established sessions, and those that concern identity,
+/// addresses and reconnection.
+fn split_kinds() -> (&'static [FaultKind], &'static [FaultKind]) {
+    FaultKind::value_variants().split_at(FaultKind::Containers as usize)
+}
+
+/// Most seeds have few kinds, because many faults at once hide each other.
+pub(super) fn draw_kinds(rng: &mut Rng, has_identity_faults: bool) -> Vec<FaultKind> {
+    use FaultKind::*;
+    let mut kinds = split_kinds().0.to_vec();
+    rng.shuffle(&mut kinds);
+    kinds.truncate(match has_identity_faults {
+        true => draw_choice(rng, [0, 0, 0, 0, 1, 1, 1, 2, 2, 3, 4, 8]),
+        false => draw_choice(rng, [0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 4, 6, 8, 12, 99]),
+    });
+    if !kinds.is_empty() && rng.u8(..5) == 0 {
+        kinds.push(Restart);
+    }
+    if has_identity_faults {
+        let mut added = split_kinds().1.to_vec();
+        rng.shuffle(&mut added);
+        kinds.extend(&added[..draw_choice(rng, [1, 1, 1, 1, 2, 2, 3, 6])]);
+        // The first of each pair does most harm together with the second.
+        for (kind, companion) in [
+            (DefaultNames, Containers),
+            (NameCollision, Containers),
+            (NameCollision, SmallTables),
+            (Failover, SmallTables),
+            (SmallTables, Replacement),
+            (LongOutage, DialBlocking),
+            (HandshakeLoss, Blocking),
+        ] {
+            if rng.bool() && kinds.contains(&kind) {
+                kinds.push(companion);
+            }
+        }
+    }
+    kinds.sort();
+    kinds.dedup();
+    kinds
+}
