@@ -1,7 +1,7 @@
 //! Reads and parses standard input on its own thread.
 
 use std::borrow::Cow;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read};
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::task::Waker;
@@ -22,6 +22,9 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The JSON text of a number or string, echoed in the outcome.
 pub type Id = Box<RawValue>;
+
+/// The reader thread's output.
+pub type Batches = Receiver<io::Result<Vec<Line>>>;
 
 /// The `to` field.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,14 +92,21 @@ enum Command {
     Status,
 }
 
-/// Starts the reader thread. The channel closes at the end of input or after a read error.
-pub fn spawn_reader(max_message_bytes: usize, waker: Waker) -> Receiver<io::Result<Vec<Line>>> {
+/// Starts the reader thread, which reads no further input once the returned `PipeWriter` is dropped.
+///
+/// The channel closes after the last complete line that was read, or after a read error.
+pub fn spawn_reader(max_message_bytes: usize, waker: Waker) -> io::Result<(Batches, PipeWriter)> {
     let (sender, receiver) = sync_channel(2);
+    let (stop_reader, stop_writer) = io::pipe()?;
     std::thread::spawn(move || {
-        let mut reader = LineReader::new(StandardInput, max_message_bytes);
+        let input = StandardInput {
+            stop_reader,
+            is_stopped: false,
+        };
+        let mut reader = LineReader::new(input, max_message_bytes);
         while let Some(batch) = reader.read_batch().transpose() {
             let failed = batch.is_err();
-            if sender.send(batch).is_err() || failed {
+            if reader.input.get_ref().is_stopped || sender.send(batch).is_err() || failed {
                 break;
             }
             waker.wake_by_ref();
@@ -104,20 +114,33 @@ pub fn spawn_reader(max_message_bytes: usize, waker: Waker) -> Receiver<io::Resu
         drop(sender);
         waker.wake();
     });
-    receiver
+    Ok((receiver, stop_writer))
 }
 
 /// Blocking reads of standard input. A terminal or socket shares `O_NONBLOCK` with standard output.
-struct StandardInput;
+struct StandardInput {
+    /// Reads fail once the other end of this pipe is closed.
+    stop_reader: PipeReader,
+    is_stopped: bool,
+}
 
 impl Read for StandardInput {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let input = rustix::stdio::stdin();
         loop {
+            let mut descriptors = [
+                PollFd::new(&input, PollFlags::IN),
+                PollFd::new(&self.stop_reader, PollFlags::IN),
+            ];
+            poll(&mut descriptors, None)?;
+            self.is_stopped = !descriptors[1].revents().is_empty();
+            if self.is_stopped {
+                return Err(Errno::CANCELED.into());
+            }
             match rustix::io::read(input, &mut *buffer) {
-                Err(Errno::AGAIN) => poll(&mut [PollFd::new(&input, PollFlags::IN)], None)?,
+                Err(Errno::AGAIN) => {}
                 result => return Ok(result?),
-            };
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ mod resolver;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::TryRecvError;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ use tframe::{
     Delivery, Destination, Event, FailureReason, PeerEvent, Poller, SendError, SendOptions,
 };
 
-use self::input::{Id, Line, Request, Target};
+use self::input::{Batches, Id, Line, Request, Target};
 use self::output::{Output, Report};
 use self::resolver::Resolver;
 use crate::endpoint::{ConfigOptions, StopFlag, bind_poller, wait_until_ready};
@@ -82,11 +82,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         incarnation: format!("{:016x}", info.incarnation),
         address: info.address,
     });
+    let (batches, reader_guard) =
+        input::spawn_reader(config.limits.max_message_bytes, poller.get_waker())
+            .context("cannot use standard input")?;
     let mut pipe = Pipe {
-        batches: Some(input::spawn_reader(
-            config.limits.max_message_bytes,
-            poller.get_waker(),
-        )),
+        batches: Some(batches),
+        reader_guard: Some(reader_guard),
         lines: VecDeque::new(),
         output,
         resolver: Resolver::new(info.address, poller.get_waker()),
@@ -110,7 +111,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 struct Pipe {
     poller: Poller,
     /// `None` after the end of input.
-    batches: Option<Receiver<io::Result<Vec<Line>>>>,
+    batches: Option<Batches>,
+    /// Dropping it ends the input after the lines that were already read.
+    reader_guard: Option<io::PipeWriter>,
     /// Parsed lines that have not been submitted.
     lines: VecDeque<Line>,
     output: Output,
@@ -147,11 +150,14 @@ impl Pipe {
         Ok(())
     }
 
-    /// Shuts the endpoint down. Lines that arrive meanwhile fail with `closed`.
+    /// Shuts the endpoint down. Every line that is read meanwhile fails with `closed`.
     fn drain(&mut self, timeout: Duration, stop: &StopFlag) -> anyhow::Result<()> {
         self.poller.shut_down(timeout);
         let deadline = Instant::now() + timeout + OUTPUT_TIMEOUT;
-        while !(self.poller.is_closed() && self.output.is_empty() && self.lines.is_empty()) {
+        while !(self.poller.is_closed() && self.output.is_empty() && self.is_finished()) {
+            if self.poller.is_closed() {
+                self.reader_guard = None;
+            }
             if stop.is_set() && Instant::now() > deadline {
                 if self.output.is_empty() && self.unresolved.is_empty() {
                     break;
