@@ -12,6 +12,7 @@ from tframe_checker.lab import Lab
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full", action="store_true", help="run every test at its full size")
+    parser.addoption("--benchmark", action="store_true", help="run the benchmarks and enforce their targets")
     parser.addoption("--soak-minutes", type=float, default=0, help="run the soak test alone for this long")
     parser.addoption("--capture-router", action="store_true", help="write router.pcapng for each test")
     parser.addoption(
@@ -25,6 +26,8 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         is_soak = item.get_closest_marker("soak") is not None
         if is_soak or config.option.soak_minutes:
             return is_soak and config.option.soak_minutes > 0
+        if config.option.benchmark:
+            return item.get_closest_marker("benchmark") is not None
         return config.option.full or item.get_closest_marker("full") is None
 
     config.hook.pytest_deselected(items=[item for item in items if not is_selected(item)])
@@ -46,6 +49,7 @@ def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterato
             Cluster(binary, tmp_path, options.seed, options.device),
             resources,
             options.full,
+            options.benchmark,
             options.capture_router,
         )
         yield lab

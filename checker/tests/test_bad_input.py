@@ -1,5 +1,6 @@
 """Floods and stray segments, sent to the test's own endpoints, cost bounded memory and no message."""
 
+import base64
 import random
 import socket
 from contextlib import ExitStack, suppress
@@ -11,7 +12,7 @@ from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor
 from tframe_checker.network import PORT
-from tframe_checker.payload import MAX_BYTES
+from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, RawSession, encode_frame
 from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
 
@@ -144,3 +145,33 @@ def test_stray_resets_and_data_cost_at_most_a_resend(lab: Lab, sequence_range: i
     lab.cluster.check_promises()
     lab.figures.update(injected_pairs=strays.hit_count.value, messages=lab.cluster.summarize())
     assert strays.hit_count.value > 0
+
+
+@pytest.mark.parametrize("is_paused", [False, True], ids=["running", "paused"])
+@pytest.mark.parametrize("host_index", [0, 2], ids=["same_host", "other_host"])
+def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
+    lab: Lab, host_index: int, is_paused: bool
+) -> None:
+    """Both values are known to every peer of the client."""
+    network, cluster = lab.create_network(3), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    if is_paused:
+        pair.client.stop()
+    indices, received = [], b""
+    for _ in range(8):
+        with network.hosts[host_index].namespace.enter():
+            connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
+        with connection, suppress(ConnectionError, TimeoutError):
+            RawSession(connection, pair.client.name, int(str(pair.client.incarnation.identifier), 16))
+            indices.append(cluster.send(pair.server, pair.to_client, 100))
+            connection.settimeout(0.1)
+            while chunk := connection.recv(65536):
+                received += chunk
+        cluster.run_for(0.1)
+    assert [index for index in indices if base64.b64decode(encode_payload(index, 100)) in received] == []
+    if is_paused:
+        pair.client.resume()
+    lab.check_delivery(pair.server, pair.to_client, pair.client)
+    lab.check_delivery(pair.client, pair.to_server, pair.server)
+    cluster.check_promises()

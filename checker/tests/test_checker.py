@@ -9,7 +9,7 @@ import pytest
 from tframe_checker import fleet
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.promises import find_violations
-from tframe_checker.record import CONFIRMED_FRAMED, REFUSED, Incarnation, Outcome, Pause, Record
+from tframe_checker.record import CONFIRMED_FRAMED, REFUSED, Incarnation, Outcome, Ownership, Pause, Record
 
 
 class History:
@@ -20,7 +20,7 @@ class History:
         self.record.add_send(self.sender, "b", 100, 1000, 1.0)
 
     def deliver(self, data: str = encode_payload(0, 100), name: str = "a", now: float = 1.5) -> "History":
-        self.record.add_delivery(self.receiver, name, "1", data, now)
+        self.record.add_delivery(self.receiver, name, "1", data, now, now)
         return self
 
     def resolve(self, outcome: Outcome = CONFIRMED_FRAMED, now: float = 1.6) -> "History":
@@ -88,6 +88,37 @@ def test_scheduling_delay_in_the_middle_of_a_timeout_excuses_nothing(
     history.deliver().resolve(now=9.7)
     history.sender.scheduling_delays.add_delay(delay_end - 0.5, delay_end, 0.5)
     assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(("change_time", "expected"), [(0.9, ["right receiver"]), (1.1, [])])
+def test_former_owner_of_an_address_may_receive_only_earlier_sends(
+    change_time: float, expected: list[str]
+) -> None:
+    history, ownership = History(), Ownership("old")
+    history.receiver.location, history.record.expected_receivers[0] = "old", ownership
+    ownership.replace_owners(["new"], change_time, change_time)
+    assert history.deliver().resolve().list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(
+    ("spawn_time", "tokens", "expected"),
+    [
+        (0.6, (None, None), ["start order"]),
+        (0.4, (None, None), []),
+        (0.6, (2, 1), []),
+        (0.4, (1, 2), ["start order"]),
+    ],
+)
+def test_incarnations_are_ordered_by_start_and_not_by_first_delivery(
+    spawn_time: float, tokens: tuple[int | None, int | None], expected: list[str]
+) -> None:
+    history, other = History(), Incarnation("a", spawn_time=spawn_time, ready_time=0.9)
+    history.sender.ready_time = 0.5
+    history.sender.fencing_token, other.fencing_token = tokens
+    index = history.record.add_send(other, "b", 100, 1000, 1.0)
+    history.record.add_delivery(history.receiver, "a", "2", encode_payload(index, 100), 1.2, 1.2)
+    history.record.add_outcome(other, index, CONFIRMED_FRAMED, 1.3)
+    assert history.deliver().resolve().list_broken_promises() == expected
 
 
 def write_fleet_file(directory: Path, endpoint: int, epoch: int, records: list[int]) -> Path:

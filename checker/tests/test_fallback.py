@@ -2,23 +2,23 @@
 
 import itertools
 import math
-import socket
 import time
 from collections.abc import Callable
 
 import pytest
 
-from tframe_checker.filters import InjectResets, Resegment
+from tframe_checker.filters import Delay, InjectResets, Resegment
 from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
+from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.measurements import (
     get_first_outcome_time,
     get_latencies,
     get_longest_stall,
     select_sent_between,
 )
-from tframe_checker.network import FRAMED, PORT, TAGGED, Network
+from tframe_checker.network import FRAMED, HOST_INTERFACE, PORT, TAGGED, Network
 from tframe_checker.payload import MAX_BYTES
+from tframe_checker.process import build_affinity_wrapper
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
 
 FALLBACK_LIMIT_S = 1.0
@@ -176,35 +176,11 @@ def test_block_of_tagged_segments_from_the_start(lab: Lab) -> None:
     assert stall_s < FALLBACK_LIMIT_S
 
 
-def start_haproxy(lab: Lab, network: Network, address: str) -> None:
-    """Starts HAProxy on the router, in front of host 1 and with health checks."""
-    path = lab.output_directory / "haproxy.cfg"
-    path.write_text(f"""
-global
-    maxconn 100
-    nbthread 1
-listen tframe
-    mode tcp
-    bind {address}:{PORT}
-    timeout connect 1s
-    timeout client 60s
-    timeout server 60s
-    server backend {network.hosts[1].address}:{PORT} check inter 200ms
-""")
-    lab.start_program(network.router, ["haproxy", "-db", "-f", str(path)], "haproxy.log")
-
-    def is_listening() -> bool:
-        with network.router.enter(), socket.socket() as probe:
-            return probe.connect_ex((address, PORT)) == 0
-
-    lab.cluster.wait_until(is_listening, 10, "HAProxy listener")
-
-
 def test_haproxy_as_the_destination(lab: Lab) -> None:
     network = lab.create_network()
     pair = lab.start_pair(network)
-    start_haproxy(lab, network, network.hosts[0].gateway)
-    pair.to_server = Destination(f"{network.hosts[0].gateway}:{PORT}", pair.server.name)
+    lab.start_haproxy(network.router, network.hosts[0].gateway, network.hosts[1])
+    pair.to_server = pair.to_server._replace(to=f"{network.hosts[0].gateway}:{PORT}")
     measure_first_message(lab, pair)
     start = time.monotonic()
     loads = lab.start_traffic(pair, 500, mix_lengths(0.01))
@@ -220,7 +196,7 @@ def test_haproxy_intercepts_a_running_session(lab: Lab) -> None:
     """The router starts to terminate connections, and forwards none, in the middle of the traffic."""
     network, cluster = lab.create_network(), lab.cluster
     pair = lab.start_pair(network)
-    start_haproxy(lab, network, network.hosts[0].gateway)
+    lab.start_haproxy(network.router, network.hosts[0].gateway, network.hosts[1])
     lab.connect_pair(pair)
     loads = lab.start_traffic(pair, 300)
     redirect = f"iifname port0 tcp dport {PORT} counter name hits redirect"
@@ -283,3 +259,99 @@ def test_operator_forces_tcp_and_releases_it(lab: Lab) -> None:
     lab.cluster.run_pipe_command(pair.server, command="force_tcp", enabled=False)
     measure_recovery(lab, pair)
     lab.cluster.check_promises()
+
+
+@pytest.mark.benchmark
+@pytest.mark.parametrize("delay_ms", [0, 5])
+@pytest.mark.parametrize("length", [1000, 300_000], ids=["short", "long"])
+def test_first_message_through_a_remote_proxy(lab: Lab, length: int, delay_ms: int) -> None:
+    """Each endpoint's device sees its socket's own bytes, but no framed segment reaches the peer."""
+    network = lab.create_network(3)
+    proxy_host = network.hosts[2]
+    if delay_ms:
+        lab.insert_middlebox(network, proxy_host, Delay(delay_ms / 1000))
+    pair = lab.start_pair(network)
+    lab.start_haproxy(proxy_host.namespace, proxy_host.address, pair.server.host)
+    pair.to_server = pair.to_server._replace(to=f"{proxy_host.address}:{PORT}")
+    measure_first_message(lab, pair, length)
+    lab.start_traffic(pair, 100, lambda generator: generator.choice((100, 1000, 5000, 30_000)))
+    lab.cluster.run_for(10 if lab.is_full else BLOCK_DURATION_S)
+    lab.cluster.check_promises()
+    record = lab.cluster.record
+    lab.figures["worst_latency_s"] = latency_s = max(get_latencies(record, range(len(record))))
+    assert latency_s < FALLBACK_LIMIT_S
+
+
+@pytest.mark.benchmark
+def test_first_message_from_behind_pasta_on_one_core(lab: Lab) -> None:
+    """pasta terminates TCP in user space, and loses a SYN that follows the RST of its 4-tuple at once."""
+    network, cluster = lab.create_network(), lab.cluster
+    host, container = network.hosts[0], network.create_container(network.hosts[0])
+    cluster.default_wrapper = build_affinity_wrapper(1)
+    # pasta drops the capability to open another process's descriptors, so it needs a mount.
+    namespace_path = lab.output_directory / "container"
+    namespace_path.touch()
+    host.namespace.run_command(f"mount --no-canonicalize --bind {container.namespace.path} {namespace_path}")
+    lab.resources.callback(host.namespace.run_command, f"umount --lazy {namespace_path}")
+    command = "pasta --foreground --quiet --runas 0 --ipv4-only --config-net --no-map-gw --no-udp --no-icmp"
+    command += f" --no-netns-quit -t none -T none --address {container.private_address} --netmask 24"
+    command += f" --gateway 172.17.0.1 --netns {namespace_path}"
+    lab.start_program(host.namespace, [*cluster.default_wrapper, *command.split()], "pasta.log")
+    server = cluster.start_process("server", network.hosts[1])
+    cluster.wait_until(lambda: container.namespace.can_connect(server.host.address, PORT), 10, "pasta link")
+    for number in range(30 if lab.is_full else 8):
+        client = cluster.start_process(f"client{number}", container, port=PORT + 10 * number)
+        for length in (1000, 300_000):
+            cluster.send_and_wait(client, by_address(server), length)
+        cluster.terminate_process(client)
+    cluster.check_promises()
+    record = cluster.record
+    lab.figures["worst_latency_s"] = latency_s = max(get_latencies(record, range(len(record))))
+    assert latency_s < FALLBACK_LIMIT_S
+
+
+@pytest.mark.benchmark
+@pytest.mark.parametrize(
+    "hook",
+    ["forward priority 10", pytest.param("prerouting priority -300", marks=pytest.mark.full)],
+    ids=["after_firewall", "before_firewall"],
+)
+@pytest.mark.parametrize("path", ["framed", "fallback", "proxy"])
+def test_first_message_with_any_one_packet_lost(lab: Lab, path: str, hook: str) -> None:
+    """Connects a new pair for each index, and drops the packet with that index on the client's link."""
+    network, cluster = lab.create_network(3), lab.cluster
+    client_host, server_host, proxy_host = network.hosts
+    server = cluster.start_process("server", server_host)
+    destination = by_address(server)
+    if path == "proxy":
+        lab.start_haproxy(proxy_host.namespace, proxy_host.address, server_host)
+        destination = destination._replace(to=f"{proxy_host.address}:{PORT}")
+    else:
+        lab.select_path(network, path)
+    latencies_s: list[float] = []
+    for packet_index in range(100):
+        # Each client has its own address, so that no packet of an earlier one is counted.
+        address = f"10.88.0.{10 + packet_index}"
+        client_host.namespace.run_ip(f"address add {address}/24 dev {HOST_INTERFACE}")
+        client = cluster.start_process(f"client{packet_index}", client_host, bound_address=address)
+        network.set_rules(
+            "loss",
+            *(f"ip {field} {address} jump count" for field in ("saddr", "daddr")),
+            hook=hook,
+            objects=f"chain count {{ numgen inc mod 1000000 == {packet_index} counter name hits drop; }}",
+        )
+        index = cluster.send(client, destination, 1000)
+        cluster.wait_for_outcome(index)
+        latencies_s.append(cluster.record.outcome_times[index] - cluster.record.submit_times[index])
+        if path == "framed":
+            lab.wait_for_path(Pair(client, server, destination, by_name(client)), CONFIRMED_FRAMED, 5)
+        if not network.get_hit_count("loss"):
+            break
+        client.kill()
+    cluster.check_promises()
+    worst_s = max(latencies_s)
+    lab.figures.update(packets=len(latencies_s) - 1, worst_s=worst_s, worst_index=latencies_s.index(worst_s))
+    assert 5 < len(latencies_s) < 100
+    assert worst_s < FALLBACK_LIMIT_S, (
+        f"seconds by index of the lost packet: {[round(s, 2) for s in latencies_s]}"
+    )

@@ -6,7 +6,8 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.faults import BLOCK_FRAMING, PARTITIONS, PROCESS_FAULTS, FaultSchedule
-from tframe_checker.filters import Impair
+from tframe_checker.filters import Impair, KeepHalfOpenEntries
+from tframe_checker.identity_faults import HOST_COUNT, IDENTITY_FAULTS, IdentityFaultSchedule
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor, get_worst_overdue
@@ -57,8 +58,7 @@ def test_promises_hold_under_faults(lab: Lab, path: str, application: str) -> No
 
     schedule.inject_faults(kinds, 0.3, is_done)
     lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
-    schedule.check_liveness()
-    cluster.check_promises(allow_failures=True)
+    schedule.check_promises_and_liveness()
     lab.figures["overdue_total_and_running_s"] = get_worst_overdue(cluster.record)
     assert path == "framed" or cluster.record.outcome_counts[CONFIRMED_TCP] > 0
 
@@ -80,8 +80,26 @@ def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
         (*FAULTS, BLOCK_FRAMING), 0.3, lambda: schedule.fault_counts.total() >= fault_count
     )
     lab.figures.update(messages=cluster.summarize())
-    schedule.check_liveness()
-    cluster.check_promises(allow_failures=True)
+    schedule.check_promises_and_liveness()
+
+
+@pytest.mark.parametrize("limits", ["", "flow_budget = 5\nmax_peers = 12"], ids=["default", "small_limits"])
+@pytest.mark.parametrize(
+    "application", ["pipe", "three_engines", pytest.param("three_handlers", marks=pytest.mark.full)]
+)
+def test_promises_hold_while_names_and_addresses_move(lab: Lab, application: str, limits: str) -> None:
+    """The firewall also forgets a flow after two idle seconds, and one link keeps half-open entries."""
+    cluster, network = lab.cluster, lab.create_network(HOST_COUNT)
+    network.enable_firewall(idle_timeout_s=2)
+    lab.insert_middlebox(network, network.hosts[0], KeepHalfOpenEntries())
+    schedule = IdentityFaultSchedule(
+        cluster, network, 2_500, f"{APPLICATIONS[application]}\n[limits]\n{limits}"
+    )
+    fault_count = 600 if lab.is_full else 50
+    kinds = (*FAULTS, BLOCK_FRAMING, *IDENTITY_FAULTS)
+    schedule.inject_faults(kinds, 0.25, lambda: schedule.fault_counts.total() >= fault_count)
+    lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
+    schedule.check_promises_and_liveness()
 
 
 @pytest.mark.parametrize("corruption", [0.0, 0.002], ids=["intact", "corrupted"])
@@ -124,8 +142,7 @@ def test_soak_keeps_memory_and_descriptors_flat(lab: Lab, request: pytest.Fixtur
             [monitor.get_peaks(sixth / 6, (sixth + 1) / 6) for sixth in range(6)] for monitor in monitors
         ],
     )
-    schedule.check_liveness()
-    cluster.check_promises(allow_failures=True)
+    schedule.check_promises_and_liveness()
     for monitor in monitors:
         earlier_mib, earlier_descriptors = monitor.get_peaks(0, 2 / 3)
         later_mib, later_descriptors = monitor.get_peaks(2 / 3, 1)

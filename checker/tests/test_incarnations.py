@@ -9,8 +9,10 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.filters import DelayAndReplay
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
+from tframe_checker.process import PipeProcess
 
 PATHS = pytest.mark.parametrize("path", ["framed", "fallback"])
+APPLICATION_NAMES = pytest.mark.parametrize("application", ["pipe", "three_engines"])
 
 
 def restart_sender_during_pause(lab: Lab, pair: Pair, step_path: Path | None = None) -> list[int]:
@@ -29,11 +31,6 @@ def restart_sender_during_pause(lab: Lab, pair: Pair, step_path: Path | None = N
     return indices
 
 
-def check_undelivered(lab: Lab, indices: list[int]) -> None:
-    lab.cluster.check_promises(allow_failures=True)
-    assert [index for index in indices if lab.cluster.record.receivers[index]] == []
-
-
 @PATHS
 @pytest.mark.parametrize("application", ["pipe", "handler"])
 def test_receiver_paused_across_sender_restart(lab: Lab, path: str, application: str) -> None:
@@ -41,7 +38,7 @@ def test_receiver_paused_across_sender_restart(lab: Lab, path: str, application:
     expected = lab.select_path(network, path)
     pair = lab.start_pair(network, APPLICATIONS[application])
     lab.connect_pair(pair, expected)
-    check_undelivered(lab, restart_sender_during_pause(lab, pair))
+    lab.check_undelivered(restart_sender_during_pause(lab, pair))
 
 
 def test_wall_clock_stepped_back(lab: Lab) -> None:
@@ -57,7 +54,7 @@ def test_wall_clock_stepped_back(lab: Lab) -> None:
     indices = restart_sender_during_pause(lab, pair, step_path)
     faked_seconds = int(pair.server.host.namespace.run_command(" ".join([*wrapper, "date +%s"])))
     assert faked_seconds < time.time() - 3000
-    check_undelivered(lab, indices)
+    lab.check_undelivered(indices)
 
 
 def test_successor_with_earlier_monotonic_clock(lab: Lab) -> None:
@@ -67,7 +64,7 @@ def test_successor_with_earlier_monotonic_clock(lab: Lab) -> None:
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
     cluster.default_wrapper = []
-    check_undelivered(lab, restart_sender_during_pause(lab, pair))
+    lab.check_undelivered(restart_sender_during_pause(lab, pair))
 
 
 @PATHS
@@ -96,7 +93,7 @@ def test_delayed_and_replayed_packets(lab: Lab, path: str, silence_s: int) -> No
         cluster.run_for(0.4)
         replay.is_enabled.value = False
         assert cluster.send_and_wait(successor, pair.to_server).event == "confirmed"
-    check_undelivered(lab, indices)
+    lab.check_undelivered(indices)
 
 
 @PATHS
@@ -121,7 +118,7 @@ def test_old_process_resumes_at_another_address(lab: Lab, path: str) -> None:
     assert cluster.record.receivers[index] is successor.incarnation
     successor.kill()
     cluster.run_for(1.5)
-    check_undelivered(lab, indices + load.indices)
+    lab.check_undelivered(indices + load.indices)
 
 
 @PATHS
@@ -155,7 +152,7 @@ def test_restarted_receiver_fails_unconfirmed_messages(
     assert {outcome.event for outcome in outcomes} == {"failed"}
     assert delay_s < 1
     assert cluster.send_and_wait(sender, by_address(successor)).event == "confirmed"
-    check_undelivered(lab, indices)
+    lab.check_undelivered(indices)
 
 
 @PATHS
@@ -174,3 +171,96 @@ def test_receiver_killed_with_unread_output_confirmed_only_what_it_printed(lab: 
     pair.server.kill()
     cluster.check_promises(allow_failures=True)
     assert 0 < cluster.record.delivered_count < len(load.indices)
+
+
+def resume_predecessor(lab: Lab, predecessor: PipeProcess, server: PipeProcess) -> list[int]:
+    """Lets predecessor send to server for long enough to be accepted, and stops it again."""
+    predecessor.resume()
+    load = lab.cluster.add_load(
+        Load(predecessor, [by_address(server)], 50, timeouts_ms=(600,), message_count=30)
+    )
+    lab.cluster.wait_until(lambda: load.is_finished and not predecessor.outstanding_count, 10, "outcomes")
+    predecessor.stop()
+    return load.indices
+
+
+@PATHS
+@APPLICATION_NAMES
+def test_unseen_predecessor_cannot_displace_its_paused_successor(
+    lab: Lab, path: str, application: str
+) -> None:
+    network, cluster, config = lab.create_network(3), lab.cluster, APPLICATIONS[application]
+    lab.select_path(network, path)
+    predecessor, server = cluster.start_processes(network.hosts[:2], config)
+    predecessor.stop()
+    successor = cluster.start_process(predecessor.name, network.hosts[2], config=config)
+    lab.check_delivery(successor, by_address(server), server)
+    successor.stop()
+    indices = resume_predecessor(lab, predecessor, server)
+    successor.resume()
+    later_index = cluster.send(successor, by_address(server), 100, 2000)
+    lab.check_undelivered(indices)
+    cluster.check_confirmed([later_index])
+
+
+@APPLICATION_NAMES
+@pytest.mark.parametrize("loss_of_state", ["eviction", "restart"])
+def test_refused_predecessor_stays_fenced_when_the_receiver_forgets(
+    lab: Lab, loss_of_state: str, application: str
+) -> None:
+    network, cluster = lab.create_network(4), lab.cluster
+    config = f"{APPLICATIONS[application]}\n[limits]\nmax_peers = 2"
+    predecessor, server = cluster.start_processes(network.hosts[:2], config)
+    lab.check_delivery(predecessor, by_address(server), server)
+    predecessor.stop()
+    successor = cluster.start_process(predecessor.name, network.hosts[2], config=config)
+    lab.check_delivery(successor, by_address(server), server)
+    cluster.fence_incarnation(predecessor)
+    indices = resume_predecessor(lab, predecessor, server)
+    cluster.terminate_process(successor)
+    if loss_of_state == "eviction":
+        lab.run_transient_clients(network.hosts[3], server, 6)
+    else:
+        server.kill()
+        server = cluster.start_process(server.name, server.host, config=config)
+    lab.check_undelivered(indices + resume_predecessor(lab, predecessor, server))
+
+
+def test_paused_predecessor_stays_fenced_when_the_receiver_evicts_its_successor(lab: Lab) -> None:
+    """The predecessor has not been refused yet, so only the receiver can know the order."""
+    network, cluster = lab.create_network(4), lab.cluster
+    predecessor, server = cluster.start_processes(network.hosts[:2], "[limits]\nmax_peers = 2")
+    predecessor.stop()
+    successor = cluster.start_process(predecessor.name, network.hosts[2])
+    lab.check_delivery(successor, by_address(server), server)
+    cluster.terminate_process(successor)
+    lab.run_transient_clients(network.hosts[3], server, 6)
+    lab.check_undelivered(resume_predecessor(lab, predecessor, server))
+
+
+def test_superseded_process_is_told_and_still_serves_other_peers(lab: Lab) -> None:
+    network, cluster = lab.create_network(4), lab.cluster
+    predecessor, server, other = cluster.start_processes(network.hosts[:3])
+    predecessor.stop()
+    lab.check_delivery(cluster.start_process(predecessor.name, network.hosts[3]), by_address(server), server)
+    indices = resume_predecessor(lab, predecessor, server)
+    predecessor.resume()
+    lab.check_delivery(other, by_address(predecessor), predecessor)
+    lab.check_delivery(predecessor, by_address(other), other)
+    lab.check_undelivered(indices)
+    assert any("superseded" in event.values() for event in predecessor.events), predecessor.events
+
+
+def test_fencing_token_overrides_the_start_order(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    server = cluster.start_process("server", network.hosts[0])
+    successor = cluster.start_process("client", network.hosts[1], fencing_token=8)
+    predecessor = cluster.start_process("client", network.hosts[2], fencing_token=7)
+    lab.check_delivery(predecessor, by_address(server), server)
+    predecessor.stop()
+    lab.check_delivery(successor, by_address(server), server)
+    successor.stop()
+    indices = resume_predecessor(lab, predecessor, server)
+    successor.resume()
+    lab.check_delivery(successor, by_address(server), server)
+    lab.check_undelivered(indices)

@@ -6,11 +6,12 @@ import pytest
 
 from tframe_checker.filters import RandomizeSequences
 from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import Destination, Load, mix_lengths
+from tframe_checker.load import Load, mix_lengths
 from tframe_checker.measurements import get_longest_stall
-from tframe_checker.network import FRAMED, PORT, Network
+from tframe_checker.network import FRAMED, PORT
 from tframe_checker.payload import MAX_BYTES
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
+from tframe_checker.virtual_address import VirtualAddress
 
 SYN = "tcp flags & syn == syn counter name hits"
 # These rules run before conntrack, which therefore tracks the rewritten packets.
@@ -24,7 +25,6 @@ REWRITES = {
     "lower_window": f"{FRAMED} counter name hits tcp window set 0x4000",
     "clear_dscp": "ip dscp != 0 counter name hits ip dscp set 0",
 }
-VIRTUAL_ADDRESS = "10.88.100.1"
 
 
 def exchange_messages(lab: Lab, pair: Pair) -> None:
@@ -101,20 +101,12 @@ def test_path_survives_35_seconds_of_idleness(lab: Lab, path: str) -> None:
     assert path == "fallback" or network.get_hit_count("invalid") == 0
 
 
-def set_backends(network: Network, *indices: int) -> None:
-    entries = ", ".join(f"{slot} : {network.hosts[index].address}" for slot, index in enumerate(indices))
-    rule = f"ip daddr {VIRTUAL_ADDRESS} dnat to numgen inc mod {len(indices)} map {{ {entries} }}"
-    network.set_rules("balancer", rule, hook="prerouting priority dstnat")
-
-
 def test_framing_survives_a_load_balancer(lab: Lab) -> None:
     network, cluster = lab.create_network(4), lab.cluster
-    set_backends(network, 2, 3)
+    balancer = VirtualAddress(network, *network.hosts[2:])
     nodes = cluster.start_processes(network.hosts)
     for client in nodes[:2]:
-        cluster.add_load(
-            Load(client, [Destination(f"{VIRTUAL_ADDRESS}:{PORT}", None)], 1000, mix_lengths(0.005))
-        )
+        cluster.add_load(Load(client, [balancer.destination], 1000, mix_lengths(0.005)))
     cluster.run_for(1.5)
     lab.check_all_framed()
     assert set(cluster.record.receivers) == {backend.incarnation for backend in nodes[2:]}
@@ -124,16 +116,14 @@ def test_framing_survives_a_load_balancer(lab: Lab) -> None:
 def test_backend_change_never_delivers_twice(lab: Lab) -> None:
     """Before each change the backend's packets are dropped, so that delivered messages lack receipts."""
     network, cluster = lab.create_network(3), lab.cluster
-    set_backends(network, 1)
+    balancer = VirtualAddress(network, network.hosts[1])
     client, *backends = cluster.start_processes(network.hosts)
-    balancer = Destination(f"{VIRTUAL_ADDRESS}:{PORT}", None)
-    cluster.add_load(Load(client, [balancer], 1000, mix_lengths(0.005), (3000,)))
+    cluster.add_load(Load(client, [balancer.destination], 1000, mix_lengths(0.005), (3000,)))
     for backend in backends * (4 if lab.is_full else 1) + backends[:1]:
-        set_backends(network, backend.host.index)
-        network.router.run_command("conntrack --flush")
+        balancer.set_backends(backend.host)
         network.clear_rules("receipts")
         cluster.run_for(1.2)
-        index = cluster.send(client, balancer, 100)
+        index = cluster.send(client, balancer.destination, 100)
         assert cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
         assert cluster.record.receivers[index] is backend.incarnation
         network.set_rules("receipts", f"iifname {backend.host.router_interface} drop")

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypedDict, Unpack
 
 import orjson
 
@@ -17,7 +17,7 @@ from .network import PORT, Host
 from .payload import encode_payload
 from .process import PipeProcess
 from .promises import find_violations, format_violations
-from .record import PENDING, Outcome, Record, Violation
+from .record import PENDING, Incarnation, Outcome, Record, Violation
 
 TICK_S = 0.002
 SAMPLE_INTERVAL_S = 0.1
@@ -37,6 +37,18 @@ APPLICATIONS = {
 }
 
 
+class ProcessOptions(TypedDict, total=False):
+    port: int
+    # TOML text. One that begins with `# example: NAME` starts that example of tframe-cli, not `tframe pipe`.
+    config: str
+    # A command that takes the program as its argument.
+    wrapper: Sequence[str]
+    # An IP address other than the host's own.
+    bound_address: str
+    has_default_name: bool
+    fencing_token: int
+
+
 class Cluster:
     def __init__(self, binary: Path, output_directory: Path, seed: int, device: str) -> None:
         self.binary = binary
@@ -46,43 +58,58 @@ class Cluster:
         self.record = Record()
         self.default_wrapper: Sequence[str] = ()
         self.processes: list[PipeProcess] = []
+        # Called with the index of each outcome, on the background thread. It may send.
+        self.handle_outcome: Callable[[int], None] = lambda _: None
         self._open_processes: list[PipeProcess] = []
         self._loads: list[Load] = []
         self._generator = random.Random(seed)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._error: BaseException | None = None
         self._is_running = True
         self._thread = threading.Thread(target=self._run_loop, daemon=True)
         self._thread.start()
 
-    def spawn_process(
-        self, name: str, host: Host, *, port: int = PORT, config: str = "", wrapper: Sequence[str] = ()
-    ) -> PipeProcess:
-        """Starts `tframe pipe` with the TOML text config, as an argument of the command wrapper.
-
-        A config that begins with `# example: NAME` starts that example of tframe-cli instead.
-        """
+    def spawn_process(self, name: str, host: Host, **options: Unpack[ProcessOptions]) -> PipeProcess:
         stem = self.output_directory / f"{len(self.processes)}-{name}"
-        wrapper = wrapper or self.default_wrapper
+        port, config = options.get("port", PORT), options.get("config", "")
+        incarnation = Incarnation(
+            name,
+            f"{host.address}:{port}",
+            options.get("has_default_name", False),
+            options.get("fencing_token"),
+            time.monotonic(),
+        )
         program = [str(self.binary), "pipe"]
         if example := re.match(r"# example: (\w+)", config):
             program = [str(self.binary.parent / "examples" / example[1])]
-        command = [*wrapper, *program, "--bind", f"{host.address}:{port}", "--name", name]
+        bound_address = options.get("bound_address", host.private_address or host.address)
+        command = [
+            *options.get("wrapper", self.default_wrapper),
+            *program,
+            "--bind",
+            f"{bound_address}:{port}",
+        ]
+        if not incarnation.has_default_name:
+            command += ["--name", name]
+        if incarnation.fencing_token is not None:
+            command += ["--fencing-token", str(incarnation.fencing_token)]
         if self.device != "auto" and not any(key in config for key in ("tcp_only", "device")):
             config = f'device = "{self.device}"\n{config}'
         if config:
             stem.with_suffix(".toml").write_text(config)
             command += ["--config", str(stem.with_suffix(".toml"))]
-        process = PipeProcess(command, name, host, port, stem.with_suffix(".log"))
+        predecessors = [
+            each for each in self.processes if each.name == name and (each.is_killed or not each.has_output)
+        ]
+        process = PipeProcess(command, incarnation, host, port, stem.with_suffix(".log"))
+        process.predecessors = predecessors
         with self._lock:
             self.processes.append(process)
             self._open_processes.append(process)
         return process
 
-    def start_process(
-        self, name: str, host: Host, *, port: int = PORT, config: str = "", wrapper: Sequence[str] = ()
-    ) -> PipeProcess:
-        process = self.spawn_process(name, host, port=port, config=config, wrapper=wrapper)
+    def start_process(self, name: str, host: Host, **options: Unpack[ProcessOptions]) -> PipeProcess:
+        process = self.spawn_process(name, host, **options)
         self.wait_for_ready(process)
         return process
 
@@ -109,6 +136,11 @@ class Cluster:
             index = self._submit(sender, destination, length, timeout_ms)
             sender.write_input()
         return index
+
+    def send_all(self, routes: Sequence[tuple[PipeProcess, Destination]], timeout_ms: int) -> list[int]:
+        """Sends one short message for each sender and destination, with one write per sender."""
+        with self._lock:
+            return [self._submit(sender, destination, 100, timeout_ms) for sender, destination in routes]
 
     def send_and_wait(
         self, sender: PipeProcess, destination: Destination, length: int = 100, timeout_ms: int = 5000
@@ -259,13 +291,14 @@ class Cluster:
                 )
 
     def _submit(self, sender: PipeProcess, destination: Destination, length: int, timeout_ms: int) -> int:
-        to, expected_receiver = destination
+        to, expected_receiver, is_fail_fast = destination
         index = self.record.add_send(
             sender.incarnation, expected_receiver, length, timeout_ms, time.monotonic()
         )
         data = encode_payload(index, length)
+        option = '"fail_fast":true,' if is_fail_fast else ""
         sender.unwritten += (
-            f'{{"id":{index},"to":"{to}","timeout_ms":{timeout_ms},"data":"{data}"}}\n'.encode()
+            f'{{"id":{index},"to":"{to}","timeout_ms":{timeout_ms},{option}"data":"{data}"}}\n'.encode()
         )
         sender.outstanding_count += 1
         sender.outstanding_bytes += length
@@ -287,7 +320,7 @@ class Cluster:
         if event == "received":
             delivery_time = fields.get("time", now)
             record.add_delivery(
-                process.incarnation, fields["from"], fields["incarnation"], fields["data"], delivery_time
+                process.incarnation, fields["from"], fields["incarnation"], fields["data"], delivery_time, now
             )
         elif event in ("confirmed", "failed"):
             if event == "confirmed":
@@ -297,6 +330,7 @@ class Cluster:
             if record.add_outcome(process.incarnation, fields["id"], outcome, now):
                 process.outstanding_count -= 1
                 process.outstanding_bytes -= record.lengths[fields["id"]]
+                self.handle_outcome(fields["id"])
         elif event == "ready":
             self._handle_ready(process)
         else:
@@ -306,7 +340,6 @@ class Cluster:
         """Fences the dead predecessors, after reading everything that was printed before the ready line."""
         self._read_outputs([process for process in self._open_processes if process is not successor])
         now = time.monotonic()
-        for process in self.processes:
-            if process.name == successor.name and (process.is_killed or not process.has_output):
-                process.incarnation.fence_time = min(process.incarnation.fence_time, now)
+        for process in successor.predecessors:
+            process.incarnation.fence_time = min(process.incarnation.fence_time, now)
         successor.incarnation.ready_time = now

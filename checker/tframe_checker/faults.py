@@ -5,12 +5,13 @@ import itertools
 import random
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from .cluster import Cluster
 from .load import Load, by_address, mix_lengths
-from .network import FRAMED, Network
+from .network import FRAMED, Host, Network
+from .process import PipeProcess
 
 PROCESS_FAULTS = ("kill", "pause")
 PARTITIONS = ("one-way partition", "two-way partition")
@@ -23,10 +24,16 @@ TIMEOUTS_MS = (50, 300, 1000, 3000, 3000)
 
 class FaultSchedule:
     def __init__(
-        self, cluster: Cluster, network: Network, messages_per_second: float, config: str = ""
+        self,
+        cluster: Cluster,
+        network: Network,
+        messages_per_second: float,
+        config: str = "",
+        hosts: Sequence[Host] = (),
     ) -> None:
         self.cluster, self.network, self.config = cluster, network, config
-        self.nodes = cluster.start_processes(network.hosts, config)
+        self.nodes = [self._spawn_node(f"node{host.index}", host) for host in hosts or network.hosts]
+        cluster.wait_for_ready(*self.nodes)
         self.fault_counts: Counter[str] = Counter()
         self.loads = [
             cluster.add_load(
@@ -59,18 +66,21 @@ class FaultSchedule:
             self._run_repairs()
         self.cluster.wait_for_ready(*self.nodes)
 
-    def check_liveness(self) -> None:
-        """Checks that every pair exchanges a short and a long message after the last repair."""
+    def check_promises_and_liveness(self) -> None:
+        """Ends the run, after every pair has exchanged a short and a long message."""
         self.cluster.stop_loads()
         self.cluster.wait_until(lambda: not any(node.outstanding_count for node in self.nodes), 5, "drain")
         pairs = list(itertools.permutations(self.nodes, 2))
+        required_indices = []
         # The first message after a restart may fail: it is how the sender learns of the restart.
         for length, must_succeed in ((100, False), (100, True), (200_000, True)):
             indices = [self.cluster.send(sender, by_address(receiver), length) for sender, receiver in pairs]
             for index in indices:
                 self.cluster.wait_for_outcome(index)
             if must_succeed:
-                self.cluster.check_confirmed(indices)
+                required_indices += indices
+        self.cluster.check_promises(allow_failures=True)
+        self.cluster.check_confirmed(required_indices)
 
     def _run_repairs(self) -> None:
         while self._repairs and self._repairs[0][0] <= time.monotonic():
@@ -103,11 +113,20 @@ class FaultSchedule:
             self._update_rules(number, [f"{direction} {match} drop" for direction in directions[:count]])
             repair = partial(self._update_rules, number, [])
         self.fault_counts[kind] += 1
-        heapq.heappush(self._repairs, (time.monotonic() + duration_s, number, repair))
+        self._schedule_repair(duration_s, repair)
 
-    def _restart_node(self, index: int) -> None:
+    def _schedule_repair(self, delay_s: float, repair: Callable[[], None]) -> None:
+        heapq.heappush(self._repairs, (time.monotonic() + delay_s, next(self._fault_numbers), repair))
+
+    def _spawn_node(self, name: str, host: Host) -> PipeProcess:
+        """Containers get the default name, so all of them have one address and one machine ID."""
+        return self.cluster.spawn_process(
+            name, host, config=self.config, has_default_name=bool(host.private_address)
+        )
+
+    def _restart_node(self, index: int, host: Host | None = None) -> None:
         previous = self.nodes[index]
-        self.nodes[index] = self.cluster.spawn_process(previous.name, previous.host, config=self.config)
+        self.nodes[index] = self._spawn_node(previous.name, host or previous.host)
         self.loads[index].sender = self.nodes[index]
 
     def _update_rules(self, number: int, rules: list[str]) -> None:

@@ -4,6 +4,7 @@ import ctypes
 import random
 import struct
 import time
+from collections import deque
 from dataclasses import replace
 from multiprocessing.sharedctypes import RawValue
 
@@ -213,3 +214,44 @@ class InjectStraySegments(Filter):
                 payload=data,
             ),
         ]
+
+
+class KeepHalfOpenEntries(Filter):
+    """Keeps the first SYN of a 4-tuple until a SYN-ACK or RST answers it, and drops any other answer.
+
+    No packet of the initiator and no timeout removes the entry, which is the worst case of an inline IPS.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._expected_acknowledgments: dict[Flow, int] = {}
+
+    def transform(self, segment: Segment, is_outbound: bool) -> list[Segment]:
+        entries = self._expected_acknowledgments
+        if segment.flags & (SYN | ACK) == SYN:
+            entries.setdefault(segment.reverse_direction().flow, (segment.sequence + 1) % SEQUENCE_MODULUS)
+        elif segment.flags & (SYN | RST) and segment.flow in entries:
+            if segment.acknowledgment != entries[segment.flow]:
+                self.hit_count.value += 1
+                return []
+            del entries[segment.flow]
+        return [segment]
+
+
+class Delay(Filter):
+    """Delays every segment by at least delay_s, in order."""
+
+    def __init__(self, delay_s: float) -> None:
+        super().__init__()
+        self.delay_s = delay_s
+        self._held: deque[tuple[float, Segment]] = deque()
+
+    def transform(self, segment: Segment, is_outbound: bool) -> list[Segment]:
+        self._held.append((time.monotonic() + self.delay_s, segment))
+        return []
+
+    def release_segments(self) -> list[Segment]:
+        due = []
+        while self._held and self._held[0][0] <= time.monotonic():
+            due.append(self._held.popleft()[1])
+        return due

@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -10,10 +11,23 @@ from .cluster import Cluster
 from .load import Destination, LengthDistribution, Load, by_address, by_name
 from .middlebox import Filter, Middlebox
 from .namespace import Namespace
-from .network import FRAMED, Host, Network
+from .network import FRAMED, PORT, Host, Network
 from .payload import draw_short_length
 from .process import PipeProcess
 from .record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, Outcome
+
+HAPROXY_CONFIG = """
+global
+    maxconn 100
+    nbthread 1
+listen tframe
+    mode tcp
+    bind {address}:{port}
+    timeout connect 1s
+    timeout client 60s
+    timeout server 60s
+    server backend {backend}:{port} check inter 200ms
+"""
 
 
 @dataclass
@@ -35,6 +49,7 @@ class Lab:
     cluster: Cluster
     resources: ExitStack
     is_full: bool
+    is_benchmark: bool
     captures_router: bool
     # Measured values, printed at the end of the run.
     figures: dict[str, object] = field(default_factory=dict)
@@ -110,6 +125,65 @@ class Lab:
 
         self.cluster.wait_until(has_path, timeout_s, f"outcome {expected}")
         return time.monotonic() - start
+
+    def wait_for_confirmation(
+        self, sender: PipeProcess, destination: Destination, timeout_s: float = 5
+    ) -> float:
+        """Sends a message every 10 ms until one is confirmed. Returns the seconds taken."""
+        start, record = time.monotonic(), self.cluster.record
+        load = self.cluster.add_load(Load(sender, [destination], 100, timeouts_ms=(1000,), credit=1))
+
+        def list_confirmation_times() -> list[float]:
+            return [record.outcome_times[i] for i in load.indices if record.outcomes[i].event == "confirmed"]
+
+        self.cluster.wait_until(
+            list_confirmation_times, timeout_s, f"confirmation from {sender.incarnation} to {destination.to}"
+        )
+        load.stop()
+        return min(list_confirmation_times()) - start
+
+    def check_delivery(self, sender: PipeProcess, destination: Destination, receiver: PipeProcess) -> None:
+        """Sends one message, which must be confirmed and delivered by receiver."""
+        index = self.cluster.send(sender, destination, 100)
+        self.cluster.wait_for_outcome(index)
+        self.cluster.check_confirmed([index])
+        record = self.cluster.record
+        self.cluster.wait_until(lambda: record.receivers[index], 5, "received line")
+        assert record.receivers[index] is receiver.incarnation, record.describe_message(index)
+
+    def check_undelivered(self, indices: Sequence[int]) -> None:
+        """Ends the run and checks that none of these messages was delivered."""
+        self.cluster.check_promises(allow_failures=True)
+        record = self.cluster.record
+        delivered = [index for index in indices if record.receivers[index]]
+        assert indices, "no message was sent"
+        assert not delivered, (
+            f"{len(delivered)} of {len(indices)} delivered: {record.describe_message(delivered[0])}"
+        )
+
+    def run_transient_clients(self, host: Host, server: PipeProcess, client_count: int) -> None:
+        """Makes client_count new peers, one at a time, send a message to server and exit cleanly."""
+        first = len(self.cluster.processes)
+        clients = [
+            self.cluster.spawn_process(f"transient{number}", host, port=PORT + 10 * number)
+            for number in range(first, first + client_count)
+        ]
+        self.cluster.wait_for_ready(*clients)
+        for client in clients:
+            self.wait_for_confirmation(client, by_address(server))
+            assert self.cluster.terminate_process(client) == 0
+
+    def start_haproxy(self, namespace: Namespace, address: str, backend: Host) -> None:
+        """Starts HAProxy on address, with health checks."""
+        path = self.output_directory / "haproxy.cfg"
+        path.write_text(HAPROXY_CONFIG.format(address=address, backend=backend.address, port=PORT))
+        self.start_program(namespace, ["haproxy", "-db", "-f", str(path)], "haproxy.log")
+        self.cluster.wait_until(lambda: namespace.can_connect(address, PORT), 10, "HAProxy listener")
+
+    def check_target(self, name: str, value: float, limit: float) -> None:
+        """Reports a figure that depends on free cores. Only `checker/run benchmark` enforces its limit."""
+        self.figures[name] = value
+        assert value < limit or not self.is_benchmark, f"{name} is {value:.3f}; the target is under {limit}"
 
     def select_path(self, network: Network, path: str) -> Outcome:
         """Blocks framing if path is `fallback`. Returns the outcome of a successful send."""

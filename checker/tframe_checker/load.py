@@ -8,19 +8,21 @@ from typing import NamedTuple
 
 from .payload import draw_long_length, draw_short_length
 from .process import PipeProcess
+from .record import ExpectedReceiver, Ownership
 
 LengthDistribution = Callable[[random.Random], int]
 
 
 class Destination(NamedTuple):
-    """The `to` field of a send, and the name that must receive it (None if several may)."""
+    """The `to` field of a send, and who must receive it."""
 
     to: str
-    expected_receiver: str | None
+    expected_receiver: ExpectedReceiver
+    is_fail_fast: bool = False
 
 
 def by_address(process: PipeProcess) -> Destination:
-    return Destination(process.address, process.name)
+    return Destination(process.address, Ownership(process.address))
 
 
 def by_name(process: PipeProcess) -> Destination:

@@ -72,9 +72,7 @@ class Middlebox:
     """Replaces the kernel's forwarding on the link of host."""
 
     def __init__(self, network: Network, host: Host, filters: Sequence[Filter]) -> None:
-        host.set_offloads("tx off tso off")
-        network.router.run_command(f"ethtool -K {host.router_interface} tx off tso off")
-        network.wire.run_nft(f"delete table netdev link{host.index}")
+        network.detach_link(host)
         self.is_started = RawValue(ctypes.c_bool, False)
         with network.wire.enter(), open_link(f"h{host.index}") as inner, open_link(f"r{host.index}") as outer:
             arguments = (inner, outer, socket.inet_aton(host.address), filters, self.is_started)

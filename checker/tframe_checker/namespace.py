@@ -1,8 +1,10 @@
 """Anonymous network namespaces, which vanish with their last descriptor and process."""
 
 import ctypes
+import json
 import os
 import shlex
+import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,7 +32,7 @@ def restore_namespace() -> Iterator[None]:
 
 
 class Namespace:
-    """A new network namespace with IPv6 autoconfiguration off."""
+    """A new network namespace with IPv6 autoconfiguration and reverse path filtering off."""
 
     def __init__(self) -> None:
         with restore_namespace():
@@ -38,6 +40,8 @@ class Namespace:
             self.descriptor = os.open(THREAD_NAMESPACE, os.O_RDONLY)
         self.path = f"/proc/{os.getpid()}/fd/{self.descriptor}"
         self.set_sysctl("net.ipv6.conf.default.disable_ipv6", 1)
+        for scope in ("all", "default"):
+            self.set_sysctl(f"net.ipv4.conf.{scope}.rp_filter", 0)
 
     @contextmanager
     def enter(self) -> Iterator[None]:
@@ -46,13 +50,13 @@ class Namespace:
             check_result(LIBC.setns(self.descriptor, CLONE_NEWNET), "setns")
             yield
 
-    def run_command(self, command: str, standard_input: str = "") -> str:
+    def run_command(self, command: str, standard_input: str = "", statuses: tuple[int, ...] = (0,)) -> str:
         """Runs command without a shell and returns its standard output."""
         with self.enter():
             result = subprocess.run(
                 shlex.split(command), input=standard_input, capture_output=True, text=True, check=False
             )
-        if result.returncode != 0:
+        if result.returncode not in statuses:
             raise RuntimeError(f"{command!r} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
@@ -61,6 +65,30 @@ class Namespace:
 
     def run_nft(self, ruleset: str) -> None:
         self.run_command("nft -f -", ruleset + "\n")
+
+    def set_rules(self, table: str, *rules: str, hook: str, objects: str = "", is_nat: bool = False) -> None:
+        """Atomically replaces an nftables table. Rules may count packets with `counter name hits`."""
+        chain_type = "nat" if is_nat or "nat" in hook else "filter"
+        body = "\n".join(rules)
+        self.run_nft(f"""table ip {table}
+            delete table ip {table}
+            table ip {table} {{
+                counter hits {{ }}
+                {objects}
+                chain rules {{ type {chain_type} hook {hook};
+                    {body}
+                }}
+            }}""")
+
+    def get_hit_count(self, table: str) -> int:
+        listing = json.loads(self.run_command(f"nft --json list counter ip {table} hits"))
+        return int(listing["nftables"][-1]["counter"]["packets"])
+
+    def can_connect(self, address: str, port: int, timeout_s: float = 0.3) -> bool:
+        """Returns whether the kernel completes a new TCP connection from this namespace."""
+        with self.enter(), socket.socket() as probe:
+            probe.settimeout(timeout_s)
+            return probe.connect_ex((address, port)) == 0
 
     def set_sysctl(self, name: str, value: int) -> None:
         with self.enter():

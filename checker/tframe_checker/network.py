@@ -6,7 +6,6 @@ The wire namespace stands in for the NICs: it segments bursts and fills in check
 router's conntrack and nftables see the packets that a physical link would carry.
 """
 
-import json
 import socket
 import time
 from dataclasses import dataclass
@@ -15,10 +14,14 @@ from .namespace import Namespace
 
 HOST_INTERFACE = "host0"
 PORT = 7411
+CONTAINER_ADDRESS = "172.17.0.2"
 
 # nftables matches. The top bit of the window field marks a framed segment; the next five are its slot.
 FRAMED = "tcp flags & syn == 0 tcp window >= 0x8000"
 TAGGED = "tcp flags & syn == 0 tcp window >= 0x8400"
+SYN_ONLY = "tcp flags & (syn | ack) == syn"
+SOURCE_NAT_HOOK = "postrouting priority srcnat"
+DESTINATION_NAT_HOOK = "prerouting priority dstnat"
 INVALID_PACKET_FIELDS = ("sport", "flags", "window", "sequence")
 
 
@@ -26,9 +29,12 @@ INVALID_PACKET_FIELDS = ("sport", "flags", "window", "sequence")
 class Host:
     index: int
     namespace: Namespace
+    # The address of a container, which its host translates.
+    private_address: str = ""
 
     @property
     def address(self) -> str:
+        """Returns the address that the router sees."""
         return f"10.88.{self.index}.2"
 
     @property
@@ -48,6 +54,7 @@ class Network:
         self.router = Namespace()
         self.wire = Namespace()
         self.hosts = [Host(index, Namespace()) for index in range(host_count)]
+        self._containers: list[Host] = []
         self.router.set_sysctl("net.ipv4.ip_forward", 1)
         self.router.run_ip("link set lo up")
         for host in self.hosts:
@@ -95,26 +102,61 @@ class Network:
                     continue
         raise TimeoutError(f"link of host {host.index} carried no packet within 10 s")
 
+    def create_container(self, host: Host) -> Host:
+        """Returns a namespace with no link, whose traffic will have the address of host."""
+        container = Host(host.index, Namespace(), CONTAINER_ADDRESS)
+        self._containers.append(container)
+        return container
+
+    def create_nat_container(self, host: Host, *, is_forwarded: bool = True) -> Host:
+        """Returns a container behind NAT on host. If is_forwarded, host passes new connections to it."""
+        container = self.create_container(host)
+        host.namespace.set_sysctl("net.ipv4.ip_forward", 1)
+        host.namespace.run_ip(
+            f"link add inside type veth peer name {HOST_INTERFACE} netns {container.namespace.path}",
+            "address add 172.17.0.1/24 dev inside",
+            "link set inside up",
+        )
+        container.namespace.run_ip(
+            "link set lo up",
+            f"address add {CONTAINER_ADDRESS}/24 dev {HOST_INTERFACE}",
+            f"link set {HOST_INTERFACE} up",
+            "route add default via 172.17.0.1",
+        )
+        host.namespace.set_rules("out", f"oifname {HOST_INTERFACE} masquerade", hook=SOURCE_NAT_HOOK)
+        if is_forwarded:
+            rule = f"iifname {HOST_INTERFACE} tcp dport {PORT} dnat to {CONTAINER_ADDRESS}"
+            host.namespace.set_rules("forwarding", rule, hook=DESTINATION_NAT_HOOK)
+        return container
+
+    def recreate_interface(self, host: Host) -> None:
+        """Deletes the interface of host and creates one with the same name and IP address."""
+        self.wire.run_nft(f"delete table netdev link{host.index}")
+        self.wire.run_ip(f"link delete h{host.index}", f"link delete r{host.index}")
+        self._attach_host(host)
+
+    def add_second_interface(self, host: Host) -> tuple[str, str]:
+        """Links host to the router as `second`, with no route. Returns their addresses on that link."""
+        address, gateway = f"10.87.{host.index}.2", f"10.87.{host.index}.1"
+        self.router.run_ip(f"link add second type veth peer name second netns {host.namespace.path}")
+        for namespace, each in ((host.namespace, address), (self.router, gateway)):
+            namespace.run_ip(f"address add {each}/24 dev second", "link set second up")
+        return address, gateway
+
+    def detach_link(self, host: Host) -> None:
+        """Ends the forwarding between hN and rN in the wire namespace, so that a middlebox can do it."""
+        host.set_offloads("tx off tso off")
+        self.router.run_command(f"ethtool -K {host.router_interface} tx off tso off")
+        self.wire.run_nft(f"delete table netdev link{host.index}")
+
     def set_rules(self, table: str, *rules: str, hook: str = "forward priority 0", objects: str = "") -> None:
-        """Atomically replaces a router table. Rules may count packets with `counter name hits`."""
-        chain_type = "nat" if "nat" in hook else "filter"
-        body = "\n".join(rules)
-        self.router.run_nft(f"""table ip {table}
-            delete table ip {table}
-            table ip {table} {{
-                counter hits {{ }}
-                {objects}
-                chain rules {{ type {chain_type} hook {hook};
-                    {body}
-                }}
-            }}""")
+        self.router.set_rules(table, *rules, hook=hook, objects=objects)
 
     def clear_rules(self, table: str) -> None:
         self.set_rules(table)
 
     def get_hit_count(self, table: str) -> int:
-        listing = json.loads(self.router.run_command(f"nft --json list counter ip {table} hits"))
-        return int(listing["nftables"][-1]["counter"]["packets"])
+        return self.router.get_hit_count(table)
 
     def enable_firewall(self, idle_timeout_s: int = 30) -> None:
         """Makes conntrack strict and drops INVALID packets, counted in the table `invalid`."""
@@ -152,5 +194,9 @@ class Network:
         self.wire.run_command(f"tc qdisc replace dev h{host.index} {shaper}")
 
     def close(self) -> None:
-        for namespace in (self.router, self.wire, *(host.namespace for host in self.hosts)):
+        for namespace in (
+            self.router,
+            self.wire,
+            *(host.namespace for host in self.hosts + self._containers),
+        ):
             namespace.close()

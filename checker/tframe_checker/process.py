@@ -1,6 +1,7 @@
 """One `tframe pipe` process with non-blocking standard input and output."""
 
 import fcntl
+import math
 import os
 import signal
 import subprocess
@@ -16,13 +17,23 @@ from .record import Incarnation, Pause
 PIPE_BYTES = 1 << 20
 
 
+def build_affinity_wrapper(core_count: int) -> list[str]:
+    """Returns a command that runs its argument on the last core_count cores of the checker."""
+    cores = sorted(os.sched_getaffinity(0))[-core_count:]
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
 class PipeProcess:
-    def __init__(self, command: list[str], name: str, host: Host, port: int, log_path: Path) -> None:
-        self.incarnation = Incarnation(name)
-        self.name = name
+    def __init__(
+        self, command: list[str], incarnation: Incarnation, host: Host, port: int, log_path: Path
+    ) -> None:
+        self.incarnation = incarnation
+        self.name = incarnation.name
         self.host = host
         self.port = port
-        self.address = f"{host.address}:{port}"
+        self.address = incarnation.location
+        # The processes of the same name that had ended before this one was spawned.
+        self.predecessors: list[PipeProcess] = []
         self.log_path = log_path
         self.unwritten = bytearray()
         self.outstanding_count = 0
@@ -95,7 +106,8 @@ class PipeProcess:
                 yield b"".join([*self._fragments, line]), self._fragment_time
                 self._fragments.clear()
             else:
-                yield line, now
+                # Distinct times keep the order of the lines of one chunk.
+                yield line, (now := math.nextafter(now, math.inf))
         if remainder:
             if not self._fragments:
                 self._fragment_time = now

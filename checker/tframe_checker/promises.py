@@ -1,7 +1,8 @@
 """Checks a complete record against each promise. docs/guarantees.md states them."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import cache
 
 from .record import PENDING, Incarnation, Record, Violation
 
@@ -12,13 +13,19 @@ OUTCOME_ALLOWANCE_S = 0.25
 def find_violations(record: Record, end_time: float) -> list[Violation]:
     """Returns every violation in a record that ends at end_time."""
     violations = list(record.line_violations)
+    get_supersession_time = cache(Incarnation.get_supersession_time)
     for index in range(len(record)):
-        for promise in _check_message(record, index, end_time):
+        for promise in _check_message(record, index, end_time, get_supersession_time):
             violations.append(Violation(promise, record.describe_message(index)))
     return violations
 
 
-def _check_message(record: Record, index: int, end_time: float) -> Iterator[str]:
+def _check_message(
+    record: Record,
+    index: int,
+    end_time: float,
+    get_supersession_time: Callable[[Incarnation, Incarnation], float],
+) -> Iterator[str]:
     sender, receiver, outcome = record.senders[index], record.receivers[index], record.outcomes[index]
     submit_time = record.submit_times[index]
 
@@ -28,9 +35,15 @@ def _check_message(record: Record, index: int, end_time: float) -> Iterator[str]
     else:
         if outcome.delivery == "no":
             yield "failure with delivery no means not received"
-        if record.expected_receivers[index] not in (None, receiver.name):
+        expected, delivery_time = record.expected_receivers[index], record.delivery_times[index]
+        if isinstance(expected, str):
+            if expected != receiver.name or get_supersession_time(sender, receiver) < submit_time:
+                yield "right receiver"
+        elif not expected.was_owner(receiver.location, submit_time, max(submit_time, delivery_time)):
             yield "right receiver"
-        if record.delivery_times[index] > sender.fence_time and not _was_stopped_after_dequeue(
+        if delivery_time > get_supersession_time(receiver, sender):
+            yield "start order"
+        if delivery_time > sender.fence_time and not _was_stopped_after_dequeue(
             receiver, submit_time, sender.fence_time
         ):
             yield "no previous incarnation"

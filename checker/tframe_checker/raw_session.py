@@ -39,19 +39,19 @@ def encode_ip(address: str) -> bytes:
 class RawSession:
     """Completes the handshake on a connected socket."""
 
-    def __init__(self, connection: socket.socket, name: str) -> None:
+    def __init__(self, connection: socket.socket, name: str, incarnation: int | None = None) -> None:
         self._connection, self._key, self._position = connection, 0, 0
         self._read_record()
         local_ip, local_port = connection.getsockname()
         # Version range, features, session, epoch, segment size, window scale and size verification.
-        hello = encode_integers(1, 1, 0, 0, 0, 65535, 0, 0) + struct.pack("!QQ", 1, local_port)
+        hello = encode_integers(1, 1, 0, 0, 0, 65535, 0, 0) + struct.pack("!QQ", 1, incarnation or local_port)
         hello += encode_ip(local_ip) + local_port.to_bytes(2) + encode_ip(connection.getpeername()[0])
         hello += encode_integers(len(name)) + name.encode()
         self.send_record(encode_frame(HELLO, len(hello)) + hello)
         answer = self._read_record()
         assert answer[0] == HELLO, f"expected a hello, got {answer!r}"
         self._key = int.from_bytes(skip_integers(answer[1:], 9)[:8])
-        self.send_record(encode_frame(BIND, 1, 1))
+        self.send_record(encode_frame(BIND, 1 << 30, 1 << 30))
 
     def _read_exactly(self, length: int) -> bytes:
         data = b""

@@ -4,6 +4,7 @@ import math
 from array import array
 from bisect import bisect
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -47,11 +48,17 @@ class DelayLog:
         return self._totals[bisect(self._starts, end)] - self._totals[bisect(self._ends, start)]
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Incarnation:
     """One run of `tframe pipe`."""
 
+    # The name that the process was given or, with has_default_name, a label that only the checker uses.
     name: str
+    # The `IP:PORT` at which the router reaches the process's socket.
+    location: str = ""
+    has_default_name: bool = False
+    fencing_token: int | None = None
+    spawn_time: float = 0.0
     ready_time: float = math.inf
     # When the checker killed the process. A process that exits by itself owes all its outcomes.
     kill_time: float = math.inf
@@ -63,9 +70,52 @@ class Incarnation:
     scheduling_delays: DelayLog = field(default_factory=DelayLog)
     # The incarnation that receivers report for this process.
     identifier: str | None = None
+    # For each name, its incarnations with the time by which this process had delivered a message of each.
+    accepted_senders: dict[str, dict["Incarnation", float]] = field(default_factory=dict)
+
+    def __repr__(self) -> str:
+        return f"{self.name}#{self.identifier} at {self.location}"
 
     def get_paused_seconds(self, start: float, end: float) -> float:
         return sum(max(0.0, min(end, pause.end) - max(start, pause.start)) for pause in self.pauses)
+
+    def get_supersession_time(self, peer: "Incarnation") -> float:
+        """Returns the time by which this process had delivered a message from a successor of peer."""
+        accepted = self.accepted_senders.get(peer.name, {})
+        return min((now for each, now in accepted.items() if peer.is_predecessor_of(each)), default=math.inf)
+
+    def is_predecessor_of(self, other: "Incarnation") -> bool:
+        """Compares by the true start order. Two processes that were starting at once have no order."""
+        if self.name != other.name or self is other:
+            return False
+        token, other_token = self.fencing_token, other.fencing_token
+        if token is not None and other_token is not None and token != other_token:
+            return token < other_token
+        return min(self.ready_time, self.kill_time) <= other.spawn_time
+
+
+class Ownership:
+    """The locations that truly answered at one address, over time."""
+
+    def __init__(self, *locations: str) -> None:
+        self._intervals = [(location, -math.inf, math.inf) for location in locations]
+
+    def replace_owners(self, locations: Iterable[str], start: float, end: float) -> None:
+        """Records a change that took effect between start and end."""
+        ended = [(location, first, min(last, end)) for location, first, last in self._intervals]
+        self._intervals = ended + [(location, start, math.inf) for location in locations]
+
+    def was_owner(self, location: str, start: float, end: float) -> bool:
+        return any(
+            each == location and first <= end and start <= last for each, first, last in self._intervals
+        )
+
+    def __str__(self) -> str:
+        return "|".join(sorted({location for location, _, _ in self._intervals}))
+
+
+# The name that must receive a message, or the owners of the address that it was sent to.
+ExpectedReceiver = str | Ownership
 
 
 class Violation(NamedTuple):
@@ -78,7 +128,7 @@ class Record:
 
     def __init__(self) -> None:
         self.senders: list[Incarnation] = []
-        self.expected_receivers: list[str | None] = []
+        self.expected_receivers: list[ExpectedReceiver] = []
         self.lengths = array("I")
         self.submit_times = array("d")
         self.timeouts_ms = array("I")
@@ -99,7 +149,12 @@ class Record:
         return len(self.senders)
 
     def add_send(
-        self, sender: Incarnation, expected_receiver: str | None, length: int, timeout_ms: int, now: float
+        self,
+        sender: Incarnation,
+        expected_receiver: ExpectedReceiver,
+        length: int,
+        timeout_ms: int,
+        now: float,
     ) -> int:
         self.expected_receivers.append(expected_receiver)
         self.lengths.append(length)
@@ -125,7 +180,10 @@ class Record:
         self.outcome_counts[outcome] += 1
         return True
 
-    def add_delivery(self, receiver: Incarnation, name: str, identifier: str, data: str, now: float) -> None:
+    def add_delivery(
+        self, receiver: Incarnation, name: str, identifier: str, data: str, delivery_time: float, now: float
+    ) -> None:
+        """Adds a line that was read at now. An application may state an earlier delivery_time."""
         index = parse_index(data)
         if index is None or index >= len(self):
             self.add_violation("integrity", f"{receiver.name} received unsent data {data[:40]!r}")
@@ -136,12 +194,13 @@ class Record:
             self.add_violation("exactly once", f"{receiver.name} got again {self.describe_message(index)}")
             return
         self.receivers[index] = receiver
-        self.delivery_times[index] = now
+        self.delivery_times[index] = delivery_time
         self.delivered_count += 1
         sender = self.senders[index]
         if sender.identifier is None and self._owners.setdefault(identifier, sender) is sender:
             sender.identifier = identifier
-        if name != sender.name or identifier != sender.identifier:
+        receiver.accepted_senders.setdefault(sender.name, {}).setdefault(sender, now)
+        if (name != sender.name and not sender.has_default_name) or identifier != sender.identifier:
             self.add_violation("identity", f"from {name!r} {identifier}: {self.describe_message(index)}")
 
     def get_unscheduled_seconds(self, index: int, end: float) -> float:
@@ -168,9 +227,9 @@ class Record:
     def describe_message(self, index: int) -> str:
         receiver, start = self.receivers[index], self.submit_times[index]
         return (
-            f"message {index} ({self.lengths[index]} bytes, {self.senders[index].name} -> "
+            f"message {index} ({self.lengths[index]} bytes, {self.senders[index]} -> "
             f"{self.expected_receivers[index]}, timeout {self.timeouts_ms[index]} ms, "
             f"sent at {start - self.submit_times[0]:.3f} s; {'/'.join(filter(None, self.outcomes[index]))} "
-            f"after {self.outcome_times[index] - start:.3f} s; delivered to {receiver and receiver.name} "
+            f"after {self.outcome_times[index] - start:.3f} s; delivered to {receiver} "
             f"after {self.delivery_times[index] - start:.3f} s)"
         )

@@ -21,7 +21,7 @@ struct Args {
     #[arg(long)]
     bind: SocketAddr,
     #[arg(long)]
-    name: String,
+    name: Option<String>,
     #[arg(long)]
     config: PathBuf,
 }
@@ -69,7 +69,7 @@ pub fn install_panic_hook() {
 pub fn parse_arguments() -> anyhow::Result<(SocketAddr, Config)> {
     let args = Args::parse();
     let mut config = Config::load(&args.config)?;
-    config.name = Some(args.name);
+    config.name = args.name;
     Ok((args.bind, config))
 }
 

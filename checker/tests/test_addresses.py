@@ -1,0 +1,157 @@
+"""A message goes only to the endpoint that answers at its address, or that holds its name."""
+
+import pytest
+
+from tframe_checker.cluster import APPLICATIONS
+from tframe_checker.lab import Lab
+from tframe_checker.load import Destination, Load, by_address, by_name
+from tframe_checker.network import HOST_INTERFACE, PORT
+from tframe_checker.record import Ownership
+from tframe_checker.virtual_address import VirtualAddress
+
+PATHS = pytest.mark.parametrize("path", ["framed", "fallback"])
+APPLICATION_NAMES = pytest.mark.parametrize("application", ["pipe", "three_engines"])
+
+
+@APPLICATION_NAMES
+@pytest.mark.parametrize("dialer", ["clones", "outside"])
+def test_clones_with_default_names_are_distinct_peers(lab: Lab, dialer: str, application: str) -> None:
+    """Two containers have one machine ID and one private address, behind different NATs."""
+    network, cluster, config = lab.create_network(3), lab.cluster, APPLICATIONS[application]
+    outside = cluster.spawn_process("outside", network.hosts[0], config=config)
+    clones = [
+        cluster.spawn_process(
+            f"clone{host.index}", network.create_nat_container(host), config=config, has_default_name=True
+        )
+        for host in network.hosts[1:]
+    ]
+    cluster.wait_for_ready(outside, *clones)
+    for clone in clones:
+        sender, receiver = (clone, outside) if dialer == "clones" else (outside, clone)
+        cluster.add_load(Load(sender, [by_address(receiver)], 100))
+        cluster.run_for(0.3)
+    clones[0].stop()
+    cluster.run_for(1)
+    clones[0].resume()
+    cluster.run_for(0.5)
+    cluster.check_promises()
+
+
+@PATHS
+@APPLICATION_NAMES
+@pytest.mark.parametrize("first_dial", ["direct", "virtual"])
+def test_translated_address_moves_to_another_server(
+    lab: Lab, path: str, first_dial: str, application: str
+) -> None:
+    """The client also has a direct connection to the old server, which stays in use."""
+    network, cluster = lab.create_network(3), lab.cluster
+    lab.select_path(network, path)
+    client, old_server, new_server = cluster.start_processes(network.hosts, APPLICATIONS[application])
+    service = VirtualAddress(network, old_server.host)
+    destinations = [by_address(old_server), service.destination]
+    for destination in destinations if first_dial == "direct" else reversed(destinations):
+        lab.check_delivery(client, destination, old_server)
+    direct_load, _ = (
+        cluster.add_load(Load(client, [each], 200, timeouts_ms=(2000,))) for each in destinations
+    )
+    cluster.run_for(0.2)
+    service.set_backends(new_server.host)
+    lab.figures["recovery_s"] = recovery_s = lab.wait_for_confirmation(client, service.destination)
+    cluster.run_for(0.5)
+    cluster.check_promises(allow_failures=True)
+    cluster.check_confirmed(direct_load.indices)
+    assert recovery_s < 1
+
+
+@PATHS
+@APPLICATION_NAMES
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_process_that_moves_gets_no_message_for_its_old_address(
+    lab: Lab, path: str, fault: str, application: str
+) -> None:
+    network, cluster, config = lab.create_network(3), lab.cluster, APPLICATIONS[application]
+    lab.select_path(network, path)
+    client, server = cluster.start_processes(network.hosts[:2], config)
+    lab.check_delivery(client, by_address(server), server)
+    server.kill() if fault == "kill" else server.stop()
+    network.set_rules("silence", f"ip daddr {server.host.address} drop")
+    load = cluster.add_load(Load(client, [by_address(server)], 100, timeouts_ms=(1500,)))
+    moved = cluster.start_process(server.name, network.hosts[2], config=config)
+    lab.check_delivery(moved, by_address(client), client)
+    for destination in (by_name(moved), by_address(moved)):
+        lab.check_delivery(client, destination, moved)
+    cluster.run_for(0.3)
+    lab.check_undelivered(load.indices)
+
+
+@PATHS
+def test_floating_address_moves_to_another_host(lab: Lab, path: str) -> None:
+    """Two live servers are bound to one IP address, and the router's route decides which has it."""
+    network, cluster, address = lab.create_network(3), lab.cluster, "10.88.100.1"
+    lab.select_path(network, path)
+    client, servers = cluster.start_process("client", network.hosts[0]), []
+    for host in network.hosts[1:]:
+        host.namespace.run_ip(f"address add {address}/32 dev {HOST_INTERFACE}")
+        servers.append(
+            cluster.start_process(f"server{host.index}", host, bound_address=address, has_default_name=True)
+        )
+    recovery_times_s = []
+    for server in servers * 2:
+        network.router.run_ip(f"route replace {address} via {server.host.address}")
+        destination = Destination(f"{address}:{PORT}", Ownership(server.address))
+        recovery_times_s.append(lab.wait_for_confirmation(client, destination))
+        recovery_times_s.append(lab.wait_for_confirmation(server, by_address(client)))
+        cluster.wait_until(lambda: not client.outstanding_count, 5, "drain")
+    cluster.check_promises(allow_failures=True)
+    lab.figures["recovery_s"] = recovery_times_s
+    assert max(recovery_times_s) < 1
+
+
+@PATHS
+@pytest.mark.parametrize("has_owner", [False, True], ids=["closed_port", "owned_port"])
+def test_advertising_another_port_attracts_none_of_its_messages(lab: Lab, path: str, has_owner: bool) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    lab.select_path(network, path)
+    host, address = network.hosts[1], f"{network.hosts[1].address}:{PORT}"
+    sender = cluster.start_process("sender", network.hosts[0])
+    if has_owner:
+        cluster.start_process("owner", host)
+    claimant = cluster.start_process(
+        "claimant", host, port=PORT + 10, config=f'advertised_address = "{address}"'
+    )
+    lab.check_delivery(claimant, by_address(sender), sender)
+    destination = Destination(address, Ownership(address))
+    cluster.add_load(Load(sender, [destination], 100, timeouts_ms=(2000,)))
+    cluster.run_for(0.5)
+    cluster.check_promises(allow_failures=not has_owner)
+
+
+@PATHS
+@pytest.mark.parametrize("is_behind_nat", [False, True], ids=["routed", "nat"])
+def test_live_client_keeps_its_name_at_the_flow_budget(lab: Lab, path: str, is_behind_nat: bool) -> None:
+    """Other peers exceed the budget while the client is idle. Its name is free only once it has died."""
+    network, cluster = lab.create_network(4), lab.cluster
+    lab.select_path(network, path)
+    server = cluster.spawn_process("server", network.hosts[0], config="[limits]\nflow_budget = 2")
+    host = network.hosts[1]
+    if is_behind_nat:
+        host = network.create_nat_container(host, is_forwarded=False)
+    client = cluster.spawn_process("client", host)
+    others = [cluster.spawn_process(f"other{i}", network.hosts[2], port=PORT + 10 * i) for i in range(3)]
+    cluster.wait_for_ready(server, client, *others)
+    claimant = cluster.start_process(client.name, network.hosts[3])
+    for sender in (client, *others):
+        lab.check_delivery(sender, by_address(server), server)
+    claims = cluster.add_load(Load(claimant, [by_address(server)], 50, timeouts_ms=(1000,)))
+    replies = cluster.add_load(Load(server, [by_name(client)], 50, timeouts_ms=(1000,)))
+    cluster.run_for(1.5)
+    cluster.stop_loads()
+    cluster.wait_until(lambda: not (claimant.outstanding_count or server.outstanding_count), 5, "drain")
+    receivers = cluster.record.receivers
+    assert not sum(receivers[index] is claimant.incarnation for index in replies.indices)
+    assert not sum(receivers[index] is not None for index in claims.indices)
+    lab.check_delivery(client, by_address(server), server)
+    client.kill()
+    lab.figures["takeover_s"] = takeover_s = lab.wait_for_confirmation(claimant, by_address(server))
+    cluster.check_promises(allow_failures=True)
+    assert takeover_s < 1

@@ -1,0 +1,214 @@
+"""What a host denies to a new kernel connection is denied to tframe, and what it allows is framed."""
+
+import socket
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from tframe_checker import deny_socket_option
+from tframe_checker.lab import Lab, Pair
+from tframe_checker.load import Load, by_address, by_name, mix_lengths
+from tframe_checker.network import HOST_INTERFACE, PORT, SYN_ONLY, Host
+from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
+
+SO_BUF_LOCK = 72
+SERVICE_ADDRESS = "10.88.100.1"
+CLIENT, SERVER = "10.88.0.2", "10.88.1.2"
+REQUIRE_ESP = "tmpl proto esp mode transport"
+
+# Installs a policy on a host, or removes it.
+Policy = Callable[[Host, bool], None]
+
+
+def set_firewall_rule(hook: str, rule: str, host: Host, is_enabled: bool) -> None:
+    host.namespace.set_rules("host", rule if is_enabled else "", hook=f"{hook} priority 0")
+
+
+def set_ipsec_policy(selector: str, action: str, host: Host, is_enabled: bool) -> None:
+    host.namespace.run_ip(
+        f"xfrm policy add {selector} {action}" if is_enabled else f"xfrm policy delete {selector}"
+    )
+
+
+def set_routing_entry(kind: str, entry: str, host: Host, is_enabled: bool) -> None:
+    host.namespace.run_ip(f"{kind} {'add' if is_enabled else 'delete'} {entry}")
+
+
+FORWARD, REVERSE = f"src {CLIENT} dst {SERVER}", f"src {SERVER} dst {CLIENT}"
+# Each name begins with the host that has the policy.
+POLICIES: dict[str, Policy] = {
+    "server_input_drop": partial(set_firewall_rule, "input", f"tcp dport {PORT} drop"),
+    "server_input_reject": partial(set_firewall_rule, "input", f"tcp dport {PORT} reject with tcp reset"),
+    "server_input_stateful": partial(set_firewall_rule, "input", "ct state != established reject"),
+    "server_output_drop": partial(set_firewall_rule, "output", f"tcp sport {PORT} drop"),
+    "client_output_drop": partial(set_firewall_rule, "output", f"tcp dport {PORT} drop"),
+    "client_output_by_user": partial(set_firewall_rule, "output", "meta skuid 0 reject"),
+    "client_input_drop": partial(set_firewall_rule, "input", f"ip saddr {SERVER} drop"),
+    "server_ipsec_in": partial(set_ipsec_policy, f"{FORWARD} dir in", REQUIRE_ESP),
+    "server_ipsec_in_by_port": partial(
+        set_ipsec_policy, f"{FORWARD} proto tcp dport {PORT} dir in", REQUIRE_ESP
+    ),
+    "server_ipsec_out": partial(set_ipsec_policy, f"{REVERSE} dir out", REQUIRE_ESP),
+    "client_ipsec_out": partial(set_ipsec_policy, f"{FORWARD} dir out", REQUIRE_ESP),
+    "client_ipsec_in": partial(set_ipsec_policy, f"{REVERSE} dir in", REQUIRE_ESP),
+    "client_ipsec_block": partial(set_ipsec_policy, f"{FORWARD} dir out", "action block"),
+    "client_route_blackhole": partial(set_routing_entry, "route", f"blackhole {SERVER}"),
+    "client_rule_by_port": partial(set_routing_entry, "rule", f"ipproto 6 dport {PORT} prohibit"),
+    "client_rule_by_user": partial(set_routing_entry, "rule", f"to {SERVER} uidrange 0-0 prohibit"),
+    "server_route_unreachable": partial(set_routing_entry, "route", f"unreachable {CLIENT}"),
+    "server_rule_by_port": partial(set_routing_entry, "rule", f"to {CLIENT} ipproto 6 sport {PORT} prohibit"),
+}
+
+
+def exchange_framed_messages(lab: Lab, pair: Pair) -> None:
+    """Waits for framing, then ends the run after traffic of which every message must be framed."""
+    lab.figures["framed_after_s"] = lab.wait_for_path(pair, CONFIRMED_FRAMED, 5)
+    loads = lab.start_traffic(pair, 500, mix_lengths(0.01))
+    lab.cluster.run_for(5 if lab.is_full else 0.7)
+    lab.cluster.check_promises()
+    outcomes = {lab.cluster.record.outcomes[index] for load in loads for index in load.indices}
+    assert outcomes == {CONFIRMED_FRAMED}, lab.cluster.summarize()
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_policy_that_denies_a_kernel_connection_denies_tframe(lab: Lab, policy: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    host = network.hosts[policy.startswith("server")]
+    POLICIES[policy](host, True)
+    pair = lab.start_pair(network)
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 50, timeouts_ms=(700,), message_count=15))
+    assert not pair.client.host.namespace.can_connect(SERVER, PORT), "the policy admits kernel TCP"
+    cluster.wait_until(lambda: load.is_finished and not pair.client.outstanding_count, 10, "outcomes")
+    assert {cluster.record.outcomes[index].delivery for index in load.indices} == {"no"}, cluster.summarize()
+    POLICIES[policy](host, False)
+    recovery_s = lab.wait_for_confirmation(pair.client, pair.to_server)
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 5)
+    lab.check_undelivered(load.indices)
+    assert recovery_s < 1
+
+
+@pytest.mark.parametrize(
+    "policy", ["client_ipsec_out", "client_ipsec_in", "server_ipsec_out", "server_ipsec_in"]
+)
+def test_new_ipsec_policy_ends_the_flow(lab: Lab, policy: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    POLICIES[policy](network.hosts[policy.startswith("server")], True)
+    cluster.run_for(0.5)
+    sender, destination = pair.directions[policy in ("client_ipsec_in", "server_ipsec_out")]
+    network.set_rules("clear_text", f"ip saddr {sender.host.address} ip length > 200 counter name hits")
+    load = cluster.add_load(Load(sender, [destination], 50, timeouts_ms=(500,)))
+    cluster.run_for(0.7)
+    lab.check_undelivered(load.indices)
+    assert policy.endswith("_in") or network.get_hit_count("clear_text") == 0
+
+
+def test_new_firewall_rule_applies_when_the_pair_reconnects(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    set_firewall_rule("input", f"ip saddr {CLIENT} drop", pair.server.host, True)
+    network.router.run_command("conntrack --flush")
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 50, timeouts_ms=(700,)))
+    cluster.run_for(1.2)
+    lab.check_undelivered(load.indices)
+
+
+@pytest.mark.parametrize(
+    "wrapper", [[], ["setpriv", "--bounding-set=-bpf,-sys_admin"]], ids=["bpf", "no_bpf"]
+)
+def test_stateful_host_firewall_that_allows_the_port_keeps_framing(lab: Lab, wrapper: list[str]) -> None:
+    """Both hosts have the rules of a default firewalld zone."""
+    network, lab.cluster.default_wrapper = lab.create_network(), wrapper
+    rules = [
+        "ct state established,related accept",
+        "ct state invalid drop",
+        f"tcp dport {PORT} accept",
+        "reject",
+    ]
+    for host in network.hosts:
+        host.namespace.set_rules("host", *rules, hook="input priority 0")
+    exchange_framed_messages(lab, lab.start_pair(network))
+
+
+def test_framed_packets_follow_a_routing_rule_for_their_port(lab: Lab) -> None:
+    network = lab.create_network()
+    _, gateway = network.add_second_interface(network.hosts[0])
+    network.hosts[0].namespace.run_ip(
+        f"route add default via {gateway} table 7", f"rule add ipproto 6 dport {PORT} table 7"
+    )
+    network.set_rules("default_route", f"iifname port0 tcp dport {PORT} counter name hits")
+    exchange_framed_messages(lab, lab.start_pair(network))
+    assert network.get_hit_count("default_route") == 0
+
+
+def test_framing_with_a_service_address_translated_in_the_output_chain(lab: Lab) -> None:
+    network = lab.create_network()
+    rule = f"ip daddr {SERVICE_ADDRESS} tcp dport 80 dnat to {SERVER}:{PORT}"
+    network.hosts[0].namespace.set_rules("service", rule, hook="output priority -100", is_nat=True)
+    pair = lab.start_pair(network)
+    pair.to_server = pair.to_server._replace(to=f"{SERVICE_ADDRESS}:80")
+    exchange_framed_messages(lab, pair)
+
+
+@pytest.mark.parametrize("role", ["client", "server"])
+def test_framing_resumes_on_a_recreated_interface(lab: Lab, role: str) -> None:
+    network = lab.create_network()
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    network.recreate_interface(network.hosts[role == "server"])
+    exchange_framed_messages(lab, pair)
+
+
+@pytest.mark.parametrize("role", ["client", "server"])
+def test_framing_with_packets_that_arrive_on_a_second_interface(lab: Lab, role: str) -> None:
+    network = lab.create_network()
+    host = network.hosts[role == "server"]
+    address, _ = network.add_second_interface(host)
+    network.router.run_ip(f"route add {host.address} via {address}")
+    exchange_framed_messages(lab, lab.start_pair(network))
+
+
+def test_framing_on_an_address_that_is_only_a_local_route(lab: Lab) -> None:
+    """Load balancers with direct server return give their address to the backends in this way."""
+    network, cluster = lab.create_network(), lab.cluster
+    network.hosts[1].namespace.run_ip(f"route add local {SERVICE_ADDRESS} dev {HOST_INTERFACE}")
+    network.router.run_ip(f"route add {SERVICE_ADDRESS} via {SERVER}")
+    client = cluster.start_process("client", network.hosts[0])
+    server = cluster.start_process("server", network.hosts[1], bound_address=SERVICE_ADDRESS)
+    destination = by_address(server)._replace(to=f"{SERVICE_ADDRESS}:{PORT}")
+    exchange_framed_messages(lab, Pair(client, server, destination, by_name(client)))
+
+
+@pytest.mark.parametrize("config", ["", "tcp_only = true"], ids=["framed", "tcp_only"])
+def test_endpoint_binds_on_a_kernel_without_so_buf_lock(lab: Lab, config: str) -> None:
+    network = lab.create_network()
+    wrapper = [sys.executable, "-P", str(Path(deny_socket_option.__file__)), str(SO_BUF_LOCK)]
+    control = f"import socket; socket.socket().setsockopt({socket.SOL_SOCKET}, {SO_BUF_LOCK}, 0)"
+    with pytest.raises(RuntimeError, match="Protocol not available"):
+        network.router.run_command(f"{' '.join(wrapper)} {sys.executable} -c '{control}'")
+    lab.cluster.default_wrapper = wrapper
+    pair, expected = lab.start_pair(network, config), CONFIRMED_TCP if config else CONFIRMED_FRAMED
+    lab.connect_pair(pair, expected)
+    assert lab.cluster.send_and_wait(pair.client, pair.to_server, 1 << 20) == expected
+    lab.cluster.check_promises()
+
+
+@pytest.mark.parametrize("config", ["", "tcp_only = true"], ids=["framed", "tcp_only"])
+def test_every_syn_has_ordinary_flags(lab: Lab, config: str) -> None:
+    """Several firewalls drop a SYN that has PSH. This one also rewrites the window of a SYN."""
+    network, cluster = lab.create_network(), lab.cluster
+    rule = f"{SYN_ONLY} tcp flags & (psh | urg | fin | rst) != 0 counter name hits drop"
+    network.set_rules(
+        "scrub", rule, "tcp flags & syn == syn tcp window set 29200", hook="prerouting priority -300"
+    )
+    client = cluster.start_process("client", network.hosts[0])
+    server = cluster.start_process("server", network.hosts[1], config=config)
+    cluster.add_load(Load(client, [by_address(server)], 100))
+    cluster.run_for(1.5)
+    cluster.check_promises()
+    assert network.get_hit_count("scrub") == 0
