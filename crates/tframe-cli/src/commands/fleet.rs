@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::task::Waker;
 
 use anyhow::ensure;
-use tframe_lab::fleet::{self, MergeOptions, RunOptions, Workload};
+use tframe_lab::fleet::{self, MergeOptions, RunOptions, WorkloadOptions};
 
 use crate::endpoint::{ConfigOptions, StopFlag};
 
@@ -22,7 +22,7 @@ enum Action {
     Merge(MergeArgs),
 }
 
-/// Run this machine's endpoints: framed, then tcp-tuned. Give every machine the same command
+/// Run this machine's endpoints with tframe and with tcp-tuned. Give every machine the same command
 ///
 /// After a crash, the same command rejoins the run.
 #[derive(clap::Args)]
@@ -54,7 +54,7 @@ struct RunArgs {
     #[command(flatten)]
     config: ConfigOptions,
     #[command(flatten)]
-    workload: Workload,
+    workload: WorkloadOptions,
 }
 
 /// Merge the record files of a run, check every promise, and compare the transports

@@ -24,9 +24,7 @@ impl Fleet {
         Self {
             directory: tempfile::tempdir().unwrap(),
             start: Duration::from_secs(get_unix_time().as_secs() + 3),
-            options: format!(
-                "--hosts 127.0.0.[1-3] --endpoints 2 --rate 100 --max-long-bytes 200000 --timeout-ms 2000 {options}"
-            ),
+            options: format!("--hosts 127.0.0.[1-3] --endpoints 2 --timeout-ms 2000 {options}"),
         }
     }
 
@@ -64,7 +62,9 @@ fn compares_transports_through_the_emulator() {
     if !isolate_test() {
         return;
     }
-    let fleet = Fleet::new("--emulator --duration-s 2 --incast-senders 4");
+    let fleet = Fleet::new(
+        "--emulator --duration-s 2 --rate 100 --max-long-bytes 200000 --incast-senders 4",
+    );
     let report = fleet.merge_records([0, 1, 2].map(|index| fleet.start_machine(index)));
     assert_eq!(report["emulator"], true);
     assert!(
@@ -97,7 +97,7 @@ fn keeps_promises_across_kill_and_pause() {
     if !isolate_test() {
         return;
     }
-    let fleet = Fleet::new("--no-baseline --duration-s 4");
+    let fleet = Fleet::new("--no-baseline --duration-s 4 --rate 100 --max-long-bytes 200000");
     let mut machines = [0, 1, 2].map(|index| fleet.start_machine(index));
     fleet.sleep_until(1000);
     send_signal(&machines[1], Signal::STOP);
@@ -110,4 +110,33 @@ fn keeps_promises_across_kill_and_pause() {
     let report = fleet.merge_records(machines);
     assert_eq!(report["restarts"], 2);
     assert!(report["pauses"].as_u64() >= Some(2), "{report}");
+}
+
+#[test]
+fn runs_lanmark_in_alternating_rounds() {
+    if !isolate_test() {
+        return;
+    }
+    let fleet = Fleet::new(
+        "--workload lanmark --load 0.5 --link-gbps 0.01 --rounds 2 --baseline-first --duration-s 1",
+    );
+    let report = fleet.merge_records([0, 1, 2].map(|index| fleet.start_machine(index)));
+    let [framed_count, baseline_count] = ["framed_short", "tcp_tuned_short"]
+        .map(|class| report["round_trip_us"][class]["calls"].as_u64().unwrap());
+    // Three machines make 400 calls/s for 0.75 s after the warm-up of each round.
+    assert!((1000..2000).contains(&framed_count), "{report}");
+    assert!((1000..2000).contains(&baseline_count), "{report}");
+    assert_eq!(report["restarts"], 0);
+}
+
+/// Version 0.1.0 wrote the record files, in a run with one restart, and merged them to `report.json`.
+#[test]
+fn merges_the_records_of_version_0_1_0() {
+    let directory = "tests/commands/fleet_records_0.1.0";
+    let report: Value =
+        serde_json::from_str(&run_command(&format!("fleet merge --json {directory}"), 0).0)
+            .unwrap();
+    let expected: Value =
+        serde_json::from_str(include_str!("fleet_records_0.1.0/report.json")).unwrap();
+    assert_eq!(report, expected);
 }

@@ -73,10 +73,10 @@ pub fn run_demo(options: &DemoOptions, output: &mut impl Write) -> Result<()> {
     writeln!(
         output,
         "\nShort p99 relative to framed: tcp {:.1}×, tcp-tuned {:.1}×. \
-         This machine's noise floor is {:.0} µs at p99.",
+         This machine's noise is {:.0} µs at p99.",
         get_p99(tcp) / get_p99(framed),
         get_p99(tuned) / get_p99(framed),
-        reports[0].noise_floor_us.p99,
+        reports[0].machine_noise_us.p99,
     )?;
     for report in &reports {
         for warning in report.list_warnings() {

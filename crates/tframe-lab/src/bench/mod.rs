@@ -35,7 +35,7 @@ use traffic::Traffic;
 const MAX_HOSTS: u32 = 1024;
 /// Time to open the flows. A network that blocks them is measured as it is.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The noise floor is measured for a tenth of the run's duration, within these limits.
+/// The machine noise is measured for a tenth of the run's duration, within these limits.
 const NOISE_DURATIONS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Time between two queries of the drain, for each host: a query wakes all of them.
@@ -164,11 +164,11 @@ impl Bench {
             .with_prefix(main.transport.as_str())
             .with_finish(indicatif::ProgressFinish::AndClear);
 
-        bar.set_message("measuring the noise floor");
+        bar.set_message("measuring the machine noise");
         let noise_duration = (duration / 10).clamp(NOISE_DURATIONS.0, NOISE_DURATIONS.1);
         let cpus = CpuAssignment::new(&list_cpus_by_idle_time()?, &self.layout, main.busy_poll);
         let noise = run_on_cpus(&cpus.shared, || {
-            noise::measure_noise_floor(&self.layout, &cpus, main.busy_poll, noise_duration)
+            noise::measure_machine_noise(&self.layout, &cpus, main.busy_poll, noise_duration)
         })?;
 
         bar.set_message("starting the hosts");

@@ -40,7 +40,7 @@ struct Chain<'a> {
 }
 
 /// Returns the one-way latencies of timestamps scheduled during `duration`.
-pub(super) fn measure_noise_floor(
+pub(super) fn measure_machine_noise(
     layout: &ThreadLayout,
     cpus: &CpuAssignment,
     hosts_poll: bool,

@@ -16,13 +16,13 @@ use crate::report::{
 };
 use crate::transport::TransportStats;
 
-/// The emulator is the bottleneck if its delay beyond the noise floor exceeds this share of the
+/// The emulator is the bottleneck if its delay beyond the machine noise exceeds this share of the
 /// short latency, at the median or the 99th percentile.
 const MAX_DELAY_SHARE: f64 = 0.5;
 
 /// A thread that polls on a core of its own is not this late at the 99th percentile.
 const MAX_POLLING_NOISE_US: f64 = 1000.0;
-/// A host that keeps up does not send this much later than the noise floor at the median.
+/// A host that keeps up does not send this much later than the machine noise at the median.
 const MAX_SEND_LATENESS_US: f64 = 200.0;
 
 /// Quantiles of a delay, in microseconds.
@@ -108,7 +108,8 @@ pub struct BenchReport {
     /// Endpoints of each host.
     pub endpoints_per_host: usize,
     /// One-way latency through the same chain of threads, doing no work.
-    pub noise_floor_us: Quantiles,
+    #[serde(rename = "noise_floor_us")]
+    pub machine_noise_us: Quantiles,
     /// Time from a message's scheduled time until its host sent it. It is part of the latency.
     pub send_lateness_us: Quantiles,
     /// The emulator's own figures.
@@ -238,7 +239,7 @@ pub(super) fn create_report(
         cores_per_host: traffic.core_count,
         endpoints_per_host: traffic.endpoint_count,
         hosts_busy_poll: traffic.busy_poll,
-        noise_floor_us: noise.into(),
+        machine_noise_us: noise.into(),
         send_lateness_us: (&main.send_lateness).into(),
         emulator,
         bulk_tcp,
@@ -249,7 +250,7 @@ impl BenchReport {
     /// Returns a sentence for each reason why the figures do not describe the transport alone.
     pub fn list_warnings(&self) -> Vec<&'static str> {
         let short_p50 = self.report.measurements.short_latency_us.p50;
-        let host_delay = self.send_lateness_us.p50 - self.noise_floor_us.p50;
+        let host_delay = self.send_lateness_us.p50 - self.machine_noise_us.p50;
         let mut warnings = Vec::new();
         if self.emulator.is_bottleneck {
             warnings.push(
@@ -257,9 +258,9 @@ impl BenchReport {
                  more cores, or use --attach ring",
             );
         }
-        if self.hosts_busy_poll && self.noise_floor_us.p99 > MAX_POLLING_NOISE_US {
+        if self.hosts_busy_poll && self.machine_noise_us.p99 > MAX_POLLING_NOISE_US {
             warnings.push(
-                "other programs are using the cores, as the noise floor shows; stop them, or \
+                "other programs are using the cores, as the machine noise shows; stop them, or \
                  select idle cores with taskset",
             );
         }
@@ -289,7 +290,7 @@ impl fmt::Display for BenchReport {
             "each host        threads {}, endpoints {}",
             self.cores_per_host, self.endpoints_per_host
         )?;
-        writeln!(out, "noise floor      {}", self.noise_floor_us)?;
+        writeln!(out, "machine noise    {}", self.machine_noise_us)?;
         writeln!(out, "send lateness    {}", self.send_lateness_us)?;
         writeln!(
             out,

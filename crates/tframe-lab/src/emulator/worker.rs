@@ -268,7 +268,7 @@ impl Worker {
             .collect();
         let timeout = Timespec::try_from(Duration::from_nanos(timeout_ns))?;
         retry_on_intr(|| rustix::event::poll(&mut descriptors, Some(&timeout)))?;
-        // The time to wake up is part of the noise floor, not of the read delay.
+        // The time to wake up is part of the machine noise, not of the read delay.
         self.last_port_poll_ns = self.shared.get_time();
         shard.end_sleep(self.last_port_poll_ns);
         Ok(())

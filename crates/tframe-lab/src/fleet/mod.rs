@@ -26,7 +26,7 @@ pub use self::merge::{MergeOptions, merge_records};
 use self::phase::{Binding, Plan};
 use self::recorder::RunClock;
 pub use self::report::{Calls, Latency, Report, Sessions, Violation};
-pub use self::workload::Workload;
+pub use self::workload::WorkloadOptions;
 
 const MAX_ENDPOINTS: u32 = hosts::MAX_HOSTS as u32 * 256;
 const MAX_START_DELAY_S: i64 = 86_400;
@@ -50,7 +50,7 @@ pub struct RunOptions {
     /// Settings of the framed endpoints, for one engine.
     pub config: Config,
     /// The traffic.
-    pub workload: Workload,
+    pub workload: WorkloadOptions,
 }
 
 /// Runs this machine's endpoints until the run ends, and writes their record files.
@@ -58,7 +58,7 @@ pub struct RunOptions {
 /// `create_stop_flag` returns a flag that ends the run early. It may start threads: it is called
 /// after the namespaces exist, before which the process must have one thread.
 pub fn run_machine(
-    options: RunOptions,
+    mut options: RunOptions,
     create_stop_flag: impl FnOnce() -> anyhow::Result<Arc<AtomicBool>>,
     report_progress: fn(fmt::Arguments<'_>),
 ) -> anyhow::Result<()> {
@@ -81,6 +81,11 @@ pub fn run_machine(
     // The baseline sleeps when idle, and many endpoints may share a core.
     config.spin_us = 0;
     config.validate()?;
+    if options.workload.name.is_some() {
+        options.workload.workload_gbps = options.workload.workload_gbps.or(config.link_gbps);
+    }
+    let traffic = (options.workload)
+        .create_traffic(machines.len() as u32 * u32::from(options.workload.endpoints))?;
     let clock = start_clock(options.start, &options.workload)?;
     std::fs::create_dir_all(&options.output)
         .with_context(|| format!("cannot create --output directory {:?}", options.output))?;
@@ -127,6 +132,7 @@ pub fn run_machine(
     let plan = Plan {
         bindings: bindings.collect(),
         workload: options.workload,
+        traffic,
         machine_index,
         config,
         output_directory: options.output,
@@ -140,7 +146,7 @@ pub fn run_machine(
         "machine {machine_index} of {}: traffic starts at {:+.1} s and the run ends at {:+.1} s from now",
         hosts.len(),
         -clock.read_time() as f64 / 1e9,
-        (phase::get_run_length(&plan.workload) as i64 - clock.read_time()) as f64 / 1e9
+        (plan.workload.get_run_length() as i64 - clock.read_time()) as f64 / 1e9
     ));
     run_threads(&plan, gateway)?;
     (plan.report_progress)(format_args!(
@@ -150,11 +156,11 @@ pub fn run_machine(
     Ok(())
 }
 
-fn start_clock(start: u32, workload: &Workload) -> anyhow::Result<RunClock> {
+fn start_clock(start: u32, workload: &WorkloadOptions) -> anyhow::Result<RunClock> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
     let delay_ns = i64::from(start) * 1_000_000_000 - now.as_nanos() as i64;
     ensure!(
-        (-(phase::get_run_length(workload) as i64)..MAX_START_DELAY_S * 1_000_000_000)
+        (-(workload.get_run_length() as i64)..MAX_START_DELAY_S * 1_000_000_000)
             .contains(&delay_ns),
         "--start is {start} and the time is {}, so the run is over or more than a day away; use a time such as $(date -d '+30 sec' +%s)",
         now.as_secs()

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tframe::{Delivery, FailureReason};
 
-use super::workload::Workload;
+use super::workload::WorkloadOptions;
 
 /// Value of [`Header::format`].
 pub const FORMAT: &str = "tframe-fleet-1";
@@ -40,6 +40,9 @@ pub struct Header {
     pub endpoint: u32,
     /// Identifies the incarnation, and grows with each restart.
     pub epoch: u32,
+    /// Index of the phase that starts the file.
+    #[serde(default)]
+    pub phase: u32,
     /// When the endpoint became ready, in milliseconds since the start of the run.
     pub ready_ms: i64,
     /// Endpoints in the fleet.
@@ -53,7 +56,7 @@ pub struct Header {
     /// Whether the emulator was in the path.
     pub emulator: bool,
     /// The workload options.
-    pub workload: Workload,
+    pub workload: WorkloadOptions,
 }
 
 /// An event at an endpoint. `age` is the number of calls sent after the one that has the outcome.

@@ -1,29 +1,46 @@
-//! The calls that an endpoint makes, and their self-checking payloads.
-
-use std::hash::BuildHasher;
+//! The options that determine a run's phases and each endpoint's calls.
 
 use anyhow::ensure;
-use rustc_hash::FxBuildHasher;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tframe::{Nanos, SHORT_MESSAGE_BYTES};
 
-const SHORT_BYTES: std::ops::RangeInclusive<u32> = 200..=1000;
-const MAX_REQUEST_BYTES: i64 = 4 << 20;
-const HEADER_BYTES: usize = 24;
+use super::recorder::MILLISECOND;
+use crate::transport::TransportKind;
+use crate::workload::{
+    Arrival, CallMix, LABEL_BYTES, MAX_MESSAGE_BYTES, Parameters, Peers, Workload, WorkloadName,
+};
+
+const MAX_REQUEST_BYTES: i64 = MAX_MESSAGE_BYTES as i64;
+const INCAST_REPLY_BYTES: u32 = 600;
+/// Time between a phase's last timeout and its end, and between phases, for clock differences.
+const MARGIN_NS: Nanos = 1000 * MILLISECOND;
+/// Further time before a framed phase, per endpoint of a machine. The kernel closes and opens
+/// packet devices one at a time.
+const BIND_NS: Nanos = 100 * MILLISECOND;
 
 /// Options that must be the same on every machine. They are stored in each record file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Workload (the same on every machine)")]
-pub struct Workload {
+pub struct WorkloadOptions {
     /// Endpoints per machine, each on its own thread
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub endpoints: u16,
-    /// Seconds of traffic for each transport
+    /// Seconds of traffic in each phase
     #[arg(long, value_name = "S", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub duration_s: u32,
     /// Initial seconds whose latency is not reported [default: a quarter of the duration, at most 10]
     #[arg(long, value_name = "S")]
     pub warm_up_s: Option<u32>,
+    /// Generate this workload of `tframe sim` at --load, instead of calls at --rate
+    #[arg(long = "workload", value_name = "NAME", conflicts_with_all = ["rate", "long_share", "max_long_bytes"])]
+    pub name: Option<WorkloadName>,
+    /// With --workload, each machine's offered load as a fraction of --workload-gbps [default: 0.8]
+    #[arg(long, value_name = "L", requires = "name")]
+    pub load: Option<f64>,
+    /// With --workload, the link rate that --load refers to; transports are not told [default: --link-gbps]
+    #[arg(long, value_name = "G", requires = "name")]
+    pub workload_gbps: Option<f64>,
     /// All-to-all calls per second from each endpoint (Poisson); 0 leaves only the incast
     #[arg(long, value_name = "N", default_value_t = 1000.0)]
     pub rate: f64,
@@ -40,7 +57,7 @@ pub struct Workload {
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub incast_senders: u32,
     /// Length of an incast request
-    #[arg(long, value_name = "BYTES", default_value_t = 65_536, value_parser = clap::value_parser!(u32).range(HEADER_BYTES as i64..=MAX_REQUEST_BYTES))]
+    #[arg(long, value_name = "BYTES", default_value_t = 65_536, value_parser = clap::value_parser!(u32).range(LABEL_BYTES as i64..=MAX_REQUEST_BYTES))]
     pub incast_bytes: u32,
     /// Time between incast rounds
     #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -54,9 +71,17 @@ pub struct Workload {
     /// Skip the tcp-tuned phase
     #[arg(long)]
     pub no_baseline: bool,
+    /// Run tcp-tuned before tframe in the first round
+    #[arg(long, conflicts_with = "no_baseline")]
+    #[serde(default)]
+    pub baseline_first: bool,
+    /// Times that each transport runs; each round reverses the order of the previous one
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=100))]
+    #[serde(default = "get_default_round_count")]
+    pub rounds: u16,
 }
 
-impl Workload {
+impl WorkloadOptions {
     /// Checks the options against each other and against the size of the fleet.
     pub fn validate(&self, machine_count: usize) -> anyhow::Result<()> {
         let remote_endpoint_count = (machine_count - 1) * usize::from(self.endpoints);
@@ -91,6 +116,111 @@ impl Workload {
         Ok(())
     }
 
+    /// Returns the run's phases in time order. There is at least one.
+    pub(super) fn list_phases(&self) -> Vec<PhasePlan> {
+        let length_ns = (Nanos::from(self.duration_s) * 1000 + Nanos::from(self.timeout_ms))
+            * MILLISECOND
+            + MARGIN_NS;
+        let mut phases: Vec<PhasePlan> = Vec::new();
+        for round in 0..self.rounds.max(1) {
+            let mut order = [TransportKind::Framed, TransportKind::TcpTuned];
+            order.rotate_left(usize::from(self.baseline_first != (round % 2 == 1)));
+            for transport in order {
+                let gap_ns = match transport {
+                    TransportKind::Framed => MARGIN_NS + Nanos::from(self.endpoints) * BIND_NS,
+                    _ if self.no_baseline => continue,
+                    _ => MARGIN_NS,
+                };
+                let start = phases
+                    .last()
+                    .map_or(0, |previous| previous.end.saturating_add(gap_ns));
+                phases.push(PhasePlan {
+                    transport,
+                    start,
+                    end: start.saturating_add(length_ns),
+                });
+            }
+        }
+        phases
+    }
+
+    /// Returns the time from the start of a run to its end.
+    pub(super) fn get_run_length(&self) -> Nanos {
+        self.list_phases().last().map_or(0, |phase| phase.end)
+    }
+
+    /// Returns the all-to-all traffic of a fleet of `endpoint_count`.
+    pub(super) fn create_traffic(&self, endpoint_count: u32) -> anyhow::Result<Workload> {
+        let parameters = Parameters {
+            host_count: endpoint_count,
+            hosts_per_link: self.endpoints.into(),
+            link_gbps: self.workload_gbps.unwrap_or(f64::INFINITY),
+            load: self.load.unwrap_or(0.8),
+            duration_ns: Nanos::from(self.duration_s) * 1000 * MILLISECOND,
+            seed: self.seed,
+        };
+        let peers = Peers {
+            group_size: self.endpoints.into(),
+            max_count: self.fan_out.unwrap_or(u32::MAX),
+        };
+        let Some(name) = self.name else {
+            let mix = CallMix {
+                rate: self.rate,
+                long_share: self.long_share,
+                max_long_bytes: self.max_long_bytes,
+            };
+            return Ok(Workload::generate_calls(mix, parameters, peers));
+        };
+        ensure!(
+            name != WorkloadName::Incast,
+            "--workload incast is not available in a fleet; use --rate 0 --incast-senders N"
+        );
+        ensure!(
+            (0.001..=1600.0).contains(&parameters.link_gbps),
+            "--workload needs a link rate; set --link-gbps or --workload-gbps to a value from 0.001 to 1600"
+        );
+        ensure!(
+            parameters.load > 0.0 && parameters.load <= 10.0,
+            "--load is {}; it must be above 0 and at most 10",
+            parameters.load
+        );
+        Workload::generate_among(name, parameters, peers)
+    }
+
+    /// Returns the calls of `endpoint` in time order: its part of `traffic`, and of the incast.
+    /// A one-way message gets the shortest reply, so that one clock can time it.
+    pub(super) fn list_calls(
+        &self,
+        traffic: &Workload,
+        endpoint: u32,
+    ) -> impl Iterator<Item = Arrival> {
+        let Parameters {
+            host_count,
+            hosts_per_link: per_machine,
+            duration_ns,
+            ..
+        } = *traffic.get_parameters();
+        let (machine, local_index) = (endpoint / per_machine, endpoint % per_machine);
+        // Senders are spread over machines before a machine gets a second one.
+        let is_incast_sender = machine > 0
+            && local_index * (host_count / per_machine - 1) + machine <= self.incast_senders;
+        let incast = (0..if is_incast_sender { duration_ns } else { 0 })
+            .step_by(self.incast_interval_ms as usize * MILLISECOND as usize)
+            .map(|time_ns| Arrival {
+                time_ns,
+                destination: 0,
+                request_bytes: self.incast_bytes,
+                reply_bytes: INCAST_REPLY_BYTES,
+                index: 0,
+            });
+        (traffic.create_schedule(endpoint))
+            .merge_by(incast, |first, second| first.time_ns < second.time_ns)
+            .map(|call| Arrival {
+                reply_bytes: call.reply_bytes.max(LABEL_BYTES as u32),
+                ..call
+            })
+    }
+
     /// Returns the initial part of each phase whose latency is not reported.
     pub fn get_warm_up_ms(&self) -> u64 {
         let default_ms = (u64::from(self.duration_s) * 250).min(10_000);
@@ -99,176 +229,24 @@ impl Workload {
     }
 }
 
-/// A call that is due at `time`, counted from the start of its phase.
+/// The time in which one transport carries the schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Call {
-    /// Scheduled send time, from which latency is measured.
-    pub time: Nanos,
-    /// Index of the called endpoint.
-    pub destination: u32,
-    /// Length of the request.
-    pub length: u32,
+pub struct PhasePlan {
+    /// `Framed` or `TcpTuned`.
+    pub transport: TransportKind,
+    /// Counted from the start of the run.
+    pub start: Nanos,
+    /// After the timeout of the phase's last call.
+    pub end: Nanos,
 }
 
-impl Call {
-    /// Returns whether the request is a long message.
-    pub fn is_long(&self) -> bool {
-        self.length as usize > SHORT_MESSAGE_BYTES
-    }
+/// Returns whether the request or the reply of `call` is a long message.
+pub fn is_long_call(call: &Arrival) -> bool {
+    call.request_bytes.max(call.reply_bytes) as usize > SHORT_MESSAGE_BYTES
 }
 
-/// One endpoint's calls in time order.
-pub struct Schedule {
-    workload: Workload,
-    random: fastrand::Rng,
-    destinations: Vec<u32>,
-    next_random_time: Nanos,
-    next_incast_time: Nanos,
-}
-
-impl Schedule {
-    /// Returns the schedule of `endpoint` in a fleet of `endpoint_count`.
-    pub fn new(workload: &Workload, endpoint: u32, endpoint_count: u32) -> Self {
-        let per_machine = u32::from(workload.endpoints);
-        // Every endpoint uses the same offsets, so all receive the same load.
-        let mut offsets: Vec<u32> = (per_machine..endpoint_count).collect();
-        fastrand::Rng::with_seed(workload.seed).shuffle(&mut offsets);
-        offsets.truncate(workload.fan_out.unwrap_or(u32::MAX) as usize);
-        let (machine, local_index) = (endpoint / per_machine, endpoint % per_machine);
-        let destinations = offsets.iter().map(|offset| {
-            let first = (machine + offset / per_machine) * per_machine % endpoint_count;
-            first + (local_index + offset) % per_machine
-        });
-        // Senders are spread over machines before a machine gets a second one.
-        let is_incast_sender = machine > 0
-            && local_index * (endpoint_count / per_machine - 1) + machine
-                <= workload.incast_senders;
-        let mut schedule = Self {
-            workload: workload.clone(),
-            random: fastrand::Rng::with_seed(FxBuildHasher.hash_one((workload.seed, endpoint))),
-            destinations: destinations.collect(),
-            next_random_time: 0,
-            next_incast_time: if is_incast_sender { 0 } else { Nanos::MAX },
-        };
-        schedule.advance_random_time();
-        schedule
-    }
-
-    fn advance_random_time(&mut self) {
-        let gap_s = -(1.0 - self.random.f64()).max(f64::MIN_POSITIVE).ln() / self.workload.rate;
-        let gap_ns = if gap_s.is_finite() {
-            (gap_s * 1e9) as Nanos
-        } else {
-            Nanos::MAX
-        };
-        self.next_random_time = self.next_random_time.saturating_add(gap_ns);
-    }
-}
-
-impl Iterator for Schedule {
-    type Item = Call;
-
-    fn next(&mut self) -> Option<Call> {
-        let time = self.next_random_time.min(self.next_incast_time);
-        if time >= Nanos::from(self.workload.duration_s) * 1_000_000_000 {
-            return None;
-        }
-        if time == self.next_incast_time {
-            self.next_incast_time += Nanos::from(self.workload.incast_interval_ms) * 1_000_000;
-            return Some(Call {
-                time,
-                destination: 0,
-                length: self.workload.incast_bytes,
-            });
-        }
-        self.advance_random_time();
-        let length = if self.random.f64() < self.workload.long_share {
-            let ratio = f64::from(self.workload.max_long_bytes) / 1025.0;
-            (1025.0 * ratio.powf(self.random.f64())) as u32
-        } else {
-            self.random.u32(SHORT_BYTES)
-        };
-        let destination = self.destinations[self.random.usize(..self.destinations.len())];
-        Some(Call {
-            time,
-            destination,
-            length,
-        })
-    }
-}
-
-/// The header of a payload. It determines every other byte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Label {
-    /// Index of the calling endpoint.
-    pub source: u32,
-    /// The caller's incarnation.
-    pub epoch: u32,
-    /// Number of the call within the incarnation.
-    pub sequence: u32,
-    /// Index of the called endpoint.
-    pub destination: u32,
-    /// Length of the payload.
-    pub length: u32,
-    /// Whether the payload is the reply.
-    pub is_reply: bool,
-}
-
-impl Label {
-    /// Returns the label of the reply to this request.
-    pub fn to_reply(self) -> Self {
-        Self {
-            length: self.create_generator().u32(SHORT_BYTES),
-            is_reply: true,
-            ..self
-        }
-    }
-
-    /// Replaces the content of `payload` with the payload that has this label.
-    pub fn write_payload(&self, payload: &mut Vec<u8>) {
-        let Self {
-            source,
-            epoch,
-            sequence,
-            destination,
-            length,
-            is_reply,
-        } = *self;
-        let words = [
-            source,
-            epoch,
-            sequence,
-            destination,
-            length,
-            is_reply.into(),
-        ];
-        payload.clear();
-        payload.extend(words.iter().flat_map(|word| word.to_le_bytes()));
-        payload.resize(length as usize, 0);
-        self.create_generator().fill(&mut payload[HEADER_BYTES..]);
-    }
-
-    /// Returns the label of `payload` if every byte is correct. `scratch` is overwritten.
-    pub fn verify_payload(payload: &[u8], scratch: &mut Vec<u8>) -> Option<Self> {
-        let (words, _) = payload.first_chunk::<HEADER_BYTES>()?.as_chunks::<4>();
-        let [source, epoch, sequence, destination, _, is_reply] =
-            std::array::from_fn(|index| u32::from_le_bytes(words[index]));
-        let length = payload.len().try_into().ok()?;
-        let label = Self {
-            source,
-            epoch,
-            sequence,
-            destination,
-            length,
-            is_reply: is_reply != 0,
-        };
-        label.write_payload(scratch);
-        (scratch == payload).then_some(label)
-    }
-
-    fn create_generator(&self) -> fastrand::Rng {
-        fastrand::Rng::with_seed(FxBuildHasher.hash_one(self))
-    }
+fn get_default_round_count() -> u16 {
+    1
 }
 
 #[cfg(test)]
@@ -276,22 +254,40 @@ pub(super) mod tests {
     use clap::Parser;
 
     use super::*;
+    use crate::workload::get_load_bytes;
 
-    pub fn parse_workload(options: &str) -> Workload {
+    pub fn parse_workload(options: &str) -> WorkloadOptions {
         #[derive(Parser)]
         struct CommandLine {
             #[command(flatten)]
-            workload: Workload,
+            workload: WorkloadOptions,
         }
         CommandLine::parse_from(["test"].into_iter().chain(options.split_whitespace())).workload
     }
 
+    /// Returns the calls of each of 15 endpoints, three on a machine.
+    fn list_calls(options: &str) -> Vec<Vec<Arrival>> {
+        let options = parse_workload(&format!("--endpoints 3 {options}"));
+        let traffic = options.create_traffic(15).unwrap();
+        (0..15)
+            .map(|endpoint| options.list_calls(&traffic, endpoint).collect())
+            .collect()
+    }
+
     #[test]
     fn limited_fan_out_loads_all_endpoints_equally_and_skips_own_machine() {
-        let workload = parse_workload("--endpoints 3 --fan-out 4");
         let mut caller_counts = [0; 15];
-        for endpoint in 0..15 {
-            for destination in Schedule::new(&workload, endpoint, 15).destinations {
+        for (calls, endpoint) in list_calls("--fan-out 4").iter().zip(0..) {
+            assert!(calls.len().abs_diff(20_000) < 600);
+            assert!(
+                calls
+                    .iter()
+                    .filter(|call| is_long_call(call))
+                    .count()
+                    .abs_diff(200)
+                    < 60
+            );
+            for destination in calls.iter().map(|call| call.destination).unique() {
                 assert_ne!(destination / 3, endpoint / 3);
                 caller_counts[destination as usize] += 1;
             }
@@ -301,30 +297,34 @@ pub(super) mod tests {
 
     #[test]
     fn incast_has_exactly_the_requested_senders() {
-        let workload = parse_workload("--endpoints 3 --rate 0 --incast-senders 6 --duration-s 2");
-        let count_calls = |endpoint| Schedule::new(&workload, endpoint, 15).count();
-        let counts: Vec<_> = (0..15).map(count_calls).collect();
+        let calls = list_calls("--rate 0 --incast-senders 6 --duration-s 2");
+        let counts: Vec<_> = calls.iter().map(Vec::len).collect();
         assert_eq!(counts, [0, 0, 0, 2, 2, 0, 2, 2, 0, 2, 0, 0, 2, 0, 0]);
     }
 
     #[test]
-    fn any_changed_or_missing_byte_fails_verification() {
-        let label = Label {
-            source: 1,
-            epoch: 2,
-            sequence: 3,
-            destination: 4,
-            length: 99,
-            is_reply: false,
-        };
-        let (mut payload, mut scratch) = (Vec::new(), Vec::new());
-        label.write_payload(&mut payload);
-        assert_eq!(Label::verify_payload(&payload, &mut scratch), Some(label));
-        for index in 0..payload.len() {
-            assert_eq!(Label::verify_payload(&payload[..index], &mut scratch), None);
-            let mut changed = payload.clone();
-            changed[index] ^= 1;
-            assert_eq!(Label::verify_payload(&changed, &mut scratch), None);
-        }
+    fn named_workload_loads_each_machine_to_the_given_share() {
+        let calls = list_calls("--workload lanmark --load 0.8 --workload-gbps 0.5").concat();
+        let lengths = calls
+            .iter()
+            .flat_map(|call| [call.request_bytes, call.reply_bytes]);
+        assert!(lengths.clone().all(|length| length as usize >= LABEL_BYTES));
+        let load = lengths.map(get_load_bytes).sum::<u64>() as f64 * 8.0 / (5.0 * 20.0 * 0.5e9);
+        assert!((load - 0.8).abs() < 0.03, "{load}");
+    }
+
+    #[test]
+    fn rounds_alternate_the_order_of_the_transports() {
+        let phases = parse_workload("--rounds 3 --baseline-first").list_phases();
+        let is_framed: Vec<_> = phases
+            .iter()
+            .map(|phase| phase.transport == TransportKind::Framed)
+            .collect();
+        assert_eq!(is_framed, [false, true, true, false, false, true]);
+        assert!(
+            phases
+                .array_windows()
+                .all(|[first, second]| first.end + MARGIN_NS <= second.start)
+        );
     }
 }

@@ -163,7 +163,7 @@ impl Application {
         let body = if payload::has_label(envelope.length) {
             let next_sequence = &mut self.next_sequences[envelope.destination as usize];
             let label = Label {
-                scheduled_ns: arrival.time_ns,
+                stamp: arrival.time_ns,
                 sequence: *next_sequence,
                 reply_bytes: arrival.reply_bytes,
             };
@@ -275,10 +275,10 @@ impl Application {
             return None;
         }
         self.recorder
-            .record_delivery(&envelope, label.scheduled_ns, now_ns);
+            .record_delivery(&envelope, label.stamp, now_ns);
         Some(Received {
             reply_bytes: label.reply_bytes,
-            scheduled_ns: Some(label.scheduled_ns),
+            scheduled_ns: Some(label.stamp),
         })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use super::profile::Profile;
+use super::profile::{Profile, Sizes};
 use super::{Arrival, Parameters, derive_seed};
 
 /// Gap between the queries of a burst, as a fraction of the mean gap.
@@ -24,10 +24,57 @@ pub(super) struct Mix {
     rank_distribution: Vec<f64>,
     /// Host offset of each rank.
     offsets: Vec<u32>,
+    group_size: u32,
 }
 
-impl Mix {
-    pub fn new(profile: Profile, parameters: Parameters) -> Self {
+/// Which other hosts each host sends to.
+#[derive(Clone, Copy, Debug)]
+pub struct Peers {
+    /// Consecutive hosts form groups of this size, and send nothing within their group.
+    pub group_size: u32,
+    /// Limit on the destinations of one host.
+    pub max_count: u32,
+}
+
+impl Peers {
+    /// Every other host.
+    pub const ALL: Self = Self {
+        group_size: 1,
+        max_count: u32::MAX,
+    };
+}
+
+/// How often each host sends.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Rates {
+    /// Short requests per second.
+    request_rate: f64,
+    mean_long_gap_ns: f64,
+    load: f64,
+}
+
+impl Rates {
+    /// Returns the rates of `call_rate` calls per second, of which `long_share` are long.
+    pub fn from_call_rate(
+        profile: &Profile,
+        parameters: &Parameters,
+        call_rate: f64,
+        long_share: f64,
+    ) -> Self {
+        let long_bits = profile.long_sizes.map_or(0.0, Sizes::get_mean_load_bits);
+        let call_bits = (1.0 - long_share) * profile.request_sizes.get_mean_load_bits()
+            + long_share * long_bits
+            + profile.reply_sizes.get_mean_load_bits();
+        Self {
+            request_rate: call_rate * (1.0 - long_share),
+            mean_long_gap_ns: 1e9 / (call_rate * long_share),
+            load: call_rate * call_bits * f64::from(parameters.hosts_per_link)
+                / (parameters.link_gbps * 1e9),
+        }
+    }
+
+    /// Returns the rates at which `profile` fills the link to `parameters.load`.
+    pub fn from_load(profile: &Profile, parameters: &Parameters) -> Self {
         let sharing = f64::from(parameters.hosts_per_link);
         let capacity = parameters.link_gbps * 1e9 / sharing;
         let call_bits =
@@ -43,11 +90,27 @@ impl Mix {
             ),
             None => (request_rate * call_bits / capacity, f64::INFINITY),
         };
+        Self {
+            request_rate,
+            mean_long_gap_ns,
+            load,
+        }
+    }
+}
 
-        let mut offsets: Vec<u32> = (1..parameters.host_count).collect();
+impl Mix {
+    pub fn new(profile: Profile, parameters: Parameters, rates: Rates, peers: Peers) -> Self {
+        let Rates {
+            request_rate,
+            mean_long_gap_ns,
+            load,
+        } = rates;
+        // Every host uses the same offsets, so all receive the same load.
+        let mut offsets: Vec<u32> = (peers.group_size..parameters.host_count).collect();
         Rng::with_seed(derive_seed(parameters.seed, u64::MAX)).shuffle(&mut offsets);
+        offsets.truncate(peers.max_count as usize);
         let mut total = 0.0;
-        let mut rank_distribution: Vec<f64> = (1..parameters.host_count)
+        let mut rank_distribution: Vec<f64> = (1..=offsets.len() as u32)
             .map(|rank| {
                 total += f64::from(rank).powf(-profile.zipf_exponent);
                 total
@@ -65,6 +128,7 @@ impl Mix {
             mean_long_gap_ns,
             rank_distribution,
             offsets,
+            group_size: peers.group_size,
         }
     }
 
@@ -73,7 +137,8 @@ impl Mix {
         let rank = self
             .rank_distribution
             .partition_point(|&sum| sum < quantile);
-        (host + self.offsets[rank]) % self.parameters.host_count
+        let (offset, size) = (self.offsets[rank], self.group_size);
+        (host / size + offset / size) * size % self.parameters.host_count + (host + offset) % size
     }
 
     fn sample_query_gap(&self, rng: &mut Rng) -> f64 {
@@ -140,7 +205,8 @@ impl Generator {
                 time_ns,
                 destination: mix.sample_destination(self.host, rng),
                 request_bytes: sizes.get_length(rng.f64()),
-                reply_bytes: 0,
+                reply_bytes: (mix.profile.long_reply_sizes)
+                    .map_or(0, |sizes| sizes.get_length(rng.f64())),
                 index,
             });
         }

@@ -16,14 +16,16 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use application::{Application, Outgoing, Received};
+pub use generator::Peers;
 pub use payload::Body;
-pub(crate) use payload::get_expected_content;
+pub(crate) use payload::{LABEL_BYTES, Label, get_expected_content};
 pub use profile::WorkloadName;
 pub(crate) use trace::read_text_file;
 pub use trace::{Trace, TraceRow};
 
 use crate::report::Window;
-use generator::{Generator, Mix};
+use generator::{Generator, Mix, Rates};
+use profile::Profile;
 
 /// Largest message of any workload or trace.
 pub const MAX_MESSAGE_BYTES: u32 = 4 << 20;
@@ -76,6 +78,17 @@ pub struct Parameters {
     pub seed: u64,
 }
 
+/// Poisson calls to uniform destinations. Short requests and all replies have 200 to 1,000 bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct CallMix {
+    /// Calls per second from each host.
+    pub rate: f64,
+    /// Share of the requests that are long.
+    pub long_share: f64,
+    /// Long requests are log-uniform from 1,025 bytes to this length.
+    pub max_long_bytes: u32,
+}
+
 #[derive(Debug)]
 enum Source {
     Generated(Arc<Mix>),
@@ -92,6 +105,29 @@ pub struct Workload {
 impl Workload {
     /// Returns a named workload. [`WorkloadName::Incast`] is 1,000 bytes from every other host.
     pub fn generate(name: WorkloadName, parameters: Parameters) -> Result<Self> {
+        Self::generate_among(name, parameters, Peers::ALL)
+    }
+
+    /// Returns the workload of `mix`, which determines the load.
+    pub fn generate_calls(mix: CallMix, parameters: Parameters, peers: Peers) -> Self {
+        let profile = Profile::create_calls(mix.max_long_bytes);
+        let rates = Rates::from_call_rate(&profile, &parameters, mix.rate, mix.long_share);
+        let mix = Mix::new(profile, parameters, rates, peers);
+        Self {
+            parameters: Parameters {
+                load: mix.load,
+                ..parameters
+            },
+            source: Source::Generated(Arc::new(mix)),
+        }
+    }
+
+    /// Like [`generate`](Self::generate), with random destinations drawn from `peers`.
+    pub fn generate_among(
+        name: WorkloadName,
+        parameters: Parameters,
+        peers: Peers,
+    ) -> Result<Self> {
         let host_count = parameters.host_count;
         ensure!(
             host_count >= 2,
@@ -100,7 +136,12 @@ impl Workload {
         Ok(match name.get_profile() {
             Some(profile) => Self {
                 parameters,
-                source: Source::Generated(Arc::new(Mix::new(profile, parameters))),
+                source: Source::Generated(Arc::new(Mix::new(
+                    profile,
+                    parameters,
+                    Rates::from_load(&profile, &parameters),
+                    peers,
+                ))),
             },
             None => Self::replay(
                 Trace::create_incast(host_count, host_count - 1, 1000)?,

@@ -3,7 +3,8 @@
 //! A message of 20 bytes to 16 KiB starts with a [`Label`], which determines its other bytes.
 //! A shorter message has no room for one, and a longer message is a slice of a shared pattern, so
 //! that sending it copies nothing. Those two kinds carry a fingerprint of up to 16 bits instead,
-//! and the recorder joins their sends with their deliveries.
+//! and the recorder joins their sends with their deliveries. Fleet mode, which has no common
+//! recorder, labels long messages too.
 
 use std::sync::LazyLock;
 
@@ -13,7 +14,7 @@ use tframe_proto::Payload;
 use super::{MAX_MESSAGE_BYTES, mix_bits};
 use crate::report::Envelope;
 
-const LABEL_BYTES: usize = 20;
+pub(crate) const LABEL_BYTES: usize = 20;
 const MAX_LABELLED_BYTES: usize = 16 << 10;
 /// Labelled bodies start within this many bytes of the pattern, which keeps them in the cache.
 const BODY_OFFSET_COUNT: u64 = 4096;
@@ -54,10 +55,11 @@ pub(super) fn has_label(length: u32) -> bool {
     (LABEL_BYTES..=MAX_LABELLED_BYTES).contains(&(length as usize))
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Label {
-    pub scheduled_ns: u64,
-    /// Counts the labelled messages from the source to the destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Label {
+    /// The scheduled send time in nanoseconds, or in fleet mode the caller's epoch.
+    pub stamp: u64,
+    /// Counts the labelled messages from the source to the destination, or in fleet mode its calls.
     pub sequence: u32,
     pub reply_bytes: u32,
 }
@@ -71,9 +73,7 @@ impl Label {
             u64::from(self.sequence) << 32 | u64::from(self.reply_bytes),
         ]
         .into_iter()
-        .fold(mix_bits(self.scheduled_ns), |hash, word| {
-            mix_bits(hash ^ word)
-        });
+        .fold(mix_bits(self.stamp), |hash, word| mix_bits(hash ^ word));
         let body = &PATTERN[(hash % BODY_OFFSET_COUNT) as usize..];
         (
             (hash >> 32) as u32,
@@ -84,7 +84,7 @@ impl Label {
     pub fn write_message<'a>(&self, envelope: &Envelope, buffer: &'a mut Vec<u8>) -> Body<'a> {
         let (check, body) = self.derive_content(envelope);
         buffer.clear();
-        buffer.extend_from_slice(&self.scheduled_ns.to_le_bytes());
+        buffer.extend_from_slice(&self.stamp.to_le_bytes());
         buffer.extend_from_slice(&self.sequence.to_le_bytes());
         buffer.extend_from_slice(&self.reply_bytes.to_le_bytes());
         buffer.extend_from_slice(&check.to_le_bytes());
@@ -95,8 +95,11 @@ impl Label {
     /// Returns the label if every byte of `data` is as its sender wrote it.
     pub fn verify_message(envelope: &Envelope, mut data: &[u8]) -> Option<Self> {
         use bytes::Buf;
+        if !(LABEL_BYTES..=MAX_MESSAGE_BYTES as usize).contains(&data.len()) {
+            return None;
+        }
         let label = Self {
-            scheduled_ns: data.get_u64_le(),
+            stamp: data.get_u64_le(),
             sequence: data.get_u32_le(),
             reply_bytes: data.get_u32_le(),
         };
@@ -119,4 +122,48 @@ pub(super) fn read_fingerprint(data: &[u8]) -> u16 {
 /// Returns the unlabelled message with this fingerprint, cut at [`MAX_MESSAGE_BYTES`].
 pub(crate) fn get_expected_content(fingerprint: u16, length: u32) -> &'static [u8] {
     &PATTERN[usize::from(fingerprint) * 8..][..length.min(MAX_MESSAGE_BYTES) as usize]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Role;
+
+    #[test]
+    fn any_changed_byte_or_envelope_fails_verification() {
+        let envelope = Envelope {
+            source: 1,
+            destination: 4,
+            length: 99,
+            role: Role::Request,
+        };
+        let label = Label {
+            stamp: 2,
+            sequence: 3,
+            reply_bytes: 50,
+        };
+        let mut payload = Vec::new();
+        label.write_message(&envelope, &mut payload);
+        assert_eq!(Label::verify_message(&envelope, &payload), Some(label));
+        assert_eq!(
+            Label::verify_message(
+                &Envelope {
+                    source: 2,
+                    ..envelope
+                },
+                &payload
+            ),
+            None
+        );
+        for index in 0..payload.len() {
+            let truncated = Envelope {
+                length: index as u32,
+                ..envelope
+            };
+            assert_eq!(Label::verify_message(&truncated, &payload[..index]), None);
+            let mut changed = payload.clone();
+            changed[index] ^= 1;
+            assert_eq!(Label::verify_message(&envelope, &changed), None);
+        }
+    }
 }

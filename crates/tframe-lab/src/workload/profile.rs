@@ -67,6 +67,8 @@ pub(super) struct Profile {
     pub request_sizes: Sizes,
     pub reply_sizes: Sizes,
     pub long_sizes: Option<Sizes>,
+    /// `None` makes long messages one-way.
+    pub long_reply_sizes: Option<Sizes>,
     pub zipf_exponent: f64,
     /// Requests sent at the same instant, to different hosts.
     pub fan_out: u32,
@@ -74,18 +76,33 @@ pub(super) struct Profile {
     pub mean_burst_length: f64,
 }
 
+impl Profile {
+    const LANMARK: Self = Self {
+        request_rate: 1e6,
+        request_sizes: Sizes::Uniform(200, 1000),
+        reply_sizes: Sizes::Uniform(200, 1000),
+        long_sizes: Some(Sizes::LogUniform(1025, MAX_MESSAGE_BYTES)),
+        long_reply_sizes: None,
+        zipf_exponent: 1.0,
+        fan_out: 1,
+        mean_burst_length: 1.0,
+    };
+
+    /// Returns the lengths of `lanmark` as calls to uniform destinations.
+    pub fn create_calls(max_long_bytes: u32) -> Self {
+        Self {
+            long_sizes: Some(Sizes::LogUniform(1025, max_long_bytes)),
+            long_reply_sizes: Some(Self::LANMARK.reply_sizes),
+            zipf_exponent: 0.0,
+            ..Self::LANMARK
+        }
+    }
+}
+
 impl WorkloadName {
     /// Returns `None` for a workload that is a fixed list of messages.
     pub(super) fn get_profile(self) -> Option<Profile> {
-        let mut profile = Profile {
-            request_rate: 1e6,
-            request_sizes: Sizes::Uniform(200, 1000),
-            reply_sizes: Sizes::Uniform(200, 1000),
-            long_sizes: Some(Sizes::LogUniform(1025, MAX_MESSAGE_BYTES)),
-            zipf_exponent: 1.0,
-            fan_out: 1,
-            mean_burst_length: 1.0,
-        };
+        let mut profile = Profile::LANMARK;
         match self {
             Self::Lanmark => {}
             Self::LanmarkShort => profile.long_sizes = None,

@@ -9,6 +9,7 @@ use tframe::Delivery;
 
 use super::MAX_ENDPOINTS;
 use super::record::{EXTENSION, Header, Reader, Record};
+use super::recorder::MILLISECOND;
 use super::report::{Report, RoundTrips};
 
 /// Time past its timeout, not counting pauses, by which a call must have its outcome.
@@ -105,7 +106,11 @@ pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
     report.missing_endpoints = (0..first.endpoint_count)
         .filter(|e| !recorded.contains(e))
         .collect();
-    report.restarts = (files.len() - recorded.len()) as u64;
+    let phases: BTreeSet<_> = files
+        .iter()
+        .map(|(_, header)| (header.endpoint, header.phase))
+        .collect();
+    report.restarts = (files.len() - phases.len()) as u64;
     let session_count = report.sessions.stayed_framed + report.sessions.used_tcp;
     report.sessions.stayed_framed_share =
         (session_count > 0).then(|| report.sessions.stayed_framed as f64 / session_count as f64);
@@ -177,7 +182,13 @@ impl Merger<'_> {
             timeout_ms,
             ..
         } = reader.header;
-        let warm_up_ms = reader.header.workload.get_warm_up_ms();
+        let Header {
+            phase, workload, ..
+        } = &reader.header;
+        let phases = workload.list_phases();
+        let phase = (phases.get(*phase as usize))
+            .with_context(|| format!("the run has no phase {phase}"))?;
+        let warm_up_ms = phase.start / MILLISECOND + workload.get_warm_up_ms();
         let incarnation = self.incarnations.entry((source, epoch)).or_default();
         ensure!(
             incarnation.calls.is_empty(),

@@ -36,6 +36,7 @@ fn merge_files(files: &[FileContent<'_>], allow_missing: bool) -> Report {
             format: FORMAT.into(),
             endpoint,
             epoch: ready_ms as u32 / 100,
+            phase: 0,
             ready_ms,
             endpoint_count: 2,
             start_unix_ms: 0,

@@ -1,6 +1,8 @@
 //! The `tcp-tuned` phase, of which only the latency distribution is recorded.
 
-use std::time::Duration;
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use tframe::Nanos;
@@ -9,12 +11,16 @@ use super::{Phase, Plan, REPLY_TAG, Worker};
 use crate::fleet::record::Record;
 use crate::fleet::recorder::{MILLISECOND, Recorder};
 use crate::fleet::report::create_histogram;
-use crate::fleet::workload::Call;
+use crate::fleet::workload::is_long_call;
 use crate::transport::{
     Event, MessageKind, Transport, TransportConfig, TransportKind, open_transports,
 };
+use crate::workload::Arrival;
 
 const RECORD_INTERVAL_NS: Nanos = 2000 * MILLISECOND;
+const PROBE_COUNT: usize = 5;
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 /// Outcomes of baseline calls of one length class that are not yet recorded.
 struct Outcomes {
@@ -32,13 +38,20 @@ pub(super) struct BaselinePhase {
 }
 
 impl BaselinePhase {
-    pub(super) fn open(plan: &Plan, endpoint: u32, round_trip: Duration) -> anyhow::Result<Self> {
+    /// `round_trip`, from an earlier phase, sizes the buffers on a link of known rate.
+    pub(super) fn open(
+        plan: &Plan,
+        endpoint: u32,
+        round_trip: Option<Duration>,
+    ) -> anyhow::Result<Self> {
         let binding = plan.get_binding(endpoint, TransportKind::TcpTuned);
         let mut config = TransportConfig::new(TransportKind::TcpTuned, binding.local);
         config.host_index = endpoint;
         config.advertised_address = binding.get_advertised_address();
         config.link_bits_per_second = plan.config.link_gbps.map(|gbps| (gbps * 1e9) as u64);
-        config.round_trip = round_trip;
+        if config.link_bits_per_second.is_some() {
+            config.round_trip = round_trip.unwrap_or_else(|| measure_round_trip(plan, endpoint));
+        }
         config.timeout = plan.get_timeout();
         Ok(Self {
             transport: open_transports(&config)?.remove(0),
@@ -52,9 +65,9 @@ impl BaselinePhase {
     }
 
     /// Counts a call that is past the warm-up. `None` is a failure.
-    fn count_outcome(&mut self, plan: &Plan, call: &Call, round_trip_us: Option<u64>) {
-        let outcomes = &mut self.outcomes[usize::from(call.is_long())];
-        if call.time >= plan.workload.get_warm_up_ms() * MILLISECOND {
+    fn count_outcome(&mut self, plan: &Plan, call: &Arrival, round_trip_us: Option<u64>) {
+        let outcomes = &mut self.outcomes[usize::from(is_long_call(call))];
+        if call.time_ns >= plan.workload.get_warm_up_ms() * MILLISECOND {
             match round_trip_us {
                 Some(value) => outcomes.round_trips_us.saturating_record(value),
                 None => outcomes.failed_count += 1,
@@ -69,8 +82,25 @@ impl BaselinePhase {
     }
 }
 
+/// Returns the median time in which the next machine accepts or refuses a connection to its
+/// baseline port.
+fn measure_round_trip(plan: &Plan, endpoint: u32) -> Duration {
+    let peer = (endpoint + u32::from(plan.workload.endpoints)) % plan.get_endpoint_count();
+    let address = plan.get_binding(peer, TransportKind::TcpTuned).public;
+    let measure = |_| {
+        let start = Instant::now();
+        match TcpStream::connect_timeout(&address, PROBE_TIMEOUT) {
+            Err(error) if error.kind() != ErrorKind::ConnectionRefused => None,
+            _ => Some(start.elapsed()),
+        }
+    };
+    let mut times: Vec<_> = (0..PROBE_COUNT).map_while(measure).collect();
+    times.sort_unstable();
+    *times.get(times.len() / 2).unwrap_or(&DEFAULT_ROUND_TRIP)
+}
+
 impl Phase for BaselinePhase {
-    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Call]) -> anyhow::Result<()> {
+    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Arrival]) -> anyhow::Result<()> {
         for call in calls {
             let tag = worker.prepare_call(call);
             let address = worker
@@ -106,9 +136,10 @@ impl Phase for BaselinePhase {
                 }
                 Event::Message {
                     kind: MessageKind::Request(id),
+                    source,
                     data,
                     ..
-                } if worker.verify_request(&data).is_some() => {
+                } if worker.verify_request(source, &data).is_some() => {
                     // A refused reply shows as a failed call at the caller.
                     let _ = self
                         .transport

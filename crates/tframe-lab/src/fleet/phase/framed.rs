@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tframe::{
-    Delivery, Event, Message, MessageKind, Nanos, PathKind, PeerEvent, Poller, SendOptions,
+    Config, Delivery, Event, Message, MessageKind, Nanos, PathKind, PeerEvent, Poller, SendOptions,
 };
 
-use super::{Phase, REPLY_TAG, Worker, format_name};
+use super::{Phase, Plan, REPLY_TAG, Worker};
 use crate::fleet::record::Record;
-use crate::fleet::recorder::{MILLISECOND, Recorder};
-use crate::fleet::workload::{Call, Label};
+use crate::fleet::recorder::Recorder;
+use crate::fleet::workload::is_long_call;
 use crate::transport::TransportKind;
+use crate::workload::Arrival;
+
+/// An endpoint's name is this text and its index.
+const NAME_PREFIX: &str = "fleet-";
 
 /// The history of one session.
 #[derive(Default)]
@@ -29,13 +33,13 @@ pub(super) struct FramedPhase {
 }
 
 impl Phase for FramedPhase {
-    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Call]) -> anyhow::Result<()> {
+    fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Arrival]) -> anyhow::Result<()> {
         // Ages count `Sent` records, so refusals are recorded after the whole batch.
         let mut refusals = Vec::new();
         for call in calls {
             let record = Record::Sent {
                 destination: call.destination,
-                is_long: call.is_long(),
+                is_long: is_long_call(call),
             };
             worker.recorder.push_record(&record);
         }
@@ -83,15 +87,26 @@ impl Phase for FramedPhase {
 }
 
 impl FramedPhase {
-    pub(super) fn new(poller: Poller) -> Self {
-        Self {
+    /// Binds the endpoint and waits until it is ready.
+    pub(super) fn open(plan: &Plan, endpoint: u32) -> anyhow::Result<Self> {
+        let binding = plan.get_binding(endpoint, TransportKind::Framed);
+        let config = Config {
+            name: Some(format!("{NAME_PREFIX}{endpoint}")),
+            advertised_address: binding.get_advertised_address(),
+            ..plan.config.clone()
+        };
+        let mut poller = Poller::bind(binding.local, &config)?.remove(0);
+        while !poller.is_ready() {
+            poller.wait(Some(Duration::from_millis(2)));
+        }
+        Ok(Self {
             poller,
             sessions: FxHashMap::default(),
-        }
+        })
     }
 
     /// Returns the peers' median round-trip time, from which the baseline sizes its buffers.
-    pub(super) fn get_round_trip(&self) -> Duration {
+    pub(super) fn get_round_trip(&self) -> Option<Duration> {
         let peers = self.poller.list_peers();
         let mut times_ns: Vec<_> = peers
             .iter()
@@ -99,12 +114,10 @@ impl FramedPhase {
             .filter(|&ns| ns > 0)
             .collect();
         times_ns.sort_unstable();
-        Duration::from_nanos(
-            times_ns
-                .get(times_ns.len() / 2)
-                .copied()
-                .unwrap_or(MILLISECOND),
-        )
+        times_ns
+            .get(times_ns.len() / 2)
+            .copied()
+            .map(Duration::from_nanos)
     }
 
     /// Returns the engine's nonzero counters and the median round trip as a JSON object.
@@ -112,7 +125,10 @@ impl FramedPhase {
         let counters: BTreeMap<_, _> = (self.poller.get_counters().iter())
             .map(|(name, _, value)| (name, value))
             .filter(|&(_, value)| value > 0)
-            .chain([("rtt_us", self.get_round_trip().as_micros() as u64)])
+            .chain(
+                self.get_round_trip()
+                    .map(|time| ("rtt_us", time.as_micros() as u64)),
+            )
             .collect();
         serde_json::to_string(&counters)
     }
@@ -173,22 +189,18 @@ impl FramedPhase {
             self.poller.requeue(message);
             return Ok(());
         }
-        let label = worker.verify_request(&message.data);
-        let Some(Label {
-            source,
-            epoch,
-            sequence,
-            ..
-        }) = label.filter(|label| message.from.name == format_name(label.source))
-        else {
+        let source =
+            (message.from.name.strip_prefix(NAME_PREFIX)).and_then(|index| index.parse().ok());
+        let label = source.and_then(|source| worker.verify_request(source, &message.data));
+        let Some((source, label)) = source.zip(label) else {
             worker.record_corruption(&message.data);
             self.poller.confirm(message.id);
             return Ok(());
         };
         worker.recorder.push_record(&Record::Received {
             source,
-            epoch,
-            sequence,
+            epoch: label.stamp as u32,
+            sequence: label.sequence,
         });
         worker.recorder.flush()?;
         let timeout_ns = worker.plan.get_timeout().as_nanos() as Nanos;
