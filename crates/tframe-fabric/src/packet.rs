@@ -10,6 +10,9 @@ use bytes::Bytes;
 
 use crate::TcpOptions;
 
+/// The window field of slot 1 with phase 0.
+const FIRST_TAG_WINDOW: u16 = 0x8400;
+
 /// Size of an IPv4 header and a TCP header with 40 option bytes.
 pub const MAX_HEADER_LEN: usize = 80;
 
@@ -388,6 +391,11 @@ impl<P: Payload> Packet<P> {
 }
 
 impl<P> Packet<P> {
+    /// Returns whether the packet has a payload, and a tframe tag that names a long message.
+    pub fn is_tagged(&self) -> bool {
+        self.header.window >= FIRST_TAG_WINDOW && self.payload_len > 0
+    }
+
     /// Returns the size of the payload.
     #[inline]
     pub fn get_payload_len(&self) -> usize {

@@ -56,10 +56,7 @@ impl<P> Port<P> {
             stage,
             busy_until_ps: 0,
             work_ps: 0,
-            min_high_tos: match config.switch.kind {
-                SwitchKind::Fifo => 0,
-                SwitchKind::Priority => config.switch.priority_dscp << 2,
-            },
+            min_high_tos: config.switch.get_priority_dscp() << 2,
             is_service_scheduled: false,
             interrupt_time: 0,
             waiting_bytes: 0,
@@ -168,5 +165,15 @@ impl<P> Port<P> {
 
     pub(crate) fn handle_service_event(&mut self) {
         self.is_service_scheduled = false;
+    }
+}
+
+impl crate::SwitchConfig {
+    /// Returns the DSCP that an operator sets for short messages on these switches.
+    pub fn get_priority_dscp(&self) -> u8 {
+        match self.kind {
+            SwitchKind::Fifo => 0,
+            SwitchKind::Priority => self.priority_dscp,
+        }
     }
 }

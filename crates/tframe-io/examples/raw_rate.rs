@@ -13,7 +13,7 @@ use etherparse::{IpNumber, Ipv4Header, TcpHeader};
 use tframe_io::ring::{RingLink, Side};
 use tframe_io::{Device, DeviceChoice, Ports, get_time, open_devices};
 use tframe_lab::namespace::{self, Namespace};
-use tframe_proto::{Packet, PacketPayload};
+use tframe_proto::{Class, Packet, PacketPayload};
 
 const ADDRESSES: [Ipv4Addr; 2] = [Ipv4Addr::new(10, 0, 0, 1), Ipv4Addr::new(10, 0, 0, 2)];
 const PORT: u16 = 7000;
@@ -84,6 +84,7 @@ impl Endpoint {
                 self.device.flush();
             }
             self.device.send_packet(Packet {
+                class: Class::Short,
                 destination: self.destination.into(),
                 headers: &self.headers,
                 payload: if is_burst {

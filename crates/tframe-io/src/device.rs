@@ -6,7 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 
 use ipnet::IpNet;
-use tframe_proto::{Nanos, Packet};
+use tframe_proto::{Class, Nanos, Packet};
 
 use crate::Ports;
 use crate::error::{self, Error};
@@ -36,6 +36,8 @@ pub struct PacketHead<'a> {
     /// As in [`Packet`].
     pub destination: IpAddr,
     /// As in [`Packet`].
+    pub class: Class,
+    /// As in [`Packet`].
     pub headers: &'a [u8],
     /// Length of the TCP payload.
     pub payload_bytes: usize,
@@ -48,6 +50,7 @@ impl<'a> From<&Packet<'a>> for PacketHead<'a> {
     fn from(packet: &Packet<'a>) -> Self {
         Self {
             destination: packet.destination,
+            class: packet.class,
             headers: packet.headers,
             payload_bytes: packet.payload.as_slice().len(),
             segment_size: packet.segment_size,

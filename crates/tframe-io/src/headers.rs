@@ -137,17 +137,6 @@ pub(crate) fn parse_flow(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
     ))
 }
 
-/// Returns whether the DSCP of an IP packet is not 0.
-#[inline]
-pub(crate) fn has_dscp(packet: &[u8]) -> bool {
-    let mask = if IpLayout::for_packet(packet).is_ipv4() {
-        0x00fc
-    } else {
-        0x0fc0
-    };
-    read_u16(packet, 0) & mask != 0
-}
-
 /// Removes the padding that follows an IP packet in a short Ethernet frame.
 #[inline]
 pub(crate) fn trim_padding(packet: &[u8]) -> &[u8] {

@@ -34,8 +34,14 @@ pub struct Config {
     pub buffer_pool: BufferPool,
     /// Number of engines.
     pub engine_count: usize,
-    /// DSCP of short messages, control frames and pure ACKs. Long messages use 0.
+    /// DSCP of short messages, control frames and pure ACKs. Long messages use 0, and so does
+    /// everything by default: a second DSCP lets priority switches reorder a flow, which some firewalls
+    /// punish. See `journal/loss-recovery.md`.
     pub short_dscp: u8,
+    /// Whether flows are ECN-capable.
+    pub ecn: bool,
+    /// Whether long messages may travel as tagged segments. Otherwise the window field is constant.
+    pub tags: bool,
     /// Subnets that peers may be in. Empty allows all.
     pub allowed_subnets: Vec<IpNet>,
     /// Bounds on queues and tables.
@@ -59,7 +65,9 @@ impl Config {
             link: Link::new(None),
             buffer_pool: BufferPool::default(),
             engine_count: 1,
-            short_dscp: 46,
+            short_dscp: 0,
+            ecn: true,
+            tags: true,
             allowed_subnets: Vec::new(),
             limits: Limits::default(),
             tuning: Tuning::default(),

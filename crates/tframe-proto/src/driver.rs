@@ -30,11 +30,22 @@ impl PacketPayload<'_> {
     }
 }
 
+/// The priority of a packet in the host's queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Short messages, control frames and pure ACKs. They may overtake long data.
+    Short,
+    /// The bytes of long messages.
+    Long,
+}
+
 /// An outgoing IP packet, or a burst for the device to segment.
 #[derive(Debug)]
 pub struct Packet<'a> {
     /// Destination address, as in `headers`.
     pub destination: IpAddr,
+    /// The priority that the device gives the packet.
+    pub class: Class,
     /// IP header (20 bytes for IPv4, 40 for IPv6) and TCP header. The TCP checksum field holds
     /// the uncomplemented pseudo-header sum, as checksum offload expects.
     pub headers: &'a [u8],

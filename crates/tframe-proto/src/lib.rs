@@ -29,7 +29,7 @@ pub mod wire;
 pub use collections::{BufferPool, Ipv4Key, Ipv4Map};
 pub use config::Config;
 pub use congestion::{CongestionControl, Link, Tuning};
-pub use driver::{Action, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
+pub use driver::{Action, Class, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
 pub use engine::{Engine, Handler, MessageView};
 pub use event::{
     Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,

@@ -1,6 +1,6 @@
 //! The protocol's timeouts. The assertions state how they depend on each other.
 
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 // The lease.
 
@@ -16,10 +16,22 @@ pub const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
 /// A message whose sender does not renew its lease for this long is refused.
 pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
 
+// Loss recovery.
+
+/// The longest wait of an acknowledgment for a prompt reply, and so the lowest probe allowance.
+pub const MAX_PROMPT_DELAY_NS: Nanos = 200 * MICROSECOND;
+/// Needless repairs raise the probe allowance and the reordering window up to this value.
+pub const MAX_PROBE_ALLOWANCE_NS: Nanos = 24 * MILLISECOND;
+/// Back-off adds at most this to the probe timeout.
+pub const MAX_PROBE_BACKOFF_NS: Nanos = 48 * MILLISECOND;
+// A flow stalls only when five probes in a row are lost, which random loss does not do.
+const _: () = assert!(5 * (MAX_PROBE_ALLOWANCE_NS + MAX_PROBE_BACKOFF_NS) < STALL_NS);
+
 // Liveness of a path.
 
-/// Time without cumulative progress after which a flow is replaced.
-pub const STALL_NS: Nanos = 200 * MILLISECOND;
+/// Time without cumulative progress after which a flow is replaced. A shorter pause of the peer
+/// costs it nothing more, and the rest of a second remains for fallback.
+pub const STALL_NS: Nanos = 400 * MILLISECOND;
 /// A path that stays silent for this long after an urgent token is dead.
 pub const ECHO_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
 /// The silence after which a path's initiator sends an urgent token.

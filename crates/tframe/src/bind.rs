@@ -282,6 +282,8 @@ pub(crate) fn create_pollers(
         buffer_pool: BUFFER_POOL.clone(),
         engine_count: config.engines,
         short_dscp: config.short_dscp,
+        ecn: config.ecn,
+        tags: config.tags,
         allowed_subnets: config.allowed_subnets.clone(),
         limits: config.limits.clone(),
         tuning: config.tuning.clone(),

@@ -58,8 +58,14 @@ pub struct Config {
     pub busy_poll: bool,
     /// How long an engine polls without work before it sleeps, in microseconds.
     pub spin_us: u64,
-    /// DSCP of short messages and control traffic.
+    /// DSCP of short messages and control traffic. Long data has 0. Set it if the switches give that
+    /// class priority and no firewall limits out-of-order segments.
     pub short_dscp: u8,
+    /// Whether framed packets are ECN-capable.
+    pub ecn: bool,
+    /// Whether long messages use tags in the TCP window field. Turn it off if a firewall or NIC does
+    /// not tolerate a varying window.
+    pub tags: bool,
     /// Subnets that peers may be in. Empty allows all.
     pub allowed_subnets: Vec<IpNet>,
     /// Where to serve `/metrics` and `/status` over HTTP. By default nothing is served.
@@ -103,7 +109,9 @@ impl Default for Config {
             link_gbps: None,
             busy_poll: false,
             spin_us: 200,
-            short_dscp: 46,
+            short_dscp: 0,
+            ecn: true,
+            tags: true,
             allowed_subnets: Vec::new(),
             metrics_address: None,
             drop_capabilities: false,

@@ -96,6 +96,7 @@ impl PacketDevice {
             }
         };
         let packet = Packet {
+            class: head.class,
             destination: head.destination,
             headers: head.headers,
             payload,

@@ -6,9 +6,10 @@ use std::os::fd::AsRawFd;
 
 use bytes::Bytes;
 use socket2::{Domain, Socket};
+use tframe_proto::Class;
 
 use crate::error::{Context, Error};
-use crate::headers::{self, IpLayout, VirtioHeader};
+use crate::headers::{IpLayout, VirtioHeader};
 use crate::route::NextHop;
 use crate::{PacketHead, sys};
 
@@ -29,7 +30,7 @@ pub(super) enum PayloadSource<'a> {
 }
 
 struct QueuedPacket {
-    has_dscp: bool,
+    class: Class,
     address: libc::sockaddr_ll,
     /// The part of `Sender::buffer` with the headers and, unless it is tagged, the payload.
     range: Range<usize>,
@@ -38,7 +39,7 @@ struct QueuedPacket {
 
 pub(super) struct Sender {
     socket: Socket,
-    /// For packets with a DSCP. A queueing discipline takes the priority from the socket.
+    /// For the short class. A queueing discipline takes the priority from the socket.
     priority_socket: Socket,
     buffer: Vec<u8>,
     queue: Vec<QueuedPacket>,
@@ -101,7 +102,7 @@ impl Sender {
         };
         let ethertype = IpLayout::for_address(packet.destination).ethertype;
         self.queue.push(QueuedPacket {
-            has_dscp: headers::has_dscp(packet.headers),
+            class: packet.class,
             address: sys::build_link_address(next_hop.interface_index, ethertype),
             range: start..self.buffer.len(),
             tagged_payload,
@@ -150,8 +151,8 @@ impl Sender {
                 2
             };
         }
-        let has_dscp = self.queue[0].has_dscp;
-        let socket = if has_dscp {
+        let class = self.queue[0].class;
+        let socket = if class == Class::Short {
             &self.priority_socket
         } else {
             &self.socket
@@ -160,7 +161,7 @@ impl Sender {
             .queue
             .iter()
             .take(BATCH_PACKETS)
-            .take_while(|packet| packet.has_dscp == has_dscp)
+            .take_while(|packet| packet.class == class)
             .count();
         // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
         // the call. The kernel writes only to the messages.

@@ -359,7 +359,7 @@ fn reports_no_capacity_while_the_interface_queue_is_full() {
 }
 
 #[test]
-fn packets_with_a_dscp_pass_the_interface_queue() {
+fn short_packets_pass_the_interface_queue() {
     if !namespace::isolate_test() {
         return;
     }

@@ -7,10 +7,10 @@ use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TcpHeader, TransportSlic
 use rustix::event::{PollFd, PollFlags, poll};
 use tframe_io::{Device, DeviceChoice, DeviceInfo, Ports, open_devices};
 use tframe_lab::namespace::{self, Namespace};
-use tframe_proto::{Packet, PacketPayload};
+use tframe_proto::{Class, Packet, PacketPayload};
 
 pub const TIMEOUT: Duration = Duration::from_secs(20);
-/// An IPv4 segment with this window field is sent with a DSCP.
+/// A segment with this window field is sent in the short class.
 pub const PRIORITY_WINDOW: u16 = 0x8046;
 pub const IPV4: [&str; 2] = ["10.0.0.1", "10.0.0.2"];
 pub const IPV6: [&str; 2] = ["fd00::1", "fd00::2"];
@@ -162,12 +162,11 @@ impl Segment {
         } else {
             (8..40, 40)
         };
-        if self.header.window_size == PRIORITY_WINDOW {
-            let mut ip = etherparse::Ipv4Header::from_slice(&headers).unwrap().0;
-            ip.dscp = etherparse::IpDscp::try_new(46).unwrap();
-            ip.header_checksum = ip.calc_header_checksum();
-            headers[..20].copy_from_slice(&ip.to_bytes());
-        }
+        let class = if self.header.window_size == PRIORITY_WINDOW {
+            Class::Short
+        } else {
+            Class::Long
+        };
         let mut sum = internet_checksum::Checksum::new();
         sum.add_bytes(&headers[addresses]);
         sum.add_bytes(&[0, 6]);
@@ -180,6 +179,7 @@ impl Segment {
         };
         device.send_packet(Packet {
             destination: self.destination.ip(),
+            class,
             headers: &headers,
             payload,
             segment_size,

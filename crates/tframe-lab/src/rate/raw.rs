@@ -7,7 +7,7 @@ use bytes::Bytes;
 use internet_checksum::{Checksum, checksum};
 use tframe_io::ring::Side;
 use tframe_io::{Device, DeviceChoice, Ports, get_time, open_devices};
-use tframe_proto::{Nanos, Packet, PacketPayload};
+use tframe_proto::{Class, Nanos, Packet, PacketPayload};
 
 use super::Measurement;
 use super::call_loop::Totals;
@@ -65,6 +65,7 @@ impl Reflector {
             let payload = get_expected_content(0, reflection.length as u32);
             let is_burst = payload.len() > SEGMENT_BYTES;
             self.device.send_packet(Packet {
+                class: Class::Short,
                 destination: reflection.destination.into(),
                 headers: &build_headers(&reflection),
                 payload: if is_burst {

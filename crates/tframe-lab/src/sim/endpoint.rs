@@ -107,6 +107,7 @@ impl EndpointSetup {
         config.buffer_pool = BUFFER_POOL.clone();
         config.advertised_address = network.get_forwarded_address(host, port).map(Into::into);
         config.mtu = network.get_config().mtu;
+        config.short_dscp = network.get_config().switch.get_priority_dscp();
         config.link = link;
         Self {
             config,

@@ -19,7 +19,7 @@ const STAGE_NAMES: [&str; 6] = [
     "receiver_cpu",
 ];
 
-/// Samples of the waits of packets that have a payload and the short DSCP.
+/// Samples of the waits of packets that have a payload and no tag.
 #[derive(Default)]
 pub(super) struct Queueing {
     packet_count: u64,
@@ -31,7 +31,7 @@ impl Queueing {
     /// Records a packet that a core takes from its receive queue at `now`.
     pub fn record_arrival(&mut self, now: Nanos, delivery: &Delivery) {
         let packet = &delivery.packet;
-        if packet.header.tos == 0 || packet.get_payload_len() == 0 {
+        if packet.is_tagged() || packet.get_payload_len() == 0 {
             return;
         }
         self.packet_count += 1;

@@ -35,10 +35,6 @@ pub struct Parameters {
     pub ambient_threshold_ns: Nanos,
     /// Priority that a waiting long message gains, in bytes per microsecond.
     pub aging_bytes_per_us: u64,
-    /// How long an acknowledgment or receipt waits for a prompt reply.
-    pub prompt_delay_ns: Nanos,
-    /// Long enough for a 1,000-to-1 incast of full segments to drain without retransmission.
-    pub min_retransmission_ns: Nanos,
 }
 
 impl Parameters {
@@ -69,8 +65,6 @@ impl Parameters {
         target_delay_ns: 200 * MICROSECOND,
         ambient_threshold_ns: 200 * MICROSECOND,
         aging_bytes_per_us: 10,
-        prompt_delay_ns: 100 * MICROSECOND,
-        min_retransmission_ns: 4 * MILLISECOND,
     };
 
     fn derive_from_rate(bytes_per_ns: f64, burst_ns: Nanos) -> Self {
@@ -93,8 +87,6 @@ impl Parameters {
             ambient_threshold_ns: 4 * burst_ns,
             // 1% of the link rate.
             aging_bytes_per_us: (bytes_per_ns * 10.0).ceil() as u64,
-            prompt_delay_ns: (12 * burst_ns).min(200 * MICROSECOND),
-            min_retransmission_ns: (400 * burst_ns).clamp(800 * MICROSECOND, 10 * MILLISECOND),
         }
     }
 

@@ -200,25 +200,26 @@ impl GrantWindow {
     }
 
     fn compute_target_rtt(&self, flow: &Flow, link_state: &LinkState) -> Nanos {
-        let (parameters, rtt) = (&link_state.parameters, flow.sender.rtt);
+        let (parameters, rtt) = (&link_state.parameters, flow.get_rtt());
         let ambient_delay = (self.ambient_delay.delay_ns).max(link_state.ambient_delay.delay_ns);
-        let max_jitter =
-            MAX_JITTER_ROUND_TRIPS * rtt.minimum / link_state.waiting_peer_count.max(1) as u64;
-        let mut jitter = 4 * rtt.variation;
+        let max_jitter = MAX_JITTER_ROUND_TRIPS * rtt.get_minimum()
+            / link_state.waiting_peer_count.max(1) as u64;
+        let mut jitter = 4 * rtt.get_variation();
         if !parameters.is_paced() {
             // Without a link rate, this link's queue is indistinguishable from ambient delay.
-            return 2 * rtt.minimum
+            return 2 * rtt.get_minimum()
                 + parameters.target_delay_ns
                 + ambient_delay.max(jitter).min(max_jitter);
         }
         // Scheduling delay varies from one round trip to the next, and a standing queue does not.
-        if !is_long_round_trip(rtt.smoothed, link_state) || link_state.is_link_saturated {
+        if !is_long_round_trip(rtt.get_smoothed(), link_state) || link_state.is_link_saturated {
             jitter = 0;
-        } else if is_long_round_trip(rtt.minimum, link_state) {
+        } else if is_long_round_trip(rtt.get_minimum(), link_state) {
             jitter = jitter.min(max_jitter);
         }
-        let queue_delay = (parameters.target_delay_ns).max(rtt.minimum / LONG_PATH_DELAY_DIVISOR);
-        rtt.minimum + queue_delay + ambient_delay.max(jitter)
+        let queue_delay =
+            (parameters.target_delay_ns).max(rtt.get_minimum() / LONG_PATH_DELAY_DIVISOR);
+        rtt.get_minimum() + queue_delay + ambient_delay.max(jitter)
     }
 
     /// Returns what may be granted to a message with `remaining_bytes`, or `None` during a pause.
@@ -235,7 +236,7 @@ impl GrantWindow {
             (parameters.window_slack_bytes * burst_bytes / parameters.burst_bytes) as f64;
         self.base_rtt_ns = path
             .get_flow()
-            .map_or(path.get_rtt(), |flow| flow.sender.rtt.minimum);
+            .map_or(path.get_rtt(), |flow| flow.get_rtt().get_minimum());
         self.target_rtt_ns = match path.get_flow() {
             Some(flow) => {
                 if is_long_round_trip(self.base_rtt_ns, link_state) {

@@ -67,7 +67,7 @@ impl Engine {
                 .and_then(|peer| peer.session.get_path())
                 .and_then(Path::get_flow)
             {
-                flow.sender.prefetch_first_record(&self.records);
+                flow.prefetch_first_record(&self.records);
             }
             let Some(index) = step.checked_sub(PIPELINE_LENGTH - 1) else {
                 continue;

@@ -84,7 +84,7 @@ impl Engine {
             now,
             Carrier::Stream(stream),
             false,
-            self.link_state.parameters.prompt_delay_ns,
+            crate::path::compute_prompt_delay(self.config.link.get_rate()),
         );
         let mut hello = self.build_hello(&path, local_session, false);
         hello.epoch += 1;

@@ -109,12 +109,12 @@ impl Engine {
                 directory.flows.insert(key, self.index);
                 directory.path_count += 1;
                 drop(directory);
-                Carrier::Flow(Flow::new(
+                Carrier::Flow(Flow::new_unconnected(
                     key,
                     max_segment_size.min(peer.dialer.get_segment_limit()),
-                    self.link_state.parameters.min_retransmission_ns,
                     self.index,
                     &mut self.random,
+                    self.config.ecn,
                 ))
             }
             (DialStep::Tcp, _) => {
@@ -137,7 +137,7 @@ impl Engine {
                 now,
                 carrier,
                 true,
-                self.link_state.parameters.prompt_delay_ns,
+                crate::path::compute_prompt_delay(self.config.link.get_rate()),
             ),
             id,
             address,

@@ -310,7 +310,7 @@ impl Engine {
                 slot,
                 limit,
             }) => {
-                let slot = if subflow.dialer.allows_tags(now) {
+                let slot = if self.config.tags && subflow.dialer.allows_tags(now) {
                     slot
                 } else {
                     0

@@ -210,7 +210,9 @@ impl Subflow {
         let flow = path.and_then(Path::get_flow);
         let tagged = flow.is_some_and(|flow| flow.receives_tags) && self.dialer.allows_tags(now);
         let tag_degradation = match flow {
-            Some(flow) if !flow.receives_tags => Some("the path rewrites the TCP window field"),
+            Some(flow) if !flow.receives_tags => {
+                Some("tags are off, or the path rewrites the TCP window field")
+            }
             Some(_) if !tagged => Some("tagged segments were dropped, merged or damaged"),
             _ => None,
         };
@@ -223,12 +225,12 @@ impl Subflow {
             path: path.map(Path::get_kind),
             tagged,
             degradation: self.dialer.degradation.or(tag_degradation),
-            segment_size: flow.map_or(0, |flow| flow.sender.segment_size),
+            segment_size: flow.map_or(0, |flow| flow.get_segment_size()),
             rtt_ns: path.map_or(0, Path::get_rtt),
             unresolved_messages: self.session.get_unresolved_count(),
             messages_sent: self.session.get_sent_count(),
             messages_received: self.session.get_received_count(),
-            bytes_retransmitted: flow.map_or(0, |flow| flow.sender.retransmitted_bytes),
+            bytes_retransmitted: flow.map_or(0, |flow| flow.get_retransmitted_bytes()),
         }
     }
 }

@@ -50,7 +50,7 @@ impl Engine {
             mtu: self.config.mtu,
         };
         let mut buffer = std::mem::take(&mut self.write_buffer);
-        let mut writer = PacketWriter::new(output, settings, &mut buffer);
+        let mut writer = PacketWriter::new(now, output, settings, &mut buffer);
         self.scheduler.short_resume_at = 0;
         while writer.has_capacity()
             && let Some(envelope) = self.final_packets.pop_front()
@@ -99,6 +99,7 @@ impl Engine {
         }
         self.config.max_burst_bytes.min(65_535)
             - packet::get_header_length(self.config.address.ip())
+            - packet::TIMESTAMP_OPTION_BYTES
     }
 
     #[inline]

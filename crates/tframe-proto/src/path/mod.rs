@@ -1,23 +1,31 @@
 //! A path carries a session's records: a framed flow or a kernel TCP stream.
 
+mod acknowledgments;
 mod control;
+mod delays;
+mod envelope;
 mod flow;
-mod receiver;
-mod rtt;
-mod sender;
+mod key;
+mod loss;
 mod stream;
 mod writer;
 
+use std::ops::Range;
+
 use control::ControlQueue;
 
-pub use flow::{Envelope, Flow, FlowKey};
-pub use sender::Class;
+pub use delays::{compute_prompt_delay, pick_probe_allowance};
+pub use envelope::Envelope;
+pub use flow::Flow;
+pub use key::FlowKey;
 use smallvec::SmallVec;
 pub use stream::Stream;
 pub use writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter, WriterSettings};
 
 use crate::collections::{RecordId, RecordStore, StoredRecord};
+pub use crate::driver::Class;
 use crate::stats::Counters;
+use crate::timeouts::STALL_NS;
 use crate::wire::frame::{Frame, Reader, Rejection};
 use crate::wire::packet::Segment;
 use crate::wire::record::{self, AckPolicy};
@@ -69,6 +77,22 @@ pub enum Carrier {
 pub struct Cursor<'a> {
     pub position: u64,
     pub bytes: &'a [u8],
+}
+
+impl<'a> Cursor<'a> {
+    /// Returns the positions and the unverified bytes of the next record.
+    #[inline(always)]
+    fn split_record(&mut self) -> Option<(Range<u64>, &'a [u8])> {
+        if self.bytes.is_empty() {
+            return None;
+        }
+        let length = record::read_length(self.bytes)
+            .unwrap_or(usize::MAX)
+            .min(self.bytes.len());
+        let start = self.position;
+        self.position += length as u64;
+        Some((start..self.position, self.bytes.split_off(..length)?))
+    }
 }
 
 pub struct Path {
@@ -141,7 +165,7 @@ impl Path {
     #[inline]
     pub fn get_segment_size(&self) -> usize {
         self.get_flow()
-            .map_or(record::MAX_BYTES, |flow| flow.sender.segment_size)
+            .map_or(record::MAX_BYTES, Flow::get_segment_size)
     }
 
     #[inline]
@@ -151,7 +175,7 @@ impl Path {
 
     pub fn get_rtt(&self) -> Nanos {
         match &self.carrier {
-            Carrier::Flow(flow) => flow.sender.rtt.smoothed,
+            Carrier::Flow(flow) => flow.get_rtt().get_smoothed(),
             Carrier::Stream(stream) => stream.rtt_ns,
         }
     }
@@ -159,7 +183,7 @@ impl Path {
     #[inline]
     pub fn get_room(&self, class: Class) -> usize {
         match &self.carrier {
-            Carrier::Flow(flow) => flow.sender.get_room(class),
+            Carrier::Flow(flow) => flow.get_room(class),
             Carrier::Stream(stream) => stream.get_room(),
         }
     }
@@ -168,7 +192,7 @@ impl Path {
     pub fn is_flushed(&self) -> bool {
         self.control.is_empty()
             && match &self.carrier {
-                Carrier::Flow(flow) => flow.sender.is_idle(),
+                Carrier::Flow(flow) => flow.is_flushed(),
                 Carrier::Stream(stream) => stream.is_flushed(),
             }
     }
@@ -180,8 +204,21 @@ impl Path {
 
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
-        self.get_flow().map_or(Nanos::MAX, |flow| {
-            flow.sender.get_deadline().min(flow.receiver.ack_deadline)
+        self.get_flow().map_or(Nanos::MAX, Flow::get_deadline)
+    }
+
+    /// Runs a flow's loss timers. This host's packets wait `input_delay_ns` to be read. Returns whether
+    /// to ask the peer for an answer, which would show that only tagged segments are being dropped.
+    #[inline]
+    pub fn handle_timers(
+        &mut self,
+        now: Nanos,
+        input_delay_ns: Nanos,
+        counters: &mut Counters,
+    ) -> Result<bool, PathLoss> {
+        let is_peer_responsive = now < self.received_at + STALL_NS / 2;
+        self.get_flow_mut().map_or(Ok(false), |flow| {
+            flow.handle_timers(now, input_delay_ns, is_peer_responsive, counters)
         })
     }
 
@@ -242,17 +279,14 @@ impl Path {
         mut append_frames: impl FnMut(&mut StoredRecord),
     ) {
         if let Carrier::Flow(flow) = &mut self.carrier {
-            while flow.sender.has_repairs(Class::Short)
+            while flow.has_repairs(Class::Short)
                 && writer.has_capacity()
                 && flow.send_repair(now, Class::Short, 0, records, writer)
             {}
         }
         while self.has_control() {
             let has_room = match &self.carrier {
-                Carrier::Flow(flow) => {
-                    flow.sender.get_sequence_room() >= flow.sender.segment_size
-                        && writer.has_capacity()
-                }
+                Carrier::Flow(flow) => flow.has_control_room() && writer.has_capacity(),
                 Carrier::Stream(stream) => !stream.is_blocked,
             };
             if !has_room {
@@ -278,19 +312,10 @@ impl Path {
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
         match &mut self.carrier {
-            Carrier::Flow(flow) => {
-                if let [padded @ .., _] = ids
-                    && !padded.is_empty()
-                {
-                    let length = ids
-                        .iter()
-                        .map(|&id| records[id].get_sealed_length())
-                        .max()
-                        .unwrap_or(0);
-                    padded.iter().for_each(|&id| records[id].pad_to(length));
-                }
-                flow.send_records(now, ids, class, self.send_key, records, writer);
-            }
+            Carrier::Flow(flow) => match *ids {
+                [id] => flow.send_record(now, id, class, self.send_key, records, writer),
+                _ => flow.send_record_burst(now, ids, class, self.send_key, records, writer),
+            },
             Carrier::Stream(stream) => {
                 for &id in ids {
                     let record = &mut records[id];
@@ -323,54 +348,32 @@ impl Path {
         cursor: &mut Cursor<'a>,
         counters: &mut Counters,
     ) -> Result<Option<Reader<'a>>, PathLoss> {
-        while !cursor.bytes.is_empty() {
-            let length = record::read_length(cursor.bytes)
-                .unwrap_or(usize::MAX)
-                .min(cursor.bytes.len());
-            let (bytes, rest) = cursor.bytes.split_at(length);
-            let range = cursor.position..cursor.position + length as u64;
-            *cursor = Cursor {
-                position: range.end,
-                bytes: rest,
-            };
-            if let Carrier::Flow(flow) = &mut self.carrier
-                && flow.receiver.received.contains(range.start)
-            {
-                counters.dropped_duplicate_segment += 1;
-                flow.receiver.add_duplicate(range.start);
-                continue;
-            }
-            let record = record::verify(bytes, self.receive_key, range.start);
-            counters.dropped_bad_record += u64::from(record.is_none());
-            let ack_policy = record
-                .as_ref()
-                .map_or(AckPolicy::Immediate, |record| record.ack_policy);
-            let ack_deadline = self.get_ack_deadline(now, ack_policy);
-            match (&mut self.carrier, &record) {
-                (Carrier::Flow(_), None) => break,
-                (Carrier::Stream(_), None) => return Err(PathLoss::ProtocolError),
-                (Carrier::Flow(flow), Some(_)) => {
-                    flow.receiver
-                        .add_arrival(range, ack_deadline, now + self.prompt_delay_ns);
-                }
-                (Carrier::Stream(stream), Some(_)) => stream.read_position = range.end,
-            }
+        let record = match &mut self.carrier {
+            Carrier::Flow(flow) => flow.read_record(
+                now,
+                cursor,
+                self.receive_key,
+                self.prompt_delay_ns,
+                counters,
+            ),
+            Carrier::Stream(stream) => stream.read_record(cursor, self.receive_key, counters)?,
+        };
+        Ok(record.map(|record| {
             self.received_at = now;
-            return Ok(record.map(|record| Reader(record.frames)));
-        }
-        Ok(None)
+            Reader(record.frames)
+        }))
     }
 
     pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
         if let Carrier::Flow(flow) = &mut self.carrier {
-            flow.sender.visit_records(visit);
+            flow.visit_records(visit);
         }
     }
 
     pub fn shrink_to_fit(&mut self) {
         self.control.shrink_to_fit();
         match &mut self.carrier {
-            Carrier::Flow(flow) => flow.sender.shrink_to_fit(),
+            Carrier::Flow(flow) => flow.shrink_to_fit(),
             Carrier::Stream(stream) => stream.shrink_to_fit(),
         }
     }

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 
-use super::FlowKey;
 use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
-use crate::wire::record::{self, AckPolicy};
+use super::{Cursor, FlowKey, PathLoss};
+use crate::stats::Counters;
+use crate::wire::record::{self, AckPolicy, Record};
 use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
 
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
@@ -137,6 +138,25 @@ impl Stream {
             .reserve(record::read_length(&bytes[end..]).unwrap_or(0));
         self.partial_record.extend_from_slice(&bytes[end..]);
         (completed, &bytes[..end])
+    }
+
+    /// Returns the next record. One that fails its checksum ends the stream.
+    #[inline(always)]
+    pub(super) fn read_record<'a>(
+        &mut self,
+        cursor: &mut Cursor<'a>,
+        key: u64,
+        counters: &mut Counters,
+    ) -> Result<Option<Record<'a>>, PathLoss> {
+        let Some((range, bytes)) = cursor.split_record() else {
+            return Ok(None);
+        };
+        let Some(record) = record::verify(bytes, key, range.start) else {
+            counters.dropped_bad_record += 1;
+            return Err(PathLoss::ProtocolError);
+        };
+        self.read_position = range.end;
+        Ok(Some(record))
     }
 
     pub fn shrink_to_fit(&mut self) {

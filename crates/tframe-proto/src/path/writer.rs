@@ -4,7 +4,9 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 
+use crate::Nanos;
 use crate::driver::{Output, StreamId};
+use crate::wire::packet::convert_to_timestamp;
 
 /// Ethernet header, frame check sequence, preamble and inter-frame gap.
 pub const ETHERNET_OVERHEAD_BYTES: usize = 38;
@@ -35,6 +37,8 @@ pub struct PacketWriter<'a, O> {
     pub(super) output: &'a mut O,
     pub(super) settings: WriterSettings,
     pub(super) totals: WriteTotals,
+    /// The clock of TCP timestamps.
+    pub(super) now_ms: u32,
     /// Joins the records of a burst, and is lent to a stream until it is flushed. All paths use this
     /// one buffer, so it stays in the cache.
     pub(super) buffer: &'a mut Vec<u8>,
@@ -43,11 +47,17 @@ pub struct PacketWriter<'a, O> {
 
 impl<'a, O: Output> PacketWriter<'a, O> {
     #[inline]
-    pub fn new(output: &'a mut O, settings: WriterSettings, buffer: &'a mut Vec<u8>) -> Self {
+    pub fn new(
+        now: Nanos,
+        output: &'a mut O,
+        settings: WriterSettings,
+        buffer: &'a mut Vec<u8>,
+    ) -> Self {
         Self {
             output,
             settings,
             totals: WriteTotals::default(),
+            now_ms: convert_to_timestamp(now),
             buffer,
             loopback_records: Vec::new(),
         }

@@ -260,9 +260,7 @@ impl Reassembly {
             self.started.push(number);
             self.reserved_bytes += reserve_memory(message, budget);
             if let Some(flow) = flow.filter(|_| is_tagged) {
-                message.slot = self
-                    .slots
-                    .bind_slot(number, flow.receiver.received.get_prefix_end());
+                message.slot = self.slots.bind_slot(number, flow.get_received_position());
             }
         }
         message.granted_bytes += bytes;
@@ -293,40 +291,41 @@ impl Reassembly {
     ) -> Option<u64> {
         let slot = self.slots.get(tag::get_slot(window));
         let segment_size = flow.receive_segment_size;
-        let end = packet.position + packet.bytes.len() as u64;
-        if flow.receiver.received.contains(packet.position) {
-            counters.dropped_duplicate_segment += 1;
-            flow.receiver.add_duplicate(packet.position);
-        }
-        while let Some(gap) = flow.receiver.received.find_gap(packet.position..end) {
-            let start = (gap.start - packet.position) as usize;
-            let data = &packet.bytes[start..(gap.end - packet.position) as usize];
-            let is_valid = match slot {
-                Slot::Bound { number } => self.messages.get_mut(&number).is_some_and(|message| {
-                    let offset = tag::resolve_offset(
-                        window,
-                        gap.start,
-                        message.get_first_missing_offset(),
-                        segment_size,
-                    );
-                    let is_whole = start.is_multiple_of(segment_size)
-                        && (data.len().is_multiple_of(segment_size)
-                            || offset + data.len() == message.length);
-                    let is_placed = is_whole && message.place_bytes(offset, data);
-                    if is_placed {
-                        self.window.add_arrival(now, data.len());
+        flow.receive_tagged(
+            packet,
+            ack_deadline,
+            counters,
+            |Cursor {
+                 position,
+                 bytes: data,
+             }| {
+                let start = (position - packet.position) as usize;
+                match slot {
+                    Slot::Bound { number } => {
+                        self.messages.get_mut(&number).is_some_and(|message| {
+                            let offset = tag::resolve_offset(
+                                window,
+                                position,
+                                message.get_first_missing_offset(),
+                                segment_size,
+                            );
+                            let is_whole = start.is_multiple_of(segment_size)
+                                && (data.len().is_multiple_of(segment_size)
+                                    || offset + data.len() == message.length);
+                            let is_placed = is_whole && message.place_bytes(offset, data);
+                            if is_placed {
+                                self.window.add_arrival(now, data.len());
+                            }
+                            is_placed
+                        })
                     }
-                    is_placed
-                }),
-                Slot::Draining { until_position } => gap.end <= until_position,
-                Slot::Free => false,
-            };
-            if !is_valid {
-                counters.dropped_bad_tag += 1;
-                break;
-            }
-            flow.receiver.add_arrival(gap, ack_deadline, ack_deadline);
-        }
+                    Slot::Draining { until_position } => {
+                        position + data.len() as u64 <= until_position
+                    }
+                    Slot::Free => false,
+                }
+            },
+        );
         match slot {
             Slot::Bound { number } => Some(number),
             _ => None,

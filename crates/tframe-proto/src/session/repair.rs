@@ -10,13 +10,13 @@ use super::drain::Drain;
 use super::inbox::Inbox;
 use super::outgoing::{Body, Failure};
 use super::state::Session;
+use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS};
 use crate::wire::frame::Frame;
-use crate::{MILLISECOND, Nanos};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
 
@@ -137,25 +137,8 @@ impl Session {
         let Some(path) = &mut self.path else {
             return Ok(());
         };
-        let is_peer_responsive = path.received_at + 80 * MILLISECOND > now;
-        let Some(flow) = path.get_flow_mut() else {
-            return Ok(());
-        };
-        if now >= flow.sender.get_stall_time() {
-            return Err(
-                if is_peer_responsive && flow.sender.is_first_span_tagged() {
-                    PathLoss::TagsFailed
-                } else {
-                    PathLoss::Stalled
-                },
-            );
-        }
-        if flow.sender.handle_timers(now) {
-            counters.retransmission_timeouts += 1;
-            // An answer to this token shows that only the tagged segments are being dropped.
-            if flow.sender.timeout_count > 2 && flow.sender.is_first_span_tagged() {
-                self.send_urgent_token(now);
-            }
+        if path.handle_timers(now, 0, counters)? {
+            self.send_urgent_token(now);
         }
         Ok(())
     }
@@ -343,5 +326,5 @@ fn is_settled_until(path: &Path, time: Nanos) -> bool {
     !path.has_control()
         && path
             .get_flow()
-            .is_none_or(|flow| flow.sender.is_acknowledged_until(time))
+            .is_none_or(|flow| flow.is_acknowledged_until(time))
 }

@@ -134,7 +134,7 @@ impl Session {
         let has_control = path.has_control()
             || path
                 .get_flow()
-                .is_some_and(|flow| flow.sender.has_repairs(Class::Short));
+                .is_some_and(|flow| flow.has_repairs(Class::Short));
         has_more_messages || (has_control && !writer.has_capacity())
     }
 
@@ -145,7 +145,7 @@ impl Session {
         let path = self.path.as_ref()?;
         if path
             .get_flow()
-            .is_some_and(|flow| flow.sender.find_repair(Class::Long).is_some())
+            .is_some_and(|flow| flow.has_repairs(Class::Long))
         {
             return Some((0, 0));
         }

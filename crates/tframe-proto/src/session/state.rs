@@ -157,7 +157,7 @@ impl Session {
     pub fn prefetch_queues(&self) {
         self.outbox.prefetch_first();
         if let Some(flow) = self.get_path().and_then(Path::get_flow) {
-            flow.sender.prefetch_first_span();
+            flow.prefetch_first_span();
         }
     }
 

@@ -4,11 +4,18 @@ use std::net::{IpAddr, SocketAddr};
 
 use internet_checksum::Checksum;
 
+use crate::{MILLISECOND, Nanos};
+
 pub const FIN: u8 = 0x01;
 pub const SYN: u8 = 0x02;
 pub const RST: u8 = 0x04;
 pub const PSH: u8 = 0x08;
 pub const ACK: u8 = 0x10;
+pub const ECE: u8 = 0x40;
+
+/// ECT(0) in the ECN field of the IP header.
+pub const ECN_CAPABLE: u8 = 2;
+const CONGESTION_EXPERIENCED: u8 = 3;
 
 const PROTOCOL_TCP: u8 = 6;
 const HOP_LIMIT: u8 = 64;
@@ -22,8 +29,11 @@ const OPTION_SACK_PERMITTED: u8 = 4;
 const OPTION_SACK: u8 = 5;
 const OPTION_TIMESTAMPS: u8 = 8;
 
-/// SACK blocks that fit in one header.
-pub const MAX_SACK_BLOCKS: usize = 4;
+/// Length of the timestamp option and its padding.
+pub const TIMESTAMP_OPTION_BYTES: usize = 12;
+
+/// SACK blocks that fit in one header beside timestamps.
+pub const MAX_SACK_BLOCKS: usize = 3;
 
 /// Room for an IPv6 header and a TCP header with options.
 pub type HeaderBuffer = [u8; 100];
@@ -46,11 +56,25 @@ pub struct TcpHeader {
     pub window: u16,
 }
 
+/// The values of the timestamp option (RFC 7323), as their sender sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timestamps {
+    pub local: u32,
+    pub remote: u32,
+}
+
+/// Returns the timestamp clock at `time`. It ticks in milliseconds, as Linux's does.
+#[inline(always)]
+pub fn convert_to_timestamp(time: Nanos) -> u32 {
+    (time / MILLISECOND) as u32
+}
+
 /// The IP fields that the sender chooses. Both addresses have the same version.
 pub struct IpHeader {
     pub source: IpAddr,
     pub destination: IpAddr,
-    pub dscp: u8,
+    /// The DSCP and the ECN field.
+    pub traffic_class: u8,
     pub identification: u16,
 }
 
@@ -59,6 +83,7 @@ pub struct Segment<'a> {
     /// The source and then the destination, as in the IP header. An `IpAddr` is written and read in
     /// parts of different sizes, which defeats store forwarding.
     addresses: &'a [u8],
+    is_ce: bool,
     pub header: TcpHeader,
     options: &'a [u8],
     pub payload: &'a [u8],
@@ -174,8 +199,10 @@ impl<'a> Segment<'a> {
             flags: fixed[13],
             window: read_u16(fixed, 14),
         };
+        let ecn_field = packet[1] >> if ip_header.is_empty() { 4 } else { 0 } & 3;
         Ok(Self {
             addresses,
+            is_ce: ecn_field == CONGESTION_EXPERIENCED,
             header,
             options,
             payload: &tcp[header_length..],
@@ -203,6 +230,12 @@ impl<'a> Segment<'a> {
         }
     }
 
+    /// Returns whether a switch has marked the packet with Congestion Experienced.
+    #[inline(always)]
+    pub fn is_ce(&self) -> bool {
+        self.is_ce
+    }
+
     pub fn has_flag(&self, flag: u8) -> bool {
         self.header.flags & flag != 0
     }
@@ -212,21 +245,8 @@ impl<'a> Segment<'a> {
         self.header.window == super::SYN_WINDOW || self.has_flag(PSH)
     }
 
-    #[inline]
     fn find_option(&self, expected_kind: u8) -> Option<&'a [u8]> {
-        let mut rest = self.options;
-        loop {
-            match *rest {
-                [] | [OPTION_END, ..] | [_] => return None,
-                [OPTION_NOP, ..] => rest = &rest[1..],
-                [kind, length, ..] => {
-                    let value = rest.split_off(..usize::from(length))?.get(2..)?;
-                    if kind == expected_kind {
-                        return Some(value);
-                    }
-                }
-            }
-        }
+        find_option(self.options, expected_kind)
     }
 
     pub fn get_mss(&self) -> Option<usize> {
@@ -245,14 +265,45 @@ impl<'a> Segment<'a> {
         self.find_option(OPTION_TIMESTAMPS).is_some()
     }
 
-    /// Iterates over the left and right edges of the SACK blocks.
-    #[inline]
-    pub fn iter_sack_blocks(&self) -> impl Iterator<Item = (u32, u32)> + 'a {
-        self.find_option(OPTION_SACK)
-            .unwrap_or_default()
-            .chunks_exact(8)
-            .map(|block| (read_u32(block, 0), read_u32(block, 4)))
+    /// Returns the sender's timestamp, and the value of the SACK option, which is empty if absent.
+    #[inline(always)]
+    pub fn read_flow_options(&self) -> (Option<u32>, &'a [u8]) {
+        match *self.options {
+            [OPTION_TIMESTAMPS, 10, ..] if self.options.len() == TIMESTAMP_OPTION_BYTES => {
+                (Some(read_u32(self.options, 2)), &[])
+            }
+            [] => (None, &[]),
+            _ => (
+                find_option(self.options, OPTION_TIMESTAMPS)
+                    .and_then(|value| Some(u32::from_be_bytes(*value.first_chunk()?))),
+                find_option(self.options, OPTION_SACK).unwrap_or_default(),
+            ),
+        }
     }
+}
+
+/// Returns the value of the first option of `expected_kind`.
+#[inline(never)]
+fn find_option(mut options: &[u8], expected_kind: u8) -> Option<&[u8]> {
+    loop {
+        match *options {
+            [] | [OPTION_END, ..] | [_] => return None,
+            [OPTION_NOP, ..] => options = &options[1..],
+            [kind, length, ..] => {
+                let value = options.split_off(..usize::from(length))?.get(2..)?;
+                if kind == expected_kind {
+                    return Some(value);
+                }
+            }
+        }
+    }
+}
+
+/// Iterates over the left and right edges in the `value` of a SACK option.
+pub fn decode_sack_option(value: &[u8]) -> impl Iterator<Item = (u32, u32)> {
+    value
+        .chunks_exact(8)
+        .map(|block| (read_u32(block, 0), read_u32(block, 4)))
 }
 
 pub fn encode_syn_options(mss: usize, window_scale: Option<u8>, sack_permitted: bool) -> Options {
@@ -291,15 +342,17 @@ pub fn write_headers<'a>(
     buffer: &'a mut HeaderBuffer,
     ip: &IpHeader,
     tcp: &TcpHeader,
+    timestamps: Option<Timestamps>,
     options: &[u8],
     payload_length: usize,
 ) -> &'a [u8] {
-    let tcp_header_length = TCP_HEADER_BYTES + options.len();
+    let options_start = TCP_HEADER_BYTES + timestamps.map_or(0, |_| TIMESTAMP_OPTION_BYTES);
+    let tcp_header_length = options_start + options.len();
     let tcp_length = tcp_header_length + payload_length;
     let ip_length = match (ip.source, ip.destination) {
         (IpAddr::V4(source), IpAddr::V4(destination)) => {
             let mut words = [
-                0x45 << 24 | u32::from(ip.dscp) << 18 | (20 + tcp_length as u32),
+                0x45 << 24 | u32::from(ip.traffic_class) << 16 | (20 + tcp_length as u32),
                 u32::from(ip.identification) << 16 | 0x4000, // Don't Fragment
                 u32::from(HOP_LIMIT) << 24 | u32::from(PROTOCOL_TCP) << 16,
                 source.to_bits(),
@@ -310,7 +363,8 @@ pub fn write_headers<'a>(
             20
         }
         (IpAddr::V6(source), IpAddr::V6(destination)) => {
-            buffer[..4].copy_from_slice(&(6 << 28 | u32::from(ip.dscp) << 22).to_be_bytes());
+            buffer[..4]
+                .copy_from_slice(&(6 << 28 | u32::from(ip.traffic_class) << 20).to_be_bytes());
             buffer[4..6].copy_from_slice(&(tcp_length as u16).to_be_bytes());
             buffer[6..8].copy_from_slice(&[PROTOCOL_TCP, HOP_LIMIT]);
             buffer[8..24].copy_from_slice(&source.octets());
@@ -328,6 +382,16 @@ pub fn write_headers<'a>(
     ];
     let header = &mut buffer[ip_length..ip_length + tcp_header_length];
     header[..TCP_HEADER_BYTES].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
-    header[TCP_HEADER_BYTES..].copy_from_slice(options);
+    if let Some(Timestamps { local, remote }) = timestamps {
+        // Linux puts the padding first, so this order tells a flow's packets from a kernel's.
+        let words = [
+            u32::from_be_bytes([OPTION_TIMESTAMPS, 10, 0, 0]) | local >> 16,
+            local << 16 | remote >> 16,
+            remote << 16 | u32::from_be_bytes([0, 0, OPTION_NOP, OPTION_NOP]),
+        ];
+        header[TCP_HEADER_BYTES..][..TIMESTAMP_OPTION_BYTES]
+            .copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+    }
+    header[options_start..].copy_from_slice(options);
     &buffer[..ip_length + tcp_header_length]
 }

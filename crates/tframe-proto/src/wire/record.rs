@@ -26,6 +26,16 @@ pub enum AckPolicy {
 }
 
 impl AckPolicy {
+    /// Returns the permitted delay at a receiver that waits `prompt_delay_ns` for a prompt reply.
+    #[inline(always)]
+    pub fn get_delay(self, prompt_delay_ns: Nanos) -> Nanos {
+        if self == Self::Prompt {
+            prompt_delay_ns
+        } else {
+            self.get_fixed_delay()
+        }
+    }
+
     /// Returns the permitted delay, apart from the part that depends on the receiver's link.
     pub fn get_fixed_delay(self) -> Nanos {
         match self {

@@ -39,8 +39,8 @@ pub fn resolve_offset(
 }
 
 /// Returns the unscaled window that a sender may use. The bits below the marker add nothing.
-pub fn get_usable_window(window: u16) -> u64 {
-    u64::from(window.min(MARKER))
+pub fn get_usable_window(window: u16) -> u32 {
+    u32::from(window.min(MARKER))
 }
 
 /// Returns whether a window field has the tag marker.

@@ -72,7 +72,13 @@ impl Engine {
             }
             Some(flow) if segment.has_flag(SYN) => {
                 flow.apply_syn(segment);
-                flow.set_initial_rtt(now - opened_at);
+                flow.set_initial_rtt(
+                    now - opened_at,
+                    crate::path::pick_probe_allowance(
+                        self.config.link.get_rate(),
+                        &mut self.random,
+                    ),
+                );
                 self.send_hello(now, index, 0);
             }
             _ => self.counters.dropped_stray += 1,
@@ -99,7 +105,7 @@ impl Engine {
             return Ok(false);
         };
         if position == 0 && !segment.payload.is_empty() {
-            flow.receives_tags = segment.header.window == tag::RECORD_WINDOW;
+            flow.receives_tags = self.config.tags && segment.header.window == tag::RECORD_WINDOW;
         }
         let mut cursor = Cursor {
             position,
@@ -148,9 +154,10 @@ impl Engine {
             if let State::Verifying(remote) = &handshake.state
                 && (!handshake.verifies_size
                     || (handshake.path.is_flushed()
-                        && handshake.path.get_flow().is_none_or(|flow| {
-                            flow.receiver.received.get_prefix_end() > remote.hello_end
-                        })))
+                        && handshake
+                            .path
+                            .get_flow()
+                            .is_none_or(|flow| flow.get_received_position() > remote.hello_end)))
             {
                 self.complete_handshake(now, index);
                 return Ok(true);
@@ -159,7 +166,7 @@ impl Engine {
             // Messages that overtake a lost Bind stay unacknowledged, and are retransmitted.
             if let (State::AwaitingBind(_), Some(flow)) =
                 (&handshake.state, handshake.path.get_flow())
-                && position > flow.receiver.received.get_prefix_end()
+                && position > flow.get_received_position()
                 && length > 0
             {
                 return Ok(false);
@@ -268,7 +275,13 @@ impl Engine {
                     .window_scale
                     .map(|scale| u64::from(scale).min(hello.window_scale) as u8);
                 if dial.is_none() {
-                    flow.set_initial_rtt(elapsed);
+                    flow.set_initial_rtt(
+                        elapsed,
+                        crate::path::pick_probe_allowance(
+                            self.config.link.get_rate(),
+                            &mut self.random,
+                        ),
+                    );
                     handshake.verifies_size = hello.verify_size;
                 }
             }

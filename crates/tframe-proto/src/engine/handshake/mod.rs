@@ -220,12 +220,12 @@ impl Engine {
         {
             return;
         }
-        let mut flow = Flow::new(
+        let mut flow = Flow::new_unconnected(
             key,
             self.get_max_segment_size(),
-            self.link_state.parameters.min_retransmission_ns,
             self.index,
             &mut self.random,
+            self.config.ecn,
         );
         flow.apply_syn(segment);
         let handshake = Handshake::new(
@@ -234,7 +234,7 @@ impl Engine {
                 now,
                 Carrier::Flow(flow),
                 false,
-                self.link_state.parameters.prompt_delay_ns,
+                crate::path::compute_prompt_delay(self.config.link.get_rate()),
             ),
             State::AwaitingHello,
             RESPONDER_TIMEOUT_NS,
@@ -258,7 +258,7 @@ impl Engine {
             now,
             Carrier::Stream(Stream::new(id, key)),
             false,
-            self.link_state.parameters.prompt_delay_ns,
+            crate::path::compute_prompt_delay(self.config.link.get_rate()),
         );
         path.push_handshake_frame(Frame::Padding, 0);
         self.insert_handshake(Handshake::new(
@@ -336,10 +336,13 @@ impl Engine {
         let Some(handshake) = self.handshakes.mark_ready(index) else {
             return;
         };
-        if now >= handshake.deadline {
+        if now >= handshake.deadline
+            || handshake
+                .path
+                .handle_timers(now, 0, &mut self.counters)
+                .is_err()
+        {
             self.fail_handshake(now, index, PathLoss::Stalled);
-        } else if let Some(flow) = handshake.path.get_flow_mut() {
-            flow.sender.handle_timers(now);
         }
     }
 
@@ -357,11 +360,14 @@ impl Engine {
         let mut deadline = handshake.deadline;
         if let State::SynSent { retry_at } = &mut handshake.state {
             if now >= *retry_at {
+                let allowance_ns = crate::path::pick_probe_allowance(
+                    self.config.link.get_rate(),
+                    &mut self.random,
+                );
                 *retry_at = now
                     + crate::connection::add_jitter(
                         &mut self.random,
-                        (4 * self.link_state.parameters.min_retransmission_ns)
-                            .max(4 * (now - path.opened_at)),
+                        (3 * allowance_ns).max(4 * (now - path.opened_at)),
                     );
                 if !handshake.repeats_syn {
                     *retry_at = Nanos::MAX;
@@ -399,11 +405,7 @@ impl Engine {
         {
             flow.build_fin().send_empty(&[], writer);
         }
-        if let Some(flow) = path.get_flow() {
-            deadline = deadline
-                .min(flow.sender.get_repair_deadline())
-                .min(flow.receiver.ack_deadline);
-        }
+        deadline = deadline.min(path.get_deadline());
         if path.has_control() && !writer.has_capacity() {
             deadline = now;
         }

@@ -1,0 +1,103 @@
+//! The headers of one outgoing packet.
+
+use super::FlowKey;
+use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
+use crate::driver::{Class, Output, Packet, PacketPayload};
+use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, TcpHeader, Timestamps};
+
+/// Everything in an outgoing packet's headers except SACK blocks.
+pub struct Envelope {
+    pub(super) key: FlowKey,
+    pub(super) class: Class,
+    pub(super) is_ecn_capable: bool,
+    pub(super) identification: u16,
+    pub(super) sequence: u32,
+    pub(super) acknowledgment: u32,
+    pub(super) flags: u8,
+    pub(super) window: u16,
+    /// The local value is that at time 0.
+    pub(super) timestamps: Option<Timestamps>,
+}
+
+impl Envelope {
+    /// Returns an RST. Its window is 0, so it also passes rules that block tagged windows.
+    pub fn new_reset(key: FlowKey, sequence: u32, acknowledgment: Option<u32>) -> Self {
+        Self {
+            key,
+            class: Class::Short,
+            is_ecn_capable: false,
+            identification: 0,
+            sequence,
+            acknowledgment: acknowledgment.unwrap_or(0),
+            flags: if acknowledgment.is_some() {
+                RST | ACK
+            } else {
+                RST
+            },
+            window: 0,
+            timestamps: None,
+        }
+    }
+
+    /// Sends one packet and returns its number of segments.
+    #[inline(always)]
+    pub(super) fn send(
+        &self,
+        options: &[u8],
+        payload: PacketPayload<'_>,
+        segment_size: usize,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> usize {
+        let length = payload.as_slice().len();
+        let dscp = if self.class == Class::Short {
+            writer.settings.short_dscp
+        } else {
+            0
+        };
+        let ip = IpHeader {
+            source: writer.settings.source_ip,
+            destination: self.key.remote_ip,
+            traffic_class: dscp << 2 | if self.is_ecn_capable { ECN_CAPABLE } else { 0 },
+            identification: self.identification,
+        };
+        let tcp = TcpHeader {
+            source_port: self.key.local_port,
+            destination_port: self.key.remote_port,
+            sequence: self.sequence,
+            acknowledgment: self.acknowledgment,
+            flags: self.flags,
+            window: self.window,
+        };
+        let timestamps = self
+            .timestamps
+            .map(|Timestamps { local, remote }| Timestamps {
+                local: local.wrapping_add(writer.now_ms),
+                remote,
+            });
+        let mut buffer = [0; _];
+        let headers = packet::write_headers(&mut buffer, &ip, &tcp, timestamps, options, length);
+        let is_burst = length > segment_size;
+        let segment_count = if is_burst {
+            length.div_ceil(segment_size)
+        } else {
+            1
+        };
+        writer.totals.packets += 1;
+        writer.totals.segments += segment_count as u64;
+        writer.totals.payload_bytes += length as u64;
+        writer.totals.wire_bytes +=
+            (length + segment_count * (headers.len() + ETHERNET_OVERHEAD_BYTES)) as u64;
+        writer.output.send_packet(Packet {
+            destination: self.key.remote_ip,
+            class: self.class,
+            headers,
+            payload,
+            segment_size: is_burst.then_some(segment_size as u16),
+        });
+        segment_count
+    }
+
+    pub fn send_empty(&self, options: &[u8], writer: &mut PacketWriter<'_, impl Output>) {
+        self.send(options, PacketPayload::Records(&[]), 0, writer);
+    }
+}

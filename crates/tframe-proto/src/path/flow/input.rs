@@ -1,0 +1,222 @@
+//! The packets that a flow receives.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::Flow;
+use crate::Nanos;
+use crate::collections::{RecordId, RecordStore};
+use crate::path::{Cursor, PathLoss};
+use crate::stats::Counters;
+use crate::wire::packet::{self, ACK, ECE, FIN, RST, Segment};
+use crate::wire::record::{self, Record};
+use crate::wire::{WINDOW_SCALE, tag};
+
+/// Segments that start further than this from the cumulative position are dropped.
+const RECEIVE_WINDOW_BYTES: u64 = 0x8000 << WINDOW_SCALE;
+
+/// How far a RST may trail the flow. A blind one matches with a probability of about 2^-17.
+const RESET_TOLERANCE_BYTES: u64 = 32 << 10;
+
+impl Flow {
+    /// Processes the header of a segment without SYN. Returns the position of its payload, or
+    /// `None` if the segment is to be dropped.
+    #[inline(always)]
+    pub fn handle_header(
+        &mut self,
+        now: Nanos,
+        segment: &Segment<'_>,
+        records: &mut RecordStore,
+        counters: &mut Counters,
+    ) -> Result<Option<u64>, PathLoss> {
+        let received = self.receiver.get_position();
+        let (acknowledged, next) = (
+            self.sender.get_acknowledged_position(),
+            self.sender.get_next_position(),
+        );
+        let position = extend_sequence(
+            segment.header.sequence.wrapping_sub(self.remote_sequence),
+            received,
+        )
+        .filter(|position| position.abs_diff(received) <= RECEIVE_WINDOW_BYTES);
+        // A FIN may acknowledge this side's FIN, which follows the last position.
+        let ack_position = self
+            .convert_local_sequence(segment.header.acknowledgment)
+            .filter(|&ack| {
+                ack <= next + u64::from(segment.has_flag(FIN))
+                    && ack + RECEIVE_WINDOW_BYTES >= acknowledged
+            });
+        let (position, ack_position) =
+            match (segment.header.flags & (RST | ACK), position, ack_position) {
+                (ACK, Some(position), Some(ack)) => (position, ack.min(next)),
+                // The peer knows no such flow, and echoes a recent acknowledgment.
+                (RST, Some(position), _)
+                    if position <= received && received - position <= RESET_TOLERANCE_BYTES =>
+                {
+                    return Err(PathLoss::Forgotten);
+                }
+                (flags, Some(_), Some(ack))
+                    if flags == RST | ACK && ack + RESET_TOLERANCE_BYTES >= acknowledged =>
+                {
+                    return Err(PathLoss::ResetByPeer);
+                }
+                _ => {
+                    counters.dropped_out_of_window += 1;
+                    return Ok(None);
+                }
+            };
+        if (segment.has_flag(ECE) || segment.is_ce()) && self.uses_ecn {
+            self.handle_congestion_signal(now, segment);
+        }
+        self.handle_ack(now, ack_position, segment, records);
+        if segment.has_flag(FIN) && position == received {
+            return Err(PathLoss::Finished);
+        }
+        Ok(self.receiver.has_room(position).then_some(position))
+    }
+
+    /// Marks on tagged segments are not echoed, because this side's grants respond to them.
+    #[inline(always)]
+    fn handle_congestion_signal(&mut self, now: Nanos, segment: &Segment<'_>) {
+        let has_records = !segment.payload.is_empty() && tag::get_slot(segment.header.window) == 0;
+        self.is_congestion_echo_due |= has_records && segment.is_ce();
+        if segment.has_flag(ECE) {
+            self.sender.handle_congestion_echo(now);
+        }
+    }
+
+    #[inline(always)]
+    fn handle_ack(
+        &mut self,
+        now: Nanos,
+        position: u64,
+        segment: &Segment<'_>,
+        records: &mut RecordStore,
+    ) {
+        let (timestamp, sack_option) = segment.read_flow_options();
+        if let (Some(timestamps), Some(timestamp)) = (&mut self.timestamps, timestamp) {
+            timestamps.remote = timestamp;
+        }
+        if position >= self.sender.get_acknowledged_position() {
+            self.sender.set_peer_window(
+                tag::get_usable_window(segment.header.window) << self.window_scale.unwrap_or(0),
+            );
+        }
+        let mut release_record = |id: RecordId| {
+            records[id].acknowledged_at = Some(now);
+            records.release(id);
+        };
+        if sack_option.is_empty() {
+            self.sender.handle_ack(now, position, &[], release_record);
+        } else {
+            self.handle_sack(now, position, sack_option, &mut release_record);
+        }
+        while self
+            .tagged_bursts
+            .pop_front_if(|burst| burst.get_end() <= position)
+            .is_some()
+        {}
+    }
+
+    #[inline(never)]
+    fn handle_sack(
+        &mut self,
+        now: Nanos,
+        position: u64,
+        sack_option: &[u8],
+        release_record: &mut dyn FnMut(RecordId),
+    ) {
+        let blocks: SmallVec<[Range<u64>; 4]> = packet::decode_sack_option(sack_option)
+            .filter_map(|(left, right)| {
+                Some(self.convert_local_sequence(left)?..self.convert_local_sequence(right)?)
+            })
+            .filter(|block| !block.is_empty() && block.end <= self.sender.get_next_position())
+            .collect();
+        self.sender
+            .handle_ack(now, position, &blocks, release_record);
+    }
+
+    #[inline(always)]
+    fn convert_local_sequence(&self, sequence: u32) -> Option<u64> {
+        extend_sequence(
+            sequence.wrapping_sub(self.local_sequence),
+            self.sender.get_acknowledged_position(),
+        )
+    }
+
+    /// Returns the next new record that passes its checksum. A bad record drops the rest of its
+    /// packet, which stays unacknowledged.
+    #[inline(always)]
+    pub(in crate::path) fn read_record<'a>(
+        &mut self,
+        now: Nanos,
+        cursor: &mut Cursor<'a>,
+        key: u64,
+        prompt_delay_ns: Nanos,
+        counters: &mut Counters,
+    ) -> Option<Record<'a>> {
+        loop {
+            let (range, bytes) = cursor.split_record()?;
+            if self.receiver.has_received(range.start) {
+                counters.dropped_duplicate_segment += 1;
+                self.receiver.add_duplicate(range);
+                continue;
+            }
+            let Some(record) = record::verify(bytes, key, range.start) else {
+                counters.dropped_bad_record += 1;
+                return None;
+            };
+            self.receiver.add_arrival(
+                range,
+                now + record.ack_policy.get_delay(prompt_delay_ns),
+                now + prompt_delay_ns,
+            );
+            return Some(record);
+        }
+    }
+
+    /// Passes each run of new bytes in a tagged `packet` to `place_bytes`, and acknowledges it by
+    /// `ack_deadline` if that returns true.
+    #[inline]
+    pub fn receive_tagged(
+        &mut self,
+        packet: &Cursor<'_>,
+        ack_deadline: Nanos,
+        counters: &mut Counters,
+        mut place_bytes: impl FnMut(Cursor<'_>) -> bool,
+    ) {
+        let mut rest = packet.position..packet.position + packet.bytes.len() as u64;
+        while !rest.is_empty() {
+            let gap = self
+                .receiver
+                .find_gap(rest.clone())
+                .unwrap_or(rest.end..rest.end);
+            if gap.start > rest.start {
+                counters.dropped_duplicate_segment += 1;
+                self.receiver.add_duplicate(rest.start..gap.start);
+                rest.start = gap.start;
+                continue;
+            }
+            let bytes = &packet.bytes
+                [(gap.start - packet.position) as usize..(gap.end - packet.position) as usize];
+            if !place_bytes(Cursor {
+                position: gap.start,
+                bytes,
+            }) {
+                counters.dropped_bad_tag += 1;
+                return;
+            }
+            rest.start = gap.end;
+            self.receiver.add_arrival(gap, ack_deadline, ack_deadline);
+        }
+    }
+}
+
+/// Returns the position nearest to `reference` whose low 32 bits are `relative_sequence`.
+#[inline(always)]
+fn extend_sequence(relative_sequence: u32, reference: u64) -> Option<u64> {
+    reference.checked_add_signed(i64::from(
+        relative_sequence.wrapping_sub(reference as u32) as i32
+    ))
+}

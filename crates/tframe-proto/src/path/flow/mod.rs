@@ -1,0 +1,204 @@
+//! A framed flow: one TCP 4-tuple, with correct sequence and acknowledgment numbers.
+
+mod input;
+mod output;
+mod syn;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use super::acknowledgments::Receiver;
+use super::loss::{RttEstimator, Sender, TimerOutcome};
+use super::{FlowKey, PathLoss};
+use crate::Nanos;
+use crate::collections::{RecordId, RecordStore, prefetch_value};
+use crate::driver::Class;
+use crate::stats::Counters;
+use crate::wire::packet::{Timestamps, convert_to_timestamp};
+use output::TaggedBurst;
+
+/// After this many timeouts of tagged segments, the flow tests whether records pass.
+const TAG_CHECK_TIMEOUT_COUNT: u8 = 3;
+
+/// The state of the TCP connection that a flow continues.
+#[derive(Clone, Debug)]
+pub struct FlowSetup {
+    pub key: FlowKey,
+    /// The sequence numbers of position 0 in each direction.
+    pub local_sequence: u32,
+    pub remote_sequence: u32,
+    /// Payload bytes of a full segment in each direction.
+    pub send_segment_size: usize,
+    pub receive_segment_size: usize,
+    /// The scale of the peer's window, at most `WINDOW_SCALE`.
+    pub window_scale: u8,
+    pub sack_permitted: bool,
+    pub uses_ecn: bool,
+    pub receives_tags: bool,
+    /// The current values, if the connection has the option.
+    pub timestamps: Option<Timestamps>,
+    pub rtt_ns: Nanos,
+    /// From `pick_probe_allowance`.
+    pub probe_allowance_ns: Nanos,
+    pub arrival_engine: usize,
+}
+
+pub struct Flow {
+    pub key: FlowKey,
+    local_sequence: u32,
+    remote_sequence: u32,
+    /// The local value at time 0, and the last value received.
+    timestamps: Option<Timestamps>,
+    identification: u16,
+    pub window_scale: Option<u8>,
+    sack_permitted: bool,
+    uses_ecn: bool,
+    /// Whether a record has arrived with a congestion mark since the last packet was sent.
+    is_congestion_echo_due: bool,
+    sender: Sender,
+    receiver: Receiver,
+    /// The bursts that end above the acknowledged position, in ascending order.
+    tagged_bursts: VecDeque<TaggedBurst>,
+    /// The peer's segment size.
+    pub receive_segment_size: usize,
+    /// Whether the peer's window field arrives unchanged, so that slots may be bound.
+    pub receives_tags: bool,
+    /// The engine at which the device delivers this flow's packets.
+    pub arrival_engine: usize,
+}
+
+impl Flow {
+    pub fn new(now: Nanos, setup: &FlowSetup) -> Self {
+        Self {
+            key: setup.key,
+            local_sequence: setup.local_sequence,
+            remote_sequence: setup.remote_sequence,
+            timestamps: setup
+                .timestamps
+                .map(|Timestamps { local, remote }| Timestamps {
+                    local: local.wrapping_sub(convert_to_timestamp(now)),
+                    remote,
+                }),
+            identification: setup.local_sequence as u16,
+            window_scale: Some(setup.window_scale),
+            sack_permitted: setup.sack_permitted,
+            uses_ecn: setup.uses_ecn,
+            is_congestion_echo_due: false,
+            sender: Sender::new(
+                setup.send_segment_size,
+                setup.rtt_ns,
+                setup.probe_allowance_ns,
+            ),
+            receiver: Receiver::new(),
+            tagged_bursts: VecDeque::new(),
+            receive_segment_size: setup.receive_segment_size,
+            receives_tags: setup.receives_tags,
+            arrival_engine: setup.arrival_engine,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_segment_size(&self) -> usize {
+        self.sender.get_segment_size()
+    }
+
+    #[inline(always)]
+    pub fn get_rtt(&self) -> &RttEstimator {
+        self.sender.get_rtt()
+    }
+
+    pub fn get_retransmitted_bytes(&self) -> u64 {
+        self.sender.get_retransmitted_bytes()
+    }
+
+    /// Returns the position below which everything has arrived.
+    #[inline(always)]
+    pub fn get_received_position(&self) -> u64 {
+        self.receiver.get_position()
+    }
+
+    /// Returns whether everything first sent up to `time` is acknowledged.
+    pub fn is_acknowledged_until(&self, time: Nanos) -> bool {
+        self.sender.is_acknowledged_until(time)
+    }
+
+    /// Returns whether bytes of `class` may be retransmitted now.
+    #[inline(always)]
+    pub fn has_repairs(&self, class: Class) -> bool {
+        self.sender.has_repairs(class)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_room(&self, class: Class) -> usize {
+        self.sender.get_room(class)
+    }
+
+    #[inline(always)]
+    pub(super) fn has_control_room(&self) -> bool {
+        self.sender.get_sequence_room() >= self.get_segment_size()
+    }
+
+    pub(super) fn is_flushed(&self) -> bool {
+        self.sender.is_idle()
+    }
+
+    #[inline(always)]
+    pub(super) fn get_deadline(&self) -> Nanos {
+        self.sender
+            .get_deadline()
+            .min(self.receiver.get_ack_deadline())
+    }
+
+    /// Runs the loss timers, and returns whether tagged segments keep timing out.
+    pub(super) fn handle_timers(
+        &mut self,
+        now: Nanos,
+        input_delay_ns: Nanos,
+        is_peer_responsive: bool,
+        counters: &mut Counters,
+    ) -> Result<bool, PathLoss> {
+        if now < self.sender.get_deadline() {
+            return Ok(false);
+        }
+        let is_tagged = self
+            .sender
+            .get_first_span()
+            .is_some_and(|span| span.record.is_none());
+        match self
+            .sender
+            .handle_timers(now, input_delay_ns, self.sack_permitted)
+        {
+            TimerOutcome::NoTimeout => Ok(false),
+            TimerOutcome::Timeout(count) => {
+                counters.retransmission_timeouts += 1;
+                Ok(is_tagged && count >= TAG_CHECK_TIMEOUT_COUNT)
+            }
+            TimerOutcome::Stalled if is_tagged && is_peer_responsive => Err(PathLoss::TagsFailed),
+            TimerOutcome::Stalled => Err(PathLoss::Stalled),
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_first_span(&self) {
+        self.sender
+            .get_first_span()
+            .inspect(|span| prefetch_value(*span));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_first_record(&self, records: &RecordStore) {
+        if let Some(id) = self.sender.get_first_span().and_then(|span| span.record) {
+            prefetch_value(&records[id]);
+        }
+    }
+
+    pub(super) fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
+        self.sender.visit_records(visit);
+    }
+
+    pub(super) fn shrink_to_fit(&mut self) {
+        self.sender.shrink_to_fit();
+        self.tagged_bursts.shrink_to_fit();
+    }
+}

@@ -1,0 +1,280 @@
+//! The packets that a flow sends.
+
+use bytes::Bytes;
+
+use super::Flow;
+use crate::Nanos;
+use crate::collections::{RecordId, RecordStore};
+use crate::driver::{Class, Output, PacketPayload};
+use crate::path::{Envelope, PacketWriter};
+use crate::wire::packet::{self, ACK, ECE, FIN, PSH};
+use crate::wire::record::{self, AckPolicy};
+use crate::wire::tag;
+
+/// Sent bytes of a long message, kept for retransmission.
+pub(super) struct TaggedBurst {
+    position: u64,
+    window: u16,
+    data: Bytes,
+}
+
+impl TaggedBurst {
+    #[inline(always)]
+    pub fn get_end(&self) -> u64 {
+        self.position + self.data.len() as u64
+    }
+}
+
+impl Flow {
+    #[inline(always)]
+    pub(super) fn build_envelope(&mut self, position: u64, class: Class, window: u16) -> Envelope {
+        let echo_flag = if std::mem::take(&mut self.is_congestion_echo_due) {
+            ECE
+        } else {
+            0
+        };
+        Envelope {
+            key: self.key,
+            class,
+            is_ecn_capable: self.uses_ecn,
+            identification: self.identification,
+            sequence: self.local_sequence.wrapping_add(position as u32),
+            acknowledgment: self
+                .remote_sequence
+                .wrapping_add(self.receiver.take_ack_position() as u32),
+            flags: ACK | PSH | echo_flag,
+            window,
+            timestamps: self.timestamps,
+        }
+    }
+
+    fn build_ack(&mut self, window: u16) -> Envelope {
+        self.build_envelope(self.sender.get_next_position(), Class::Short, window)
+    }
+
+    /// Returns the packets that end this flow. Linux conntrack closes an entry only on a RST that
+    /// has the peer's acknowledgment number or directly follows a packet from the same side, so an
+    /// ACK goes first.
+    pub fn build_reset(&mut self) -> [Envelope; 2] {
+        let ack = self.build_ack(0);
+        let reset = Envelope::new_reset(self.key, ack.sequence, Some(ack.acknowledgment));
+        [ack, reset]
+    }
+
+    /// Returns this side's FIN.
+    pub fn build_fin(&mut self) -> Envelope {
+        let mut envelope = self.build_ack(tag::RECORD_WINDOW);
+        envelope.flags |= FIN;
+        envelope
+    }
+
+    /// Returns the packet that acknowledges the peer's FIN: this side's FIN, or the last ACK if
+    /// that FIN has been sent.
+    pub fn build_fin_answer(&mut self, has_sent_fin: bool) -> Envelope {
+        let mut envelope = self.build_fin();
+        envelope.acknowledgment = envelope.acknowledgment.wrapping_add(1);
+        if has_sent_fin {
+            envelope.flags &= !FIN;
+            envelope.sequence = envelope.sequence.wrapping_add(1);
+        }
+        envelope
+    }
+
+    #[inline(always)]
+    fn send_payload(
+        &mut self,
+        position: u64,
+        class: Class,
+        window: u16,
+        payload: PacketPayload<'_>,
+        segment_size: usize,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let segment_count =
+            self.build_envelope(position, class, window)
+                .send(&[], payload, segment_size, writer);
+        self.identification = self.identification.wrapping_add(segment_count as u16);
+    }
+
+    /// Seals a record at the next position, and returns its bytes.
+    #[inline(always)]
+    fn seal_record<'a>(
+        &mut self,
+        now: Nanos,
+        id: RecordId,
+        class: Class,
+        key: u64,
+        records: &'a mut RecordStore,
+    ) -> &'a [u8] {
+        let record = &mut records[id];
+        let ack_policy = if self.sender.is_window_low(class) {
+            AckPolicy::Immediate
+        } else {
+            record.ack_policy
+        };
+        record::seal(
+            &mut record.bytes,
+            0,
+            ack_policy,
+            key,
+            self.sender.get_next_position(),
+        );
+        record.first_sent_at = Some(now);
+        record.last_sent_at = now;
+        self.sender
+            .push_span(now, Some(id), record.bytes.len(), class, ack_policy);
+        &record.bytes
+    }
+
+    /// Seals and sends one record.
+    #[inline(always)]
+    pub(in crate::path) fn send_record(
+        &mut self,
+        now: Nanos,
+        id: RecordId,
+        class: Class,
+        key: u64,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let position = self.sender.get_next_position();
+        let bytes = self.seal_record(now, id, class, key, records);
+        self.send_payload(
+            position,
+            class,
+            tag::RECORD_WINDOW,
+            PacketPayload::Records(bytes),
+            bytes.len(),
+            writer,
+        );
+    }
+
+    /// Seals and sends records as one burst. All but the last are padded to the length of the longest.
+    pub(in crate::path) fn send_record_burst(
+        &mut self,
+        now: Nanos,
+        ids: &[RecordId],
+        class: Class,
+        key: u64,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let Some(segment_size) = ids.iter().map(|&id| records[id].get_sealed_length()).max() else {
+            return;
+        };
+        let position = self.sender.get_next_position();
+        let mut burst = std::mem::take(writer.buffer);
+        for (count, &id) in (1..).zip(ids) {
+            if count < ids.len() {
+                records[id].pad_to(segment_size);
+            }
+            burst.extend_from_slice(self.seal_record(now, id, class, key, records));
+        }
+        self.send_payload(
+            position,
+            class,
+            tag::RECORD_WINDOW,
+            PacketPayload::Records(&burst),
+            segment_size,
+            writer,
+        );
+        burst.clear();
+        *writer.buffer = burst;
+    }
+
+    /// Sends the bytes of a long message from `offset`, a multiple of the segment size.
+    pub fn send_tagged(
+        &mut self,
+        now: Nanos,
+        slot: u8,
+        offset: usize,
+        data: Bytes,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let (position, segment_size) = (self.sender.get_next_position(), self.get_segment_size());
+        let window = tag::encode(slot, position, offset, segment_size);
+        self.sender
+            .push_span(now, None, data.len(), Class::Long, AckPolicy::Prompt);
+        self.tagged_bursts.push_back(TaggedBurst {
+            position,
+            window,
+            data: data.clone(),
+        });
+        self.send_payload(
+            position,
+            Class::Long,
+            window,
+            PacketPayload::Tagged(data),
+            segment_size,
+            writer,
+        );
+    }
+
+    /// Retransmits one lost span of `class` unchanged, and returns whether there was one.
+    pub fn send_repair(
+        &mut self,
+        now: Nanos,
+        class: Class,
+        max_bytes: usize,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> bool {
+        let Some(span) = self.sender.take_repair(now, class, max_bytes) else {
+            return false;
+        };
+        writer.totals.retransmitted_bytes += u64::from(span.length);
+        let (window, payload) = if let Some(id) = span.record {
+            records[id].last_sent_at = now;
+            (
+                tag::RECORD_WINDOW,
+                PacketPayload::Records(&records[id].bytes),
+            )
+        } else {
+            let index = self
+                .tagged_bursts
+                .partition_point(|burst| burst.get_end() <= span.position);
+            let burst = &self.tagged_bursts[index];
+            let start = (span.position - burst.position) as usize;
+            (
+                burst.window,
+                PacketPayload::Tagged(burst.data.slice(start..start + span.length as usize)),
+            )
+        };
+        self.send_payload(
+            span.position,
+            class,
+            window,
+            payload,
+            self.get_segment_size(),
+            writer,
+        );
+        true
+    }
+
+    #[inline(always)]
+    pub(in crate::path) fn send_due_acks(
+        &mut self,
+        now: Nanos,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        while self.receiver.get_ack_deadline() <= now {
+            self.send_ack(writer);
+        }
+    }
+
+    /// Sends a pure ACK.
+    pub fn send_ack(&mut self, writer: &mut PacketWriter<'_, impl Output>) {
+        let mut blocks = self.receiver.take_sack_blocks();
+        if !self.sack_permitted {
+            blocks.clear();
+        }
+        let to_sequence = |position: u64| self.remote_sequence.wrapping_add(position as u32);
+        let options = packet::encode_sack_option(
+            blocks
+                .iter()
+                .map(|block| (to_sequence(block.start), to_sequence(block.end))),
+        );
+        self.build_ack(tag::RECORD_WINDOW)
+            .send_empty(&options, writer);
+    }
+}

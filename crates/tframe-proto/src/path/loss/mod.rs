@@ -1,0 +1,272 @@
+//! The sending half of a flow: unacknowledged bytes, loss detection and the loss windows.
+//!
+//! This file handles bytes that are acknowledged in order. `recovery` handles all others.
+
+mod rack;
+mod recovery;
+mod repair_log;
+mod rtt;
+mod scoreboard;
+#[cfg(test)]
+mod tests;
+mod timer;
+mod window;
+
+use std::ops::Range;
+
+use recovery::Recovery;
+pub use recovery::TimerOutcome;
+pub use rtt::RttEstimator;
+pub use scoreboard::Span;
+use scoreboard::{Scoreboard, SpanState};
+use timer::ProbeTimer;
+use window::LossWindow;
+
+use crate::Nanos;
+use crate::collections::RecordId;
+use crate::driver::Class;
+use crate::wire::record::AckPolicy;
+
+pub struct Sender {
+    next_position: u64,
+    acknowledged_position: u64,
+    /// No span from this position on has been overtaken or retransmitted.
+    recovery_end: u64,
+    retransmitted_bytes: u64,
+    /// When an overtaken span leaves its reordering window.
+    loss_check_at: Nanos,
+    scoreboard: Scoreboard,
+    timer: ProbeTimer,
+    /// Allocated at the first reordering, loss or congestion mark.
+    recovery: Option<Box<Recovery>>,
+    rtt: RttEstimator,
+    windows: [LossWindow; 2],
+    /// The peer's advertised window.
+    peer_window_bytes: u32,
+    segment_size: u32,
+    transmission_count: u32,
+}
+
+impl Sender {
+    pub fn new(segment_size: usize, rtt_ns: Nanos, probe_allowance_ns: Nanos) -> Self {
+        Self {
+            next_position: 0,
+            acknowledged_position: 0,
+            recovery_end: 0,
+            retransmitted_bytes: 0,
+            loss_check_at: Nanos::MAX,
+            scoreboard: Scoreboard::default(),
+            timer: ProbeTimer::new(probe_allowance_ns),
+            recovery: None,
+            rtt: RttEstimator::new(rtt_ns),
+            windows: [Class::Short, Class::Long].map(LossWindow::new),
+            peer_window_bytes: 4 * segment_size as u32,
+            segment_size: segment_size as u32,
+            transmission_count: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_next_position(&self) -> u64 {
+        self.next_position
+    }
+
+    #[inline(always)]
+    pub fn get_acknowledged_position(&self) -> u64 {
+        self.acknowledged_position
+    }
+
+    #[inline(always)]
+    pub fn get_segment_size(&self) -> usize {
+        self.segment_size as usize
+    }
+
+    #[inline(always)]
+    pub fn get_rtt(&self) -> &RttEstimator {
+        &self.rtt
+    }
+
+    pub fn get_retransmitted_bytes(&self) -> u64 {
+        self.retransmitted_bytes
+    }
+
+    #[inline(always)]
+    pub fn get_first_span(&self) -> Option<&Span> {
+        self.scoreboard.get_spans().front()
+    }
+
+    #[inline(always)]
+    pub fn is_idle(&self) -> bool {
+        self.acknowledged_position == self.next_position
+    }
+
+    /// Returns whether everything first sent up to `time` is acknowledged.
+    pub fn is_acknowledged_until(&self, time: Nanos) -> bool {
+        self.get_first_span()
+            .is_none_or(|span| span.state == SpanState::Sent && span.sent_at > time)
+    }
+
+    #[inline(always)]
+    pub fn get_deadline(&self) -> Nanos {
+        self.timer.get_deadline().min(self.loss_check_at)
+    }
+
+    #[inline(always)]
+    pub fn set_peer_window(&mut self, bytes: u32) {
+        self.peer_window_bytes = bytes.max(4 * self.segment_size);
+    }
+
+    /// Returns how many bytes the peer's window admits.
+    #[inline(always)]
+    pub fn get_sequence_room(&self) -> usize {
+        (self.acknowledged_position + u64::from(self.peer_window_bytes))
+            .saturating_sub(self.next_position) as usize
+    }
+
+    #[inline(always)]
+    fn get_window_room(&self, class: Class) -> usize {
+        self.windows[class as usize]
+            .get_bytes()
+            .saturating_sub(self.scoreboard.get_in_flight(class)) as usize
+    }
+
+    /// Returns how many new message bytes of `class` may be sent. The end of the peer's window is
+    /// kept for control frames, and its last quarter for short messages.
+    #[inline(always)]
+    pub fn get_room(&self, class: Class) -> usize {
+        let reserved = self.peer_window_bytes as usize / if class == Class::Long { 4 } else { 16 };
+        self.get_sequence_room()
+            .saturating_sub(reserved)
+            .min(self.get_window_room(class))
+    }
+
+    /// Returns whether a delayed acknowledgment would soon block `class`.
+    #[inline(always)]
+    pub fn is_window_low(&self, class: Class) -> bool {
+        2 * (self.scoreboard.get_in_flight(class) + self.segment_size)
+            > self.windows[class as usize]
+                .get_bytes()
+                .min(self.peer_window_bytes / 2)
+    }
+
+    #[inline(always)]
+    fn get_transmitted_bytes(&self) -> u64 {
+        self.next_position + self.retransmitted_bytes
+    }
+
+    /// Assigns the next `length` positions to `record`, or to tagged segments if it is `None`.
+    #[inline(always)]
+    pub fn push_span(
+        &mut self,
+        now: Nanos,
+        record: Option<RecordId>,
+        length: usize,
+        class: Class,
+        ack_policy: AckPolicy,
+    ) {
+        if self.is_idle() {
+            self.timer.record_progress(now);
+        }
+        self.scoreboard.push_span(Span {
+            position: self.next_position,
+            order: self.get_transmitted_bytes(),
+            sent_at: now,
+            record,
+            length: length as u32,
+            class,
+            ack_policy,
+            state: SpanState::Sent,
+        });
+        self.next_position += length as u64;
+        self.transmission_count = self.transmission_count.wrapping_add(1);
+        self.timer
+            .lower_deadline(now + self.timer.compute_timeout(&self.rtt, ack_policy));
+    }
+
+    /// Processes the cumulative `position` and the `sack_blocks` of a segment, none of which exceeds
+    /// the next position. Passes each acknowledged record to `release_record`.
+    #[inline(always)]
+    pub fn handle_ack(
+        &mut self,
+        now: Nanos,
+        position: u64,
+        sack_blocks: &[Range<u64>],
+        mut release_record: impl FnMut(RecordId),
+    ) {
+        let has_advanced = position > self.acknowledged_position;
+        if !sack_blocks.is_empty()
+            || (has_advanced && self.acknowledged_position < self.recovery_end)
+        {
+            self.handle_recovery_ack(now, position, sack_blocks, &mut release_record);
+        } else if has_advanced {
+            let mut last_transmission = None;
+            while let Some(span) = self.scoreboard.remove_below(position, self.segment_size) {
+                self.release_span(&span, &mut release_record);
+                last_transmission = Some((span.sent_at, span.ack_policy));
+            }
+            if let Some((sent_at, ack_policy)) = last_transmission {
+                self.sample_rtt(now, sent_at, ack_policy);
+            }
+        }
+        if has_advanced {
+            self.acknowledged_position = position;
+            self.timer.record_progress(now);
+            if !self.is_idle() {
+                self.restart_timer(now);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn release_span(&mut self, span: &Span, mut release_record: impl FnMut(RecordId)) {
+        let in_flight = self.scoreboard.get_in_flight(span.class) + span.length;
+        self.windows[span.class as usize].add_acknowledged(
+            span.length,
+            in_flight,
+            self.segment_size,
+            &self.rtt,
+        );
+        if let Some(id) = span.record {
+            release_record(id);
+        }
+    }
+
+    /// Samples the round trip of the last span that an acknowledgment covers. None of them was retransmitted.
+    #[inline(always)]
+    fn sample_rtt(&mut self, now: Nanos, sent_at: Nanos, ack_policy: AckPolicy) {
+        let elapsed = now.saturating_sub(sent_at);
+        self.rtt.lower_minimum(now, elapsed);
+        // A delayed acknowledgment gives only a lower bound on the round trip.
+        let sample = elapsed.saturating_sub(ack_policy.get_fixed_delay());
+        if ack_policy <= AckPolicy::Prompt || sample > self.rtt.get_smoothed() {
+            // A pause of either process would otherwise postpone the detection of the next stall.
+            self.rtt
+                .add_sample(sample.min(2 * self.timer.compute_base_timeout(&self.rtt)));
+        }
+        self.timer.reset_backoff();
+    }
+
+    #[inline]
+    fn restart_timer(&mut self, now: Nanos) {
+        let spans = self.scoreboard.get_spans();
+        let ack_policy = (spans.front().zip(spans.back()))
+            .map_or(AckPolicy::Immediate, |(first, last)| {
+                first.ack_policy.min(last.ack_policy)
+            });
+        self.timer
+            .lower_deadline(now + self.timer.compute_timeout(&self.rtt, ack_policy));
+    }
+
+    #[inline(always)]
+    pub fn has_repairs(&self, class: Class) -> bool {
+        self.scoreboard.has_waiting(class) && self.find_repair(class).is_some()
+    }
+
+    pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
+        self.scoreboard.visit_records(visit);
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.scoreboard.shrink_to_fit();
+    }
+}

@@ -1,0 +1,336 @@
+//! Loss recovery: which spans to repair, when to reduce a window, and when to undo that.
+//! `journal/loss-recovery.md` has the measurements.
+
+use std::ops::Range;
+
+use super::Sender;
+use super::rack::Rack;
+use super::repair_log::{LossRate, RepairLog};
+use super::scoreboard::{RepairCause, Span, SpanState};
+use super::window::LossWindow;
+use crate::Nanos;
+use crate::collections::RecordId;
+use crate::driver::Class;
+
+const MIN_WINDOW_SEGMENTS: u32 = 2;
+/// Congestion marks leave the short class this many segments, since other traffic may cause them.
+const MIN_MARKED_WINDOW_SEGMENTS: u32 = 10;
+/// This many unanswered probes indicate congestion.
+const CONGESTION_TIMEOUT_COUNT: u8 = 2;
+
+/// What the loss timers found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimerOutcome {
+    NoTimeout,
+    /// The probe timeout has expired this many times without progress.
+    Timeout(u8),
+    Stalled,
+}
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    rack: Rack,
+    repairs: RepairLog,
+    loss_rate: LossRate,
+    /// By class, transmissions before this time cause no further reduction.
+    next_reduction_at: [Nanos; 2],
+    /// By class, the window to restore if all logged repairs were needless.
+    undo_windows: [Option<LossWindow>; 2],
+}
+
+impl Sender {
+    fn get_recovery(&mut self) -> &mut Recovery {
+        self.recovery.get_or_insert_default()
+    }
+
+    #[inline(never)]
+    pub(super) fn handle_recovery_ack(
+        &mut self,
+        now: Nanos,
+        position: u64,
+        sack_blocks: &[Range<u64>],
+        release_record: &mut dyn FnMut(RecordId),
+    ) {
+        let duplicate = find_duplicate_block(position, sack_blocks);
+        let mut was_duplicate_acknowledged = true;
+        let mut sampled_span: Option<Span> = None;
+        for range in std::iter::once(&(0..position)).chain(sack_blocks) {
+            self.recovery_end = self.recovery_end.max(range.end);
+            let (mut last_span, mut has_repair) = (None, false);
+            while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
+                self.release_span(&span, &mut *release_record);
+                (self.recovery.get_or_insert_default().rack)
+                    .add_acknowledged(now, &span, &self.rtt);
+                if span.is_waiting() {
+                    self.undo_repair(now, &span.get_range(), false);
+                }
+                was_duplicate_acknowledged &=
+                    duplicate.is_none_or(|block| !block.contains(&span.position));
+                has_repair |= span.state != SpanState::Sent;
+                last_span = Some(span);
+            }
+            // The spans beside a repaired one may have waited for its acknowledgment.
+            if !has_repair {
+                sampled_span = sampled_span
+                    .into_iter()
+                    .chain(last_span)
+                    .max_by_key(|span| span.order);
+            }
+        }
+        if let Some(span) = sampled_span {
+            self.sample_rtt(now, span.sent_at, span.ack_policy);
+        }
+        if let Some(block) = duplicate {
+            self.undo_repair(now, block, was_duplicate_acknowledged);
+        }
+        self.detect_losses(now);
+    }
+
+    /// Reverts the effects of a needless repair of `range`, and makes the next one less likely.
+    fn undo_repair(&mut self, now: Nanos, range: &Range<u64>, was_acknowledged: bool) {
+        let Some(recovery) = &mut self.recovery else {
+            return;
+        };
+        let Some((repair, length)) = recovery.repairs.remove_needless(range) else {
+            return;
+        };
+        match repair.cause {
+            RepairCause::Overtaken => {
+                recovery.loss_rate.remove_loss(length);
+                recovery.rack.widen_window(
+                    repair.span.class,
+                    now.saturating_sub(repair.span.sent_at),
+                    &self.rtt,
+                );
+            }
+            RepairCause::Probe => self.timer.double_allowance(was_acknowledged),
+        }
+        if recovery.repairs.is_empty() {
+            for (window, undo_window) in self.windows.iter_mut().zip(&mut recovery.undo_windows) {
+                *window = undo_window
+                    .take()
+                    .map_or(*window, |previous| previous.max(*window));
+            }
+        }
+    }
+
+    fn detect_losses(&mut self, now: Nanos) {
+        self.loss_check_at = Nanos::MAX;
+        for index in 0..self.scoreboard.get_spans().len() {
+            let span = self.scoreboard.get_spans()[index];
+            let total_bytes = self.get_transmitted_bytes();
+            let Some(recovery) = &mut self.recovery else {
+                return;
+            };
+            if span.state == SpanState::Sent && span.order > recovery.rack.get_latest_order() {
+                return;
+            }
+            match recovery
+                .rack
+                .compute_loss_time(&span, &self.rtt)
+                .filter(|_| !span.is_waiting())
+            {
+                Some(lost_at) if lost_at <= now => {
+                    recovery.loss_rate.add_loss(
+                        span.length.into(),
+                        total_bytes,
+                        self.transmission_count,
+                    );
+                    // Light loss on a path without a queue is random. Sending less would not prevent it.
+                    let is_congestion =
+                        recovery.loss_rate.is_heavy() || self.rtt.has_standing_queue();
+                    self.schedule_repair(now, index, RepairCause::Overtaken, is_congestion);
+                }
+                Some(lost_at) => self.loss_check_at = self.loss_check_at.min(lost_at),
+                None => {}
+            }
+        }
+    }
+
+    fn schedule_repair(
+        &mut self,
+        now: Nanos,
+        index: usize,
+        cause: RepairCause,
+        is_congestion: bool,
+    ) {
+        let span = self.scoreboard.get_spans()[index];
+        self.scoreboard.replace_span(
+            index,
+            Span {
+                state: SpanState::Waiting(cause),
+                ..span
+            },
+        );
+        self.recovery_end = self.next_position;
+        let recovery = self.recovery.get_or_insert_default();
+        let cutoff = now.saturating_sub(self.rtt.get_upper_bound());
+        if recovery
+            .repairs
+            .remove_confirmed(cutoff, self.acknowledged_position)
+        {
+            recovery.undo_windows = [None; 2];
+            recovery.rack.narrow_windows();
+            self.timer.halve_allowance();
+        }
+        recovery.repairs.add_repair(now, span, cause);
+        let window = self.windows[span.class as usize];
+        if is_congestion && self.reduce_window(now, span.class, span.sent_at, MIN_WINDOW_SEGMENTS) {
+            self.get_recovery().undo_windows[span.class as usize].get_or_insert(window);
+        }
+    }
+
+    /// Reduces the window of `class` for a transmission at `sent_at`, unless it has been reduced
+    /// since. Returns whether it did.
+    fn reduce_window(
+        &mut self,
+        now: Nanos,
+        class: Class,
+        sent_at: Nanos,
+        min_segments: u32,
+    ) -> bool {
+        let next_reduction_at = &mut self.get_recovery().next_reduction_at[class as usize];
+        let is_due = sent_at >= *next_reduction_at;
+        if is_due {
+            *next_reduction_at = now + 1;
+            self.windows[class as usize].reduce_size(
+                self.scoreboard.get_in_flight(class),
+                min_segments * self.segment_size,
+            );
+        }
+        is_due
+    }
+
+    /// Responds to the peer's report of a congestion mark on a record.
+    #[cold]
+    pub fn handle_congestion_echo(&mut self, now: Nanos) {
+        let sent_at = now.saturating_sub(self.rtt.get_smoothed());
+        self.reduce_window(now, Class::Short, sent_at, MIN_MARKED_WINDOW_SEGMENTS);
+        self.get_recovery().undo_windows[Class::Short as usize] = None;
+    }
+
+    /// Returns the index of the first span of `class` that may be retransmitted now. The loss window
+    /// does not apply to probes.
+    #[cold]
+    pub(super) fn find_repair(&self, class: Class) -> Option<usize> {
+        let has_room = self.get_window_room(class) > 0;
+        self.scoreboard.get_spans().iter().position(|span| {
+            span.class == class
+                && (span.state == SpanState::Waiting(RepairCause::Probe)
+                    || (has_room && span.is_waiting()))
+        })
+    }
+
+    /// Returns the span to retransmit now, cut to at most `max_bytes` or one segment.
+    pub fn take_repair(&mut self, now: Nanos, class: Class, max_bytes: usize) -> Option<Span> {
+        if !self.scoreboard.has_waiting(class) {
+            return None;
+        }
+        let index = self.find_repair(class)?;
+        let segment_count =
+            (max_bytes.min(self.get_window_room(class)) / self.get_segment_size()).max(1);
+        let end = self.scoreboard.get_spans()[index].position
+            + (segment_count * self.get_segment_size()) as u64;
+        self.scoreboard.split_span(index, end, self.segment_size);
+        let mut span = self.scoreboard.get_spans()[index];
+        let SpanState::Waiting(cause) = span.state else {
+            return None;
+        };
+        span.state = SpanState::Retransmitted(cause);
+        span.order = self.get_transmitted_bytes();
+        if cause == RepairCause::Overtaken {
+            span.sent_at = now;
+            if index == 0 {
+                self.timer.record_attempt();
+            }
+        }
+        self.scoreboard.replace_span(index, span);
+        self.recovery_end = self.next_position;
+        self.retransmitted_bytes += u64::from(span.length);
+        self.transmission_count = self.transmission_count.wrapping_add(1);
+        Some(span)
+    }
+
+    /// Runs the loss timers. An acknowledgment may be waiting in this host's input queue for
+    /// `input_delay_ns`. `has_sack` says whether the peer can report segments above a hole.
+    pub fn handle_timers(
+        &mut self,
+        now: Nanos,
+        input_delay_ns: Nanos,
+        has_sack: bool,
+    ) -> TimerOutcome {
+        if now >= self.loss_check_at {
+            self.detect_losses(now);
+        }
+        if now < self.timer.get_deadline() {
+            return TimerOutcome::NoTimeout;
+        }
+        if self.timer.handle_expiry(now) {
+            return TimerOutcome::Stalled;
+        }
+        let mut due_times = [Nanos::MAX; 2];
+        for span in self.scoreboard.get_spans() {
+            let due_at = self
+                .timer
+                .compute_due_time(&self.rtt, span.sent_at, span.ack_policy)
+                + input_delay_ns;
+            due_times[span.class as usize] = due_at.min(due_times[span.class as usize]);
+        }
+        let first_due_at = due_times[0].min(due_times[1]);
+        // With no span left, a corrupted SACK block has hidden a loss, and the flow must stall.
+        if now < first_due_at && self.get_first_span().is_some() {
+            self.timer.lower_deadline(first_due_at);
+            return TimerOutcome::NoTimeout;
+        }
+        for class in [Class::Short, Class::Long] {
+            if now >= due_times[class as usize]
+                && let Some(index) = self.select_probe(now, class, has_sack)
+            {
+                let is_congestion = self.timer.get_timeout_count() >= CONGESTION_TIMEOUT_COUNT;
+                self.schedule_repair(now, index, RepairCause::Probe, is_congestion);
+            }
+        }
+        self.timer.record_timeout();
+        self.restart_timer(now);
+        TimerOutcome::Timeout(self.timer.get_timeout_count())
+    }
+
+    /// Splits off one segment of `class` for a probe, and returns its index.
+    ///
+    /// The first probe is the latest segment: the SACK of either copy proves that the others are
+    /// lost, so a probe that was only early repairs nothing else. Further probes are the first
+    /// segment, which also passes a firewall that holds back everything above a hole.
+    fn select_probe(&mut self, now: Nanos, class: Class, has_sack: bool) -> Option<usize> {
+        let spans = self.scoreboard.get_spans().iter().copied().enumerate();
+        let mut spans = spans.filter(|(_, span)| {
+            span.class == class && span.sent_at + self.rtt.get_upper_bound() <= now
+        });
+        if has_sack && self.timer.get_timeout_count() == 0 {
+            let (index, span) = spans.max_by_key(|(_, span)| span.order)?;
+            let offset = (span.length - 1) / self.segment_size * self.segment_size;
+            let is_split = self.scoreboard.split_span(
+                index,
+                span.position + u64::from(offset),
+                self.segment_size,
+            );
+            Some(index + usize::from(is_split))
+        } else {
+            let (index, span) = spans.next()?;
+            self.scoreboard.split_span(
+                index,
+                span.position + u64::from(self.segment_size),
+                self.segment_size,
+            );
+            Some(index)
+        }
+    }
+}
+
+/// Returns the first of `sack_blocks` if it reports a duplicate (RFC 2883, section 5).
+fn find_duplicate_block(position: u64, sack_blocks: &[Range<u64>]) -> Option<&Range<u64>> {
+    let (first, rest) = sack_blocks.split_first()?;
+    let is_inside_second = rest
+        .first()
+        .is_some_and(|second| second.start <= first.start && first.end <= second.end);
+    (first.end <= position || is_inside_second).then_some(first)
+}
