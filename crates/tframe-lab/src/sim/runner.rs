@@ -20,12 +20,12 @@ const STOPPED: u64 = u64::MAX;
 
 /// Packets on their way to one shard.
 #[derive(Default)]
-struct Mail {
+struct PacketBatch {
     deliveries: Vec<Delivery>,
     transits: Vec<Transit>,
 }
 
-impl Mail {
+impl PacketBatch {
     fn is_empty(&self) -> bool {
         self.deliveries.is_empty() && self.transits.is_empty()
     }
@@ -36,31 +36,31 @@ pub(super) struct Outbox {
     /// Hosts per shard. Shard `i` has the hosts from `i * group_size`.
     group_size: usize,
     /// Indexed by destination shard.
-    mail: Vec<Mail>,
-    /// Indexes of the non-empty elements of `mail`.
+    batches: Vec<PacketBatch>,
+    /// Indexes of the non-empty elements of `batches`.
     destinations: Vec<usize>,
     earliest_time: Nanos,
 }
 
 impl Outbox {
-    fn get_mail(&mut self, shard: usize, time: Nanos) -> &mut Mail {
+    fn get_batch(&mut self, shard: usize, time: Nanos) -> &mut PacketBatch {
         self.earliest_time = self.earliest_time.min(time);
-        if self.mail[shard].is_empty() {
+        if self.batches[shard].is_empty() {
             self.destinations.push(shard);
         }
-        &mut self.mail[shard]
+        &mut self.batches[shard]
     }
 }
 
 impl Output for Outbox {
     fn deliver(&mut self, delivery: Delivery) {
-        let mail = self.get_mail(delivery.host / self.group_size, delivery.time_ns);
-        mail.deliveries.push(delivery);
+        let batch = self.get_batch(delivery.host / self.group_size, delivery.time_ns);
+        batch.deliveries.push(delivery);
     }
 
     fn forward(&mut self, partition: usize, transit: Transit) {
-        let mail = self.get_mail(partition, transit.get_time_ns());
-        mail.transits.push(transit);
+        let batch = self.get_batch(partition, transit.get_time_ns());
+        batch.transits.push(transit);
     }
 }
 
@@ -74,12 +74,12 @@ struct Shard<P> {
 
 impl<P: Program> Shard<P> {
     /// Runs every event before `end`. Returns the time of the next event here or in the outbox.
-    fn run_window(&mut self, mail: &mut Mail, end: Nanos) -> Nanos {
+    fn run_window(&mut self, batch: &mut PacketBatch, end: Nanos) -> Nanos {
         let scratch = &mut self.scratch;
-        for transit in mail.transits.drain(..) {
+        for transit in batch.transits.drain(..) {
             scratch.partition.receive(transit);
         }
-        for delivery in mail.deliveries.drain(..) {
+        for delivery in batch.deliveries.drain(..) {
             let index = delivery.host % scratch.outbox.group_size;
             self.host_times[index] = self.host_times[index].min(delivery.time_ns);
             self.hosts[index].push_delivery(delivery);
@@ -112,7 +112,7 @@ struct Slot<P> {
     claim: CachePadded<AtomicU64>,
     shard: CachePadded<Mutex<Shard<P>>>,
     /// Written in one window and read in the next, alternately.
-    inboxes: [CachePadded<Mutex<Mail>>; 2],
+    inboxes: [CachePadded<Mutex<PacketBatch>>; 2],
 }
 
 #[derive(Default)]
@@ -162,7 +162,7 @@ impl<P: Program> Cluster<P> {
             let hosts: Vec<_> = hosts.by_ref().take(group_size).collect();
             let outbox = Outbox {
                 group_size,
-                mail: (0..shard_count).map(|_| Mail::default()).collect(),
+                batches: (0..shard_count).map(|_| PacketBatch::default()).collect(),
                 destinations: Vec::new(),
                 earliest_time: Nanos::MAX,
             };
@@ -245,7 +245,7 @@ impl<P: Program> Cluster<P> {
         let own_count = (self.slots.len() - thread_index).div_ceil(thread_count);
         order[own_count..].reverse();
 
-        let mut mail = Mail::default();
+        let mut batch = PacketBatch::default();
         let mut finished_window = None;
         while let Some(window) = self.wait_for_window(finished_window) {
             let end = self.clock.window_end.load(Relaxed);
@@ -262,9 +262,9 @@ impl<P: Program> Cluster<P> {
                     continue;
                 }
                 let mut shard = lock(&slot.shard);
-                std::mem::swap(&mut mail, &mut lock(&slot.inboxes[window as usize % 2]));
-                next_time = next_time.min(shard.run_window(&mut mail, end));
-                self.post_mail(&mut shard.scratch.outbox, window + 1);
+                std::mem::swap(&mut batch, &mut lock(&slot.inboxes[window as usize % 2]));
+                next_time = next_time.min(shard.run_window(&mut batch, end));
+                self.post_batches(&mut shard.scratch.outbox, window + 1);
                 shard_count += 1;
                 active_count +=
                     usize::from(end < rule.earliest || !shard.hosts.iter().all(Host::is_done));
@@ -296,11 +296,13 @@ impl<P: Program> Cluster<P> {
         }
     }
 
-    fn post_mail(&self, outbox: &mut Outbox, window: u64) {
+    fn post_batches(&self, outbox: &mut Outbox, window: u64) {
         for index in outbox.destinations.drain(..) {
             let mut inbox = lock(&self.slots[index].inboxes[window as usize % 2]);
-            inbox.deliveries.append(&mut outbox.mail[index].deliveries);
-            inbox.transits.append(&mut outbox.mail[index].transits);
+            inbox
+                .deliveries
+                .append(&mut outbox.batches[index].deliveries);
+            inbox.transits.append(&mut outbox.batches[index].transits);
         }
     }
 

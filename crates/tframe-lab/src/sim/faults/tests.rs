@@ -1,7 +1,7 @@
 use super::program::{Observation, Outcome};
 use super::*;
 use crate::workload::Role;
-use tframe_proto::{Delivery, FailureReason};
+use tframe_proto::{Delivery, FailureReason, PeerEvent};
 
 #[test]
 fn seeded_schedules_keep_every_promise() {
@@ -42,7 +42,10 @@ fn a_seed_replays_packet_for_packet() {
 
 #[test]
 fn the_checker_catches_falsified_histories() {
-    let options = FaultOptions::default();
+    let options = FaultOptions {
+        identity: true,
+        ..FaultOptions::default()
+    };
     let plan = (0..)
         .map(|seed| Plan::generate(seed, &options))
         .find(|plan| plan.kinds.is_empty())
@@ -65,12 +68,13 @@ fn the_checker_catches_falsified_histories() {
     let resolved = find_record(
         &|seen| matches!(seen, Observation::Resolved { id: other, .. } if *other == id),
     );
-    let check_altered = |alter: &dyn Fn(&mut Vec<Record>)| {
+    let list_broken = |alter: &dyn Fn(&mut Vec<Record>)| {
         let mut history = history.clone();
         alter(&mut history);
         let violations = checker::check_history(&plan, &history).violations;
-        violations.first().map(|violation| violation.promise)
+        Vec::from_iter(violations.iter().map(|violation| violation.promise))
     };
+    let check_altered = |alter: &dyn Fn(&mut Vec<Record>)| list_broken(alter).first().copied();
     let fail_with = |delivery| {
         let outcome = Outcome::Failed(FailureReason::Unreachable, delivery);
         check_altered(&|history| {
@@ -117,6 +121,41 @@ fn the_checker_catches_falsified_histories() {
         check_altered(&|history| history.insert(delivered, restart.clone())),
         Some(Promise::Incarnation)
     );
+    assert_eq!(
+        check_altered(&|history| history[delivered].endpoint = history[sent].endpoint),
+        Some(Promise::Destination)
+    );
+    let successor = [
+        Record {
+            endpoint: plan.get_regular_count(),
+            observation: Observation::Started {
+                name: history[sent].endpoint.to_string(),
+                ready_time: history[sent].time,
+            },
+            ..restart
+        },
+        Record {
+            observation: Observation::PeerChanged {
+                name: String::new(),
+                incarnation: 0,
+                event: PeerEvent::Restarted,
+            },
+            ..history[delivered]
+        },
+    ];
+    assert_eq!(
+        check_altered(&|history| _ = history.splice(delivered..delivered, successor.clone())),
+        Some(Promise::Incarnation)
+    );
+    let delay_deliveries = |history: &mut Vec<Record>| {
+        for record in history
+            .iter_mut()
+            .filter(|record| matches!(record.observation, Observation::Delivered { .. }))
+        {
+            record.time = record.time.max(plan.recovery_time + SECOND + 1);
+        }
+    };
+    assert!(list_broken(&delay_deliveries).contains(&Promise::ReconnectInTime));
     assert_eq!(fail_with(Delivery::No), Some(Promise::FailureIsTrue));
     assert_eq!(
         fail_with(Delivery::Unknown),
