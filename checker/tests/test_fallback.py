@@ -287,7 +287,7 @@ def test_first_message_from_behind_pasta_on_one_core(lab: Lab) -> None:
     """pasta terminates TCP in user space, and loses a SYN that follows the RST of its 4-tuple at once."""
     network, cluster = lab.create_network(), lab.cluster
     host, container = network.hosts[0], network.create_container(network.hosts[0])
-    cluster.default_wrapper = build_affinity_wrapper(1)
+    cluster.default_wrapper = build_affinity_wrapper(slice(-1, None))
     # pasta drops the capability to open another process's descriptors, so it needs a mount.
     namespace_path = lab.output_directory / "container"
     namespace_path.touch()

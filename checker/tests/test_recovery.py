@@ -12,7 +12,7 @@ from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Destination, Load, by_address, by_name
 from tframe_checker.measurements import get_percentile
 from tframe_checker.network import PORT, SYN_ONLY, Network
-from tframe_checker.process import build_affinity_wrapper
+from tframe_checker.process import PipeProcess, build_affinity_wrapper
 from tframe_checker.record import CONFIRMED_FRAMED, Ownership
 
 RECOVERY_LIMIT_S = 1.0
@@ -151,24 +151,15 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
     Both ends of every session send during the outage, and again when it ends.
     """
     network, cluster, record = lab.create_network(13 if lab.is_full else 2), lab.cluster, lab.cluster.record
+    cluster.default_wrapper = build_affinity_wrapper(slice(2))
     local_nodes = [
-        cluster.spawn_process(
-            f"local{i}", network.hosts[0], port=PORT + 10 * i, wrapper=build_affinity_wrapper(2)
-        )
-        for i in range(10)
+        cluster.spawn_process(f"local{i}", network.hosts[0], port=PORT + 10 * i) for i in range(10)
     ]
-    peers = []
-    for host in network.hosts[1:]:
-        # The peers stand for separate machines, so they must not take each other's cores by spinning.
-        peers += [
-            cluster.spawn_process(f"peer{host.index}_{i}", host, port=PORT + 10 * i, config="spin_us = 0")
-            for i in range(30 if lab.is_full else 8)
-        ]
-        cluster.wait_for_ready(*local_nodes, *peers)
-    pairs = list(itertools.product(peers, local_nodes))
+    cluster.default_wrapper = build_affinity_wrapper(slice(2, None))
+    routes: list[tuple[PipeProcess, Destination]] = []
 
     def send_messages() -> list[int]:
-        return cluster.send_all([(a, by_address(b)) for pair in pairs for a, b in (pair, pair[::-1])], 15_000)
+        return cluster.send_all(routes, 15_000)
 
     def measure_round(indices: list[int], start: float) -> float:
         for index in indices:
@@ -176,8 +167,20 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
         cluster.check_confirmed(indices)
         return max(record.outcome_times[index] for index in indices) - start
 
-    start = time.monotonic()
-    lab.figures.update(sessions=len(pairs), cold_start_s=measure_round(send_messages(), start))
+    for host in network.hosts[1:]:
+        # The peers stand for separate machines, so they must not take each other's cores by spinning.
+        peers = [
+            cluster.spawn_process(f"peer{host.index}_{i}", host, port=PORT + 10 * i, config="spin_us = 0")
+            for i in range(30 if lab.is_full else 8)
+        ]
+        cluster.wait_for_ready(*local_nodes, *peers)
+        # Each side dials half of the sessions.
+        pairs = [*itertools.product(peers, local_nodes[:5]), *itertools.product(local_nodes[5:], peers)]
+        for direction in (pairs, [(second, first) for first, second in pairs]):
+            new_routes = [(sender, by_address(receiver)) for sender, receiver in direction]
+            measure_round(cluster.send_all(new_routes, 15_000), 0)
+            routes += new_routes
+    lab.figures["sessions"] = len(routes) // 2
     cluster.run_for(3 if lab.is_full else 0.5)
     start = time.monotonic()
     lab.figures["healthy_round_s"] = measure_round(send_messages(), start)

@@ -234,6 +234,9 @@ class Cluster:
     def close(self) -> None:
         self._is_running = False
         self._thread.join()
+        # An exit waits for RCU grace periods, so all processes exit at once.
+        for process in self.processes:
+            process.child.kill()
         for process in self.processes:
             process.kill()
             process.input.close()

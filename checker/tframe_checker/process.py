@@ -17,9 +17,10 @@ from .record import Incarnation, Pause
 PIPE_BYTES = 1 << 20
 
 
-def build_affinity_wrapper(core_count: int) -> list[str]:
-    """Returns a command that runs its argument on the last core_count cores of the checker."""
-    cores = sorted(os.sched_getaffinity(0))[-core_count:]
+def build_affinity_wrapper(selection: slice) -> list[str]:
+    """Returns a command that runs its argument on a selection of cores, or on all if that is empty."""
+    allowed_cores = sorted(os.sched_getaffinity(0))
+    cores = allowed_cores[selection] or allowed_cores
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
