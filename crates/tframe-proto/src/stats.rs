@@ -46,6 +46,10 @@ define_counters! {
     failed_unreachable,
     /// Sends that failed because the peer restarted.
     failed_peer_restarted,
+    /// Sends that failed because the receiver or the link could not take them in time.
+    failed_backpressure,
+    /// Sends that failed because the message or its reply exceeded a size limit.
+    failed_too_large,
     /// Sends that failed for another reason.
     failed_other,
     /// Packets given to the device; a burst counts once.
@@ -102,6 +106,10 @@ define_counters! {
     dropped_duplicate_message,
     /// Messages, announcements and forwarded packets dropped at a full queue; the sender repeats them.
     dropped_queue_full,
+    /// Messages refused because they could not be delivered before their deadline.
+    dropped_overload,
+    /// Received messages and outgoing replies that exceeded max_message_bytes.
+    dropped_too_large,
     /// Handshakes refused: outside the allowed subnets, past a limit, or a name conflict.
     dropped_handshake,
 }

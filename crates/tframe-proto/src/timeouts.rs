@@ -59,3 +59,20 @@ pub const MAX_QUERY_INTERVAL_NS: Nanos = 160 * MILLISECOND;
 pub const RESERVATION_TIMEOUT_NS: Nanos = SECOND;
 // A sender repeats a lost announcement several times before it loses its reservation.
 const _: () = assert!(4 * MAX_QUERY_INTERVAL_NS < RESERVATION_TIMEOUT_NS);
+
+// Overload.
+
+/// A queue whose oldest message has waited this long is standing, and its service rate is measured
+/// at this interval.
+pub const STANDING_QUEUE_NS: Nanos = 10 * MILLISECOND;
+/// A message that has waited less than this may pass a backlog.
+pub const RECENT_MESSAGE_NS: Nanos = 100 * MILLISECOND;
+/// A queued message is refused at most this long before its deadline.
+pub const MAX_REFUSAL_MARGIN_NS: Nanos = 100 * MILLISECOND;
+/// Packets are lent to a handler for this long per batch. The rest is queued, so that a slow handler's
+/// backlog stands where it is scheduled, and not in the device.
+pub const MAX_LENDING_NS: Nanos = MILLISECOND / 10;
+/// After an oversized reply, the application has this long to send a smaller one before the call fails.
+pub const REPLY_REPLACEMENT_NS: Nanos = 20 * MILLISECOND;
+// At 80% load, a backlog that is too short to be passed drains within a second.
+const _: () = assert!(5 * RECENT_MESSAGE_NS < SECOND);

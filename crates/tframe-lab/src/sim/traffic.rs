@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use tframe_fabric::{Network, SERVICE_PORT};
 use tframe_proto::{
-    Event, Message, MessageKind, Nanos, SHORT_MESSAGE_BYTES, SendError, SendOptions,
+    Delivery, Event, FailureReason, Message, MessageKind, Nanos, SHORT_MESSAGE_BYTES, SendError,
+    SendOptions,
 };
 
 use super::START_NS;
@@ -223,6 +224,14 @@ impl Program for TrafficProgram {
             match event {
                 Event::Message(message) => self.handle_message(core, message),
                 Event::Confirmed { .. } => self.unresolved_count -= 1,
+                Event::Failed {
+                    reason: FailureReason::Backpressure,
+                    delivery: Delivery::No,
+                    ..
+                } => {
+                    self.unresolved_count -= 1;
+                    self.application.record_refusal();
+                }
                 Event::Failed { .. } => {
                     self.unresolved_count -= 1;
                     self.application.record_failure();

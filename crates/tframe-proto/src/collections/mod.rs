@@ -2,6 +2,7 @@
 
 mod arena;
 mod ipv4_map;
+mod list_pool;
 mod message_buffer;
 mod number_table;
 mod prefetch;
@@ -11,6 +12,7 @@ mod timer_heap;
 
 pub use arena::Arena;
 pub use ipv4_map::{Ipv4Key, Ipv4Map};
+pub use list_pool::{List, ListPool};
 pub use message_buffer::BufferPool;
 pub use number_table::NumberTable;
 pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_value};

@@ -61,6 +61,7 @@ impl Engine {
                 peer.session.prefetch_queues();
                 if recipient.handler.is_none() {
                     peer.prefetch_identity();
+                    self.events.get_inbound().prefetch_peer(peer.id.index);
                 }
             }
             if let Some(flow) = find_peer(6)

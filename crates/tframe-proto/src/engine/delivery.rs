@@ -8,7 +8,7 @@ use super::handler::{Handler, MessageView};
 use super::held::HeldMessage;
 use crate::Nanos;
 use crate::event::{Event, FailureReason, Message, MessageId, MessageKind};
-use crate::session::{Charge, Ticket};
+use crate::session::{Charge, QueueTimes, Ticket};
 use crate::wire::frame::Refusal;
 
 impl Engine {
@@ -50,39 +50,102 @@ impl Engine {
 
     /// Appends the results of at most `limit` calls of [`poll_event`](Self::poll_event) to `events`.
     pub fn poll_events(&mut self, now: Nanos, events: &mut Vec<Event>, limit: usize) {
-        for _ in 0..limit {
-            if let Some(id) = self.events.move_valid_message(
-                now,
-                events,
-                &mut self.send_budget,
-                &mut self.receive_budget,
-            ) {
-                self.counters.messages_delivered += 1;
-                self.confirm(now, id);
-            } else if let Some(event) = self.poll_event(now) {
-                events.push(event);
-            } else {
-                break;
-            }
-        }
+        events.extend(std::iter::from_fn(|| self.poll_event(now)).take(limit));
     }
 
     /// Like `poll_event`, but a message's receipt waits for [`confirm`](Self::confirm).
     #[inline(always)]
     pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
         loop {
-            match self.events.pop_event(&mut self.receive_budget)? {
-                (Event::Message(message), charge) if now >= message.valid_until => {
-                    self.hold_message(now, message, charge)
+            let (mut event, charge, refuse_at) =
+                self.events.pop_event(now, &mut self.receive_budget)?;
+            if let Event::Message(message) = &mut event {
+                if now >= refuse_at {
+                    self.refuse_late_message(now, message.id);
+                    continue;
                 }
-                (event, charge) => {
-                    self.counters.messages_delivered +=
-                        u64::from(matches!(event, Event::Message(_)));
-                    self.send_budget.release(charge);
-                    return Some(event);
+                if now >= message.valid_until && !self.extend_validity(now, message) {
+                    if let Event::Message(message) = event {
+                        self.hold_message(now, message, charge);
+                    }
+                    continue;
                 }
+                self.counters.messages_delivered += 1;
+            }
+            self.send_budget.release(charge);
+            return Some(event);
+        }
+    }
+
+    /// Gives a queued one-way message or request the lease that its sender has renewed in the meantime,
+    /// so that it keeps its turn. Returns whether the message is valid at `now`.
+    #[cold]
+    fn extend_validity(&mut self, now: Nanos, message: &mut Message) -> bool {
+        let id = message.id;
+        if let Some(subflow) = self.subflows.find(id.peer)
+            && !id.is_reply()
+            && subflow.session.get_serial() == id.session
+            && let Some(validity) = subflow.check_lease(now, id, None)
+        {
+            message.valid_until = validity.valid_until;
+        }
+        now < message.valid_until
+    }
+
+    /// Tells a message's sender that it was not delivered, because it could not finish in time.
+    pub(super) fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
+        self.counters.dropped_overload += 1;
+        self.route_command(
+            now,
+            Target::Peer(message.peer),
+            Command::Refuse(message, Refusal::Overloaded),
+        );
+    }
+
+    #[inline]
+    pub(super) fn refuse_late_messages(&mut self, now: Nanos) {
+        if now >= self.admission.get_deadline() {
+            let bytes_per_ns = self.link_state.parameters.bytes_per_ns;
+            let indices = self.admission.review(
+                now,
+                bytes_per_ns,
+                &mut self.subflows,
+                &mut self.receive_budget,
+                &mut self.counters,
+            );
+            self.grants.updates.extend(indices);
+        }
+        if now < self.events.get_inbound().get_deadline() {
+            return;
+        }
+        for event in self
+            .events
+            .remove_late_inbound(now, &mut self.receive_budget)
+        {
+            if let Event::Message(message) = event {
+                self.refuse_late_message(now, message.id);
             }
         }
+    }
+
+    /// Returns whether a short message of the subflow at `index` may enter the full inbound queue. A peer
+    /// with nothing queued always may, so that others cannot lock it out.
+    #[cold]
+    pub(super) fn make_inbound_room(&mut self, now: Nanos, index: u32) -> bool {
+        let Some(evicted) = self
+            .events
+            .evict_inbound(now, index, &mut self.receive_budget)
+        else {
+            return !self.events.get_inbound().has_messages_of(index)
+                && self
+                    .subflows
+                    .get(index)
+                    .is_some_and(|subflow| subflow.held.is_empty());
+        };
+        if let Event::Message(message) = evicted {
+            self.refuse_late_message(now, message.id);
+        }
+        true
     }
 
     /// Sends the receipt of a message from `poll_event_deferred`.
@@ -95,7 +158,8 @@ impl Engine {
     }
 
     /// Takes back an unconfirmed message that the application has not seen. It is returned again
-    /// once its sender's lease is renewed. A reply whose sender is gone becomes a `Failed` event.
+    /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
+    /// gone becomes a `Failed` event.
     pub fn requeue(&mut self, now: Nanos, message: Message) {
         self.hold_message(now, message, None);
     }
@@ -167,19 +231,22 @@ impl Engine {
                 &mut self.counters,
             );
         }
-        let Some((kind, valid_until)) = subflow.check_lease(now, id, held.ticket) else {
+        let Some(validity) = subflow.check_lease(now, id, held.ticket) else {
             subflow.held.push(held, &mut self.receive_budget);
             return subflow.session.request_echo(now);
         };
-        held.message.kind = kind;
-        held.message.valid_until = valid_until;
+        held.message.kind = validity.kind;
+        held.message.valid_until = validity.valid_until;
         match held.ticket {
             Some(ticket) => self
                 .events
                 .report_outcome(ticket, Event::Message(held.message)),
-            None => self
-                .events
-                .push_inbound(Event::Message(held.message), &mut self.receive_budget),
+            None => self.events.push_inbound(
+                id.peer.index,
+                QueueTimes::new(now, validity.deadline),
+                Event::Message(held.message),
+                &mut self.receive_budget,
+            ),
         }
     }
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use crate::Nanos;
-use crate::event::{Event, FailureReason, MessageId, PathKind};
-use crate::session::{Charge, Failure, ReceiveBudget, SendBudget, Ticket};
+use crate::event::{Event, FailureReason, PathKind};
+use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
 
 /// The initial value of a queue entry, which is overwritten at once. It owns no memory.
@@ -20,7 +20,7 @@ pub struct EventQueues {
     /// Outcomes of sends that other engines accepted.
     remote_outcomes: Vec<(Ticket, Event)>,
     /// One-way messages, requests and cancellations.
-    inbound: VecDeque<Event>,
+    inbound: FairQueue<Event>,
     is_delivery_paused: bool,
 }
 
@@ -38,7 +38,7 @@ impl EventQueues {
             engine_index: engine_index as u32,
             outcomes: VecDeque::new(),
             remote_outcomes: Vec::new(),
-            inbound: VecDeque::new(),
+            inbound: FairQueue::default(),
             is_delivery_paused: false,
         }
     }
@@ -97,6 +97,8 @@ impl EventQueues {
                 FailureReason::Timeout => &mut counters.failed_timeout,
                 FailureReason::Unreachable => &mut counters.failed_unreachable,
                 FailureReason::PeerRestarted => &mut counters.failed_peer_restarted,
+                FailureReason::Backpressure => &mut counters.failed_backpressure,
+                FailureReason::TooLarge => &mut counters.failed_too_large,
                 _ => &mut counters.failed_other,
             } += 1;
             self.report_outcome(
@@ -120,56 +122,57 @@ impl EventQueues {
     }
 
     #[inline(always)]
-    pub fn push_inbound(&mut self, event: Event, budget: &mut ReceiveBudget) {
+    pub fn push_inbound(
+        &mut self,
+        peer_index: u32,
+        times: QueueTimes,
+        event: Event,
+        budget: &mut ReceiveBudget,
+    ) {
         budget.add_message(get_event_length(&event));
-        let entry = self.inbound.push_back_mut(PLACEHOLDER);
-        std::mem::forget(std::mem::replace(entry, event));
+        self.inbound.push(peer_index, times, event);
     }
 
-    /// Moves the next event to `events` if it is a message that is valid at `now`, and releases its
-    /// budget. The event is copied once, from queue to vector.
     #[inline(always)]
-    pub fn move_valid_message(
+    pub fn get_inbound(&self) -> &FairQueue<Event> {
+        &self.inbound
+    }
+
+    /// Returns the next event, the charge to release with it, and from when it must be refused instead.
+    #[inline(always)]
+    pub fn pop_event(
         &mut self,
         now: Nanos,
-        events: &mut Vec<Event>,
-        send_budget: &mut SendBudget,
-        receive_budget: &mut ReceiveBudget,
-    ) -> Option<MessageId> {
-        let (event, charge) = match self.outcomes.front_mut() {
-            Some((event, charge)) => (event, Some(*charge)),
-            None if self.is_delivery_paused => return None,
-            None => (self.inbound.front_mut()?, None),
-        };
-        let (id, length) = match event {
-            Event::Message(message) if now < message.valid_until => {
-                (message.id, message.data.len())
-            }
-            _ => return None,
-        };
-        events.extend(std::iter::once_with(|| {
-            std::mem::replace(event, PLACEHOLDER)
-        }));
-        match charge {
-            Some(charge) => {
-                std::mem::forget(self.outcomes.pop_front());
-                send_budget.release(charge);
-            }
-            None => {
-                std::mem::forget(self.inbound.pop_front());
-                receive_budget.remove_message(length);
-            }
+        budget: &mut ReceiveBudget,
+    ) -> Option<(Event, Option<Charge>, Nanos)> {
+        if !self.outcomes.is_empty() || self.is_delivery_paused {
+            return self
+                .outcomes
+                .pop_front()
+                .map(|(event, charge)| (event, charge, Nanos::MAX));
         }
-        Some(id)
+        let (times, event) = self.inbound.pop(now)?;
+        budget.remove_message(get_event_length(&event));
+        Some((event, None, times.refuse_at))
     }
 
-    #[inline(always)]
-    pub fn pop_event(&mut self, budget: &mut ReceiveBudget) -> Option<(Event, Option<Charge>)> {
-        if !self.outcomes.is_empty() || self.is_delivery_paused {
-            return self.outcomes.pop_front();
-        }
-        let event = self.inbound.pop_front()?;
-        budget.remove_message(get_event_length(&event));
-        Some((event, None))
+    /// See [`FairQueue::evict_oldest`].
+    pub fn evict_inbound(
+        &mut self,
+        now: Nanos,
+        peer_index: u32,
+        budget: &mut ReceiveBudget,
+    ) -> Option<Event> {
+        self.inbound
+            .evict_oldest(now, peer_index)
+            .inspect(|event| budget.remove_message(get_event_length(event)))
+    }
+
+    pub fn remove_late_inbound(&mut self, now: Nanos, budget: &mut ReceiveBudget) -> Vec<Event> {
+        let events = self.inbound.remove_late(now);
+        events
+            .iter()
+            .for_each(|event| budget.remove_message(get_event_length(event)));
+        events
     }
 }

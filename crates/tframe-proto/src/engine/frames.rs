@@ -2,11 +2,13 @@
 
 use super::Engine;
 use super::handler::{Handler, MessageView, Recipient};
+use super::subflow::Validity;
 use crate::Nanos;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Path, PathLoss};
-use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, Ticket};
+use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
+
 use crate::wire::frame::{Frame, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
@@ -91,15 +93,22 @@ impl Engine {
         let Some(subflow) = self.subflows.get_mut(index) else {
             return;
         };
-        if !subflow
-            .session
-            .is_acceptable(number, data.len() as u64, &mut self.counters)
-        {
+        if !subflow.session.is_acceptable(number, &mut self.counters) {
             return;
         }
+        if data.len() > self.config.limits.max_message_bytes {
+            return self.refuse_oversized_message(index, number, role);
+        }
         // Replies are bounded by the calls that this endpoint has made.
-        if !matches!(role, Role::Reply { .. }) && !self.receive_budget.has_room(data.len(), 0) {
-            self.counters.dropped_queue_full += 1;
+        if !matches!(role, Role::Reply { .. })
+            && !self.receive_budget.has_room(data.len(), 0)
+            && !self.make_inbound_room(now, index)
+        {
+            if let Some(subflow) = self.subflows.get_mut(index) {
+                subflow
+                    .session
+                    .handle_full_queue(now, number, role, &mut self.counters);
+            }
             return;
         }
         let Some((id, ticket)) = self.accept_message(now, index, number, role) else {
@@ -109,7 +118,12 @@ impl Engine {
             && self.events.can_bypass()
             && ticket.is_none_or(|ticket| self.events.is_local(ticket))
             && let Some(subflow) = self.subflows.get_mut(index)
-            && let Some((kind, _)) = subflow.check_lease((recipient.read_clock)(), id, ticket)
+            && let time = (recipient.read_clock)()
+            && self.lending.is_open(now, time)
+            && let Some(Validity {
+                kind, valid_until, ..
+            }) = subflow.check_lease(time, id, ticket)
+            && time < valid_until
         {
             self.send_budget
                 .release(ticket.and_then(|ticket| ticket.charge));
@@ -127,6 +141,17 @@ impl Engine {
             let data = self.arena.copy_bytes(data);
             self.queue_message(now, id, ticket, data);
         }
+    }
+
+    #[cold]
+    fn refuse_oversized_message(&mut self, index: u32, number: u64, role: Role) {
+        self.counters.dropped_too_large += 1;
+        let failure = self.subflows.get_mut(index).and_then(|subflow| {
+            subflow
+                .session
+                .refuse_oversized_message(number, role, &mut self.records)
+        });
+        self.events.report_failures(failure, &mut self.counters);
     }
 
     /// Accepts a message. If it is for the application, returns its identifier, and for a reply its
@@ -254,6 +279,7 @@ impl Engine {
             && let Some((id, ticket)) =
                 self.accept_message(now, index, message.number, message.role)
         {
+            self.admission.record_completion(message.data.len());
             self.queue_message(now, id, ticket, message.data);
         }
         Ok(())
@@ -277,6 +303,17 @@ impl Engine {
                 number,
                 role,
                 length,
+                ..
+            }) if length > self.config.limits.max_message_bytes as u64 => {
+                if session.is_acceptable(number, &mut self.counters) {
+                    self.refuse_oversized_message(index, number, role);
+                }
+                return Ok(());
+            }
+            Some(Frame::Announce {
+                number,
+                role,
+                length,
                 unscheduled,
             }) => {
                 let announcement = Announcement {
@@ -286,6 +323,9 @@ impl Engine {
                     is_unscheduled: unscheduled,
                 };
                 session.handle_announcement(now, announcement, budget, &mut self.counters)?;
+                if !unscheduled {
+                    self.admission.record_announcement(now, index);
+                }
             }
             Some(Frame::Chunk {
                 number,
@@ -320,7 +360,12 @@ impl Engine {
             Some(Frame::Cancel { number }) => {
                 if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
                     let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);
-                    self.events.push_inbound(Event::Cancelled(id), budget);
+                    self.events.push_inbound(
+                        index,
+                        QueueTimes::new(now, Nanos::MAX),
+                        Event::Cancelled(id),
+                        budget,
+                    );
                 }
             }
             Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,

@@ -3,6 +3,7 @@
 use super::Engine;
 use super::group::{Command, Handoff, Target};
 use crate::session::{Failure, Submission};
+use crate::wire::frame::Refusal;
 use crate::{Delivery, FailureReason, Nanos, Payload, PeerId, SECOND};
 
 /// How long `connect` keeps dialling.
@@ -85,6 +86,10 @@ impl Engine {
                 );
                 self.events.report_failures(failures, &mut self.counters);
             }
+            Command::Refuse(request, Refusal::ReplyTooLarge) => peer
+                .session
+                .record_oversized_reply(now, request.number, request.session),
+            Command::Refuse(message, refusal) => peer.refuse_message(message, refusal),
             Command::Confirm(message) => peer.confirm_message(now, message),
             Command::Requeue(held) => self.offer_message(now, *held),
             Command::ForceTcp(is_forced) => {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Engine;
 use super::group::{Command, Target};
 use crate::session::{Submission, Ticket, hash_address};
-use crate::wire::frame::Role;
+use crate::wire::frame::{Refusal, Role};
 use crate::{Destination, MICROSECOND, MessageId, Nanos, Payload, SendError, SendOptions};
 
 #[inline(always)]
@@ -79,6 +79,9 @@ impl Engine {
         payload: Payload<'_>,
         options: SendOptions,
     ) -> Result<(), SendError> {
+        if payload.as_slice().len() > self.config.limits.max_message_bytes {
+            self.report_oversized_reply(now, request);
+        }
         self.submit(
             now,
             Destination::Peer(request.peer),
@@ -89,6 +92,18 @@ impl Engine {
             payload,
             options,
         )
+    }
+
+    /// Fails the call of `request` as too large, unless a reply follows within 20 ms. `reply` does this
+    /// by itself; it is for a layer that checks the size first.
+    #[cold]
+    pub fn report_oversized_reply(&mut self, now: Nanos, request: MessageId) {
+        self.counters.dropped_too_large += 1;
+        self.route_command(
+            now,
+            Target::Peer(request.peer),
+            Command::Refuse(request, Refusal::ReplyTooLarge),
+        );
     }
 
     /// Queues a message that the receiving engine checks, confirms and discards. Its application

@@ -1,5 +1,6 @@
 //! One core's share of an endpoint.
 
+mod admission;
 mod balance;
 mod batch;
 mod binding;
@@ -65,6 +66,8 @@ pub struct Engine {
     counters: Counters,
     latencies: LatencyRecorder,
     events: events::EventQueues,
+    lending: handler::LendingPeriod,
+    admission: admission::LongAdmission,
     send_budget: SendBudget,
     receive_budget: ReceiveBudget,
     records: RecordStore,
@@ -120,6 +123,8 @@ impl Engine {
             counters: Counters::default(),
             latencies: LatencyRecorder::default(),
             events: events::EventQueues::new(index),
+            lending: handler::LendingPeriod::default(),
+            admission: admission::LongAdmission::default(),
             send_budget: SendBudget::new(config.limits.clone()),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
             records: RecordStore::default(),
@@ -173,6 +178,7 @@ impl Engine {
         while let Some(index) = self.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
         }
+        self.refuse_late_messages(now);
         self.balance_load(now);
         if now >= self.drain_check_at {
             self.drain_peers(now);
@@ -235,6 +241,8 @@ impl Engine {
         timers
             .min(self.get_transmit_deadline())
             .min(self.drain_check_at)
+            .min(self.admission.get_deadline())
+            .min(self.events.get_inbound().get_deadline())
     }
 
     /// Returns the counters.

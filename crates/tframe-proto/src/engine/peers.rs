@@ -74,7 +74,6 @@ impl Engine {
         drop(directory);
         let parameters = &self.link_state.parameters;
         let session = Session::new(SessionSettings {
-            max_message_bytes: self.config.limits.max_message_bytes,
             unscheduled_bytes: parameters.unscheduled_bytes,
             aging_bytes_per_us: parameters.aging_bytes_per_us,
         });

@@ -17,6 +17,15 @@ use crate::stats::{Counters, PeerStatus};
 use crate::wire::frame::Refusal;
 use crate::wire::record::AckPolicy;
 
+/// What a valid lease says about a received message.
+pub struct Validity {
+    pub kind: MessageKind,
+    /// When its sender stops waiting, on this endpoint's clock.
+    pub deadline: Nanos,
+    /// It may be delivered before this time.
+    pub valid_until: Nanos,
+}
+
 pub struct Subflow {
     pub id: PeerId,
     /// Whether the subflow is in its table's ready queue.
@@ -101,20 +110,24 @@ impl Subflow {
         }
     }
 
-    /// Returns a message's kind and until when it may be delivered, if the lease is valid at `now`.
+    /// Returns `None` unless the lease is valid at `now`.
     #[inline(always)]
     pub fn check_lease(
         &self,
         now: Nanos,
         id: MessageId,
         ticket: Option<Ticket>,
-    ) -> Option<(MessageKind, Nanos)> {
+    ) -> Option<Validity> {
         let lease = self.session.get_lease();
         if now >= lease.get_end() {
             return None;
         }
         if let Some(ticket) = ticket {
-            return Some((MessageKind::Reply { tag: ticket.tag }, lease.get_end()));
+            return Some(Validity {
+                kind: MessageKind::Reply { tag: ticket.tag },
+                deadline: id.deadline,
+                valid_until: lease.get_end(),
+            });
         }
         let deadline = lease.convert_peer_time(id.deadline)?;
         let kind = if id.receipt_policy == AckPolicy::Prompt {
@@ -122,7 +135,11 @@ impl Subflow {
         } else {
             MessageKind::OneWay
         };
-        Some((kind, lease.get_end()))
+        Some(Validity {
+            kind,
+            deadline,
+            valid_until: deadline.min(lease.get_end()),
+        })
     }
 
     /// Returns the session of a received message, if it is still current, for its receipt or refusal.

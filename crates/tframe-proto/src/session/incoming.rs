@@ -2,12 +2,16 @@
 
 use bytes::Bytes;
 
+use super::backlog::QueueTimes;
+use crate::Nanos;
 use crate::collections::RangeSet;
 use crate::wire::checksum::Digest;
 use crate::wire::frame::Role;
 
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
+/// Added to the priority of a message that starts only if no other can.
+const DEFERRED_PRIORITY: u64 = 1 << 62;
 
 /// The fields of an `Announce` frame.
 #[derive(Clone, Copy)]
@@ -25,7 +29,45 @@ pub struct CompleteMessage {
     pub data: Bytes,
 }
 
+/// Totals over announced messages that have no grant.
+#[derive(Default)]
+pub struct WaitingSummary {
+    pub message_count: u64,
+    pub byte_count: u64,
+    pub oldest: Option<QueueTimes>,
+    pub newest: Option<QueueTimes>,
+    pub first_refusal_at: Option<Nanos>,
+}
+
+impl WaitingSummary {
+    pub(super) fn add_message(&mut self, length: usize, times: QueueTimes) {
+        self.message_count += 1;
+        self.byte_count += length as u64;
+        if self
+            .oldest
+            .is_none_or(|oldest| times.queued_at < oldest.queued_at)
+        {
+            self.oldest = Some(times);
+        }
+        if self
+            .newest
+            .is_none_or(|newest| times.queued_at >= newest.queued_at)
+        {
+            self.newest = Some(times);
+        }
+        self.first_refusal_at = Some(
+            times
+                .refuse_at
+                .min(self.first_refusal_at.unwrap_or(Nanos::MAX)),
+        );
+    }
+}
+
 pub struct Incoming {
+    /// When it was announced, and when it must be complete.
+    pub(super) times: QueueTimes,
+    /// Whether it yields to recent messages. Only a message without a grant does.
+    pub(super) is_deferred: bool,
     pub(super) role: Role,
     pub(super) length: usize,
     pub(super) is_unscheduled: bool,
@@ -42,8 +84,15 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(announcement: Announcement, age_priority: u64, digest: Option<Digest>) -> Self {
+    pub fn new(
+        announcement: Announcement,
+        times: QueueTimes,
+        age_priority: u64,
+        digest: Option<Digest>,
+    ) -> Self {
         Self {
+            times,
+            is_deferred: false,
             role: announcement.role,
             length: announcement.length as usize,
             is_unscheduled: announcement.is_unscheduled,
@@ -60,7 +109,13 @@ impl Incoming {
 
     /// Lower is better.
     pub fn get_priority(&self) -> u64 {
-        (self.length - self.granted_bytes) as u64 + self.age_priority
+        (self.length - self.granted_bytes) as u64
+            + self.age_priority
+            + if self.is_deferred {
+                DEFERRED_PRIORITY
+            } else {
+                0
+            }
     }
 
     pub fn get_received_bytes(&self) -> usize {

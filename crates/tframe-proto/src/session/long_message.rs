@@ -68,14 +68,11 @@ impl LongMessage {
         self.sent_bytes < self.granted_bytes
     }
 
-    /// Announces the message on `path`, unless it needs no grant: on a flow, up to `unscheduled_bytes`.
+    /// Announces the message on `path`, unless it is no longer than `unscheduled_bytes`.
     pub fn start(&mut self, path: &mut Path, unscheduled_bytes: usize) {
         let length = self.data.len();
         self.digest = create_digest(path, path.send_key, self.number, length);
-        self.is_unscheduled = length
-            <= path
-                .get_flow()
-                .map_or(MAX_UNSCHEDULED_BYTES, |_| unscheduled_bytes);
+        self.is_unscheduled = length <= unscheduled_bytes;
         if self.is_unscheduled {
             self.granted_bytes = length;
         } else {

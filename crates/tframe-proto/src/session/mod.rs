@@ -1,8 +1,10 @@
 //! A session: message numbers, deduplication, receipts, the lease and outcomes. It outlives the
 //! paths that carry it.
 
+mod backlog;
 mod budget;
 mod drain;
+mod fair_queue;
 mod inbox;
 mod incoming;
 mod lease;
@@ -17,9 +19,11 @@ mod send;
 mod slots;
 mod state;
 
+pub use backlog::{Backlog, Choice, QueueTimes};
 pub use budget::{Charge, ReceiveBudget, SendBudget, Usage, is_within_share};
+pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
-pub use incoming::Announcement;
+pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
 pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket, hash_address};
 pub use state::{Session, SessionSettings};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::backlog::{Backlog, Choice, QueueTimes};
 use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use crate::Nanos;
@@ -28,7 +29,8 @@ pub struct Outbox {
     messages: NumberTable<Outgoing>,
     next_number: u64,
     /// Records of messages that wait for transmission. They do not depend on the path.
-    unsent: VecDeque<RecordId>,
+    unsent: VecDeque<(RecordId, QueueTimes)>,
+    backlog: Backlog,
     record_capacity: usize,
     /// No message expires before this time.
     expiry_at: Nanos,
@@ -42,6 +44,7 @@ impl Default for Outbox {
             messages: NumberTable::default(),
             next_number: 0,
             unsent: VecDeque::new(),
+            backlog: Backlog::default(),
             record_capacity: MAX_SHORT_RECORD_BYTES,
             expiry_at: Nanos::MAX,
             uncovered_failure: None,
@@ -149,10 +152,13 @@ impl Outbox {
             AckPolicy::Prompt
         };
         let id = match self.unsent.back() {
-            Some(&id) if records[id].has_room(frame_length, self.record_capacity) => id,
+            Some(&(id, _)) if records[id].has_room(frame_length, self.record_capacity) => id,
             _ => {
                 let id = records.allocate(ack_policy);
-                self.unsent.push_back(id);
+                self.unsent.push_back((
+                    id,
+                    QueueTimes::new(submission.accepted_at, submission.deadline),
+                ));
                 id
             }
         };
@@ -194,7 +200,7 @@ impl Outbox {
         if must_repack {
             self.unsent
                 .iter()
-                .for_each(|&id| records[id].is_open = false);
+                .for_each(|&(id, _)| records[id].is_open = false);
         }
         self.select_numbers(|message| {
             let is_affected = matches!(message.body, Body::Long(_))
@@ -273,7 +279,7 @@ impl Outbox {
 
     /// Drops unsent records that no longer hold a message.
     pub fn drop_empty_records(&mut self, records: &mut RecordStore) {
-        self.unsent.retain(|&id| {
+        self.unsent.retain(|&(id, _)| {
             let has_message = records[id].reference_count > 1;
             if !has_message {
                 records.release(id);
@@ -293,7 +299,7 @@ impl Outbox {
         writer: &mut PacketWriter<'_, impl Output>,
         mut append_frames: impl FnMut(&mut StoredRecord),
     ) -> bool {
-        let Some(&first) = self.unsent.front() else {
+        let Some(&(_, oldest)) = self.unsent.front() else {
             return false;
         };
         let room = path.get_room(Class::Short);
@@ -305,9 +311,18 @@ impl Outbox {
             return true;
         }
         writer.record_short_messages();
+        let get_newest = || self.unsent.back().map_or(oldest, |entry| entry.1);
+        let is_newest_first =
+            self.backlog
+                .choose_end(now, self.unsent.len() as u64, oldest, get_newest)
+                == Choice::Newest;
+        if is_newest_first {
+            self.unsent.rotate_right(1);
+        }
+        let first = self.unsent[0].0;
         append_frames(&mut records[first]);
         let mut count = 1;
-        if self.unsent.len() > 1 {
+        if self.unsent.len() > 1 && !is_newest_first {
             let max_bytes = if is_flow { limit.max_bytes } else { usize::MAX };
             let min_length = if is_flow && limit.is_paced {
                 self.record_capacity * 15 / 16
@@ -318,17 +333,22 @@ impl Outbox {
                 .unsent
                 .iter()
                 .take(room.min(max_bytes) / self.record_capacity)
-                .take_while(|&&id| records[id].get_sealed_length() >= min_length)
+                .take_while(|&&(id, _)| records[id].get_sealed_length() >= min_length)
                 .count();
             count = full_count.max(1);
         }
+        self.backlog.record_service(count as u64);
         if count == 1 {
             self.unsent.pop_front();
             path.send_records(now, &[first], Class::Short, records, writer);
         } else {
             path.send_records(
                 now,
-                &self.unsent.drain(..count).collect::<RecordBatch>(),
+                &self
+                    .unsent
+                    .drain(..count)
+                    .map(|(id, _)| id)
+                    .collect::<RecordBatch>(),
                 Class::Short,
                 records,
                 writer,
@@ -338,7 +358,7 @@ impl Outbox {
     }
 
     pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
-        self.unsent.iter_mut().for_each(&mut *visit);
+        self.unsent.iter_mut().for_each(|(id, _)| visit(id));
         for message in self.messages.values_mut() {
             if let Body::Inline { record, .. } = &mut message.body {
                 visit(record);

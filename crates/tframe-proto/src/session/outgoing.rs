@@ -158,6 +158,12 @@ impl Outgoing {
         }
     }
 
+    /// Returns whether no byte of the message has left.
+    pub fn is_unsent(&self, records: &RecordStore) -> bool {
+        let is_started = matches!(&self.body, Body::Long(message) if message.get_remaining_bytes() < message.get_data().len());
+        !is_started && self.get_delivery(records) == Delivery::No
+    }
+
     /// Returns whether no incarnation has seen any part of the message, so that any may get it.
     pub fn is_unseen(&self, records: &RecordStore) -> bool {
         !self.is_announced && self.get_delivery(records) == Delivery::No

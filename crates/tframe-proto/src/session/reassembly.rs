@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::backlog::QueueTimes;
 use super::budget::ReceiveBudget;
-use super::incoming::{CompleteMessage, Incoming};
+use super::incoming::{CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
 use super::slots::{Slot, SlotTable};
 use crate::Nanos;
@@ -148,6 +149,52 @@ impl Reassembly {
             .map(|(_, number)| number)
     }
 
+    /// Returns the messages without a grant that can no longer finish at `ns_per_byte`, and adds the
+    /// others to `summary`. If `is_deferring`, those that are not recent get the lowest priority.
+    pub fn review_waiting(
+        &mut self,
+        now: Nanos,
+        ns_per_byte: f64,
+        is_deferring: bool,
+        summary: &mut WaitingSummary,
+    ) -> Vec<u64> {
+        let (mut late_numbers, mut changes) = (Vec::new(), Vec::new());
+        for (&number, message) in self
+            .messages
+            .iter_mut()
+            .filter(|(_, message)| message.granted_bytes == 0)
+        {
+            let refuse_at = message
+                .times
+                .refuse_at
+                .saturating_sub((message.length as f64 * ns_per_byte) as Nanos);
+            if now >= refuse_at {
+                late_numbers.push(number);
+                continue;
+            }
+            summary.add_message(
+                message.length,
+                QueueTimes {
+                    refuse_at,
+                    ..message.times
+                },
+            );
+            let previous_priority = message.get_priority();
+            message.is_deferred = is_deferring && !message.times.is_recent(now);
+            if message.get_priority() != previous_priority {
+                changes.push((number, previous_priority, message.get_priority()));
+            }
+        }
+        for (number, previous_priority, priority) in changes {
+            for set in [&mut self.waiting, &mut self.waiting_replies] {
+                if set.remove(&(previous_priority, number)) {
+                    set.insert((priority, number));
+                }
+            }
+        }
+        late_numbers
+    }
+
     /// Repeats the last grant of a message, and returns whether the message is known.
     pub fn repeat_grant(&self, number: u64, path: &mut Path) -> bool {
         let Some(message) = self.messages.get(&number) else {
@@ -258,6 +305,7 @@ impl Reassembly {
             self.waiting.remove(&key);
             self.waiting_replies.remove(&key);
             self.started.push(number);
+            message.is_deferred = false;
             self.reserved_bytes += reserve_memory(message, budget);
             if let Some(flow) = flow.filter(|_| is_tagged) {
                 message.slot = self.slots.bind_slot(number, flow.get_received_position());

@@ -1,29 +1,30 @@
 //! The receiving side of a session: accepting each message once, and confirming or refusing it.
 
+use super::backlog::QueueTimes;
 use super::budget::ReceiveBudget;
 use super::inbox::Arrival;
-use super::incoming::{Announcement, CompleteMessage, Incoming};
+use super::incoming::{Announcement, CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::create_digest;
+use super::outgoing::Failure;
 use super::state::Session;
 use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::congestion::LinkState;
 use crate::path::{Cursor, PathLoss};
 use crate::stats::Counters;
+use crate::timeouts::{MAX_QUERY_INTERVAL_NS, REPLY_REPLACEMENT_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 use crate::wire::tag;
 
 impl Session {
-    /// Returns whether a message is new and within the limits.
+    /// Returns whether a message is new and its number can be recorded.
     #[inline(always)]
-    pub fn is_acceptable(&mut self, number: u64, length: u64, counters: &mut Counters) -> bool {
+    pub fn is_acceptable(&mut self, number: u64, counters: &mut Counters) -> bool {
         if self.inbox.is_duplicate(number) {
             counters.dropped_duplicate_message += 1;
         } else if !self.inbox.has_room(number) {
             counters.dropped_queue_full += 1;
-        } else if length > self.settings.max_message_bytes as u64 {
-            self.refuse_message(number, Refusal::TooLarge);
         } else {
             return true;
         }
@@ -34,6 +35,62 @@ impl Session {
     pub fn refuse_message(&mut self, number: u64, refusal: Refusal) {
         self.inbox.accept_number(number);
         self.push_control(Frame::Refuse { number, refusal });
+    }
+
+    /// Refuses a message that exceeds this endpoint's limit, and fails its call if it is a reply.
+    #[must_use]
+    pub fn refuse_oversized_message(
+        &mut self,
+        number: u64,
+        role: Role,
+        records: &mut RecordStore,
+    ) -> Option<Failure> {
+        self.refuse_message(number, Refusal::TooLarge);
+        let Role::Reply { request } = role else {
+            return None;
+        };
+        self.handle_refusal(request, Refusal::ReplyTooLarge, records)
+    }
+
+    /// Schedules the failure of a call whose reply exceeded this endpoint's limit.
+    pub fn record_oversized_reply(&mut self, now: Nanos, request: u64, serial: u32) {
+        if serial == self.serial {
+            self.oversized_replies
+                .push((now + REPLY_REPLACEMENT_NS, request));
+        }
+    }
+
+    /// Drops a message for which there is no room. Its sender repeats it, so it is refused only if it
+    /// would expire before that.
+    #[cold]
+    pub fn handle_full_queue(
+        &mut self,
+        now: Nanos,
+        number: u64,
+        role: Role,
+        counters: &mut Counters,
+    ) {
+        if self.convert_deadline(role) < now + 2 * MAX_QUERY_INTERVAL_NS {
+            counters.dropped_overload += 1;
+            self.refuse_message(number, Refusal::Overloaded);
+        } else {
+            counters.dropped_queue_full += 1;
+        }
+    }
+
+    /// Returns when the sender of a message stops waiting, on this endpoint's clock.
+    fn convert_deadline(&mut self, role: Role) -> Nanos {
+        let deadline = match role {
+            Role::OneWay { deadline_us } | Role::Request { deadline_us } => {
+                self.lease.convert_peer_time(deadline_us)
+            }
+            Role::Reply { request } => self
+                .outbox
+                .get_mut(request)
+                .map(|call| call.submission.deadline),
+            Role::Probe => None,
+        };
+        deadline.unwrap_or(Nanos::MAX)
     }
 
     /// Records an acceptable message as accepted, and returns it if it is for the application.
@@ -100,13 +157,15 @@ impl Session {
             return Ok(());
         }
         if length > 0
-            && self.is_acceptable(number, length, counters)
+            && self.is_acceptable(number, counters)
             && let Some(path) = &self.path
         {
             let is_awaited_reply = matches!(role, Role::Reply { request } if self.outbox.get_mut(request).is_some_and(|call| call.submission.is_call()));
             let digest = create_digest(path, path.receive_key, number, length as usize);
+            let times = QueueTimes::new(now, self.convert_deadline(role));
             let message = Incoming::new(
                 announcement,
+                times,
                 self.settings.compute_age_priority(now),
                 digest,
             );
@@ -139,6 +198,27 @@ impl Session {
             link_state,
             budget,
         )
+    }
+
+    /// Refuses the messages that [`Reassembly::review_waiting`](super::reassembly::Reassembly::review_waiting)
+    /// returns, and returns their number.
+    pub fn review_announcements(
+        &mut self,
+        now: Nanos,
+        ns_per_byte: f64,
+        is_deferring: bool,
+        summary: &mut WaitingSummary,
+        budget: &mut ReceiveBudget,
+    ) -> u64 {
+        let Some(reassembly) = &mut self.reassembly else {
+            return 0;
+        };
+        let late_numbers = reassembly.review_waiting(now, ns_per_byte, is_deferring, summary);
+        for &number in &late_numbers {
+            self.discard_incoming(number..number + 1, 0, budget);
+            self.refuse_message(number, Refusal::Overloaded);
+        }
+        late_numbers.len() as u64
     }
 
     /// Returns whether a window field names a slot in use. Any other payload must verify as records.
@@ -184,7 +264,7 @@ impl Session {
         };
         let message = reassembly.take_complete(now, number, budget, counters)?;
         // A copy sent inline on an earlier path may have been accepted in the meantime.
-        Ok(message.filter(|_| self.is_acceptable(number, 0, counters)))
+        Ok(message.filter(|_| self.is_acceptable(number, counters)))
     }
 
     /// Handles a `Cancel` that ends at `position`. Returns whether the message had been accepted.

@@ -16,7 +16,7 @@ use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Refusal};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
 
@@ -65,6 +65,7 @@ impl Session {
     pub fn restart(&mut self, records: &mut RecordStore) -> Vec<Failure> {
         self.inbox = Inbox::default();
         self.received_count = 0;
+        self.oversized_replies.clear();
         self.unconfirmed_replies = 0;
         self.serial = self.serial.wrapping_add(1);
         self.fail_outgoing(records, |message, records| {
@@ -99,6 +100,11 @@ impl Session {
         expiry_at
             .min(path.get_deadline())
             .min(self.inbox.get_deadline())
+            .min(
+                self.oversized_replies
+                    .first()
+                    .map_or(Nanos::MAX, |entry| entry.0),
+            )
             .min(self.queries.get_deadline())
             .min(self.get_liveness_deadline(path))
             .min(
@@ -125,6 +131,17 @@ impl Session {
         random: &mut fastrand::Rng,
         counters: &mut Counters,
     ) -> Result<(), PathLoss> {
+        if let Some(path) = &mut self.path {
+            for (_, number) in self
+                .oversized_replies
+                .extract_if(.., |entry| now >= entry.0)
+            {
+                path.push_control(Frame::Refuse {
+                    number,
+                    refusal: Refusal::ReplyTooLarge,
+                });
+            }
+        }
         self.query_messages(now, records, random);
         if let Some(reassembly) = &mut self.reassembly {
             reassembly.check_progress(now, budget)?;

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::long_message::MAX_UNSCHEDULED_BYTES;
 use super::outbox::BurstLimit;
 use super::outgoing::{Body, Confirmation, Failure, Outgoing, Submission};
 use super::state::Session;
@@ -13,6 +14,7 @@ use crate::collections::RecordStore;
 use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
 use crate::path::{Class, PacketWriter};
+use crate::timeouts::{MAX_QUERY_INTERVAL_NS, STANDING_QUEUE_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 
@@ -44,11 +46,20 @@ impl Session {
         }
         if let Role::Reply { request } = submission.role {
             self.inbox.confirm_by_reply(request);
+            self.oversized_replies.retain(|entry| entry.1 != request);
         }
     }
 
     /// Announces a long message on the current path, if there is one.
     pub(super) fn start_long_message(&mut self, now: Nanos, number: u64) {
+        // Behind a backlog the receiver chooses what to start, so that nothing expires in transit.
+        let has_backlog = self
+            .sendable
+            .peek()
+            .and_then(|&Reverse((_, first))| self.outbox.get_long_message(first))
+            .is_some_and(|(first, accepted_at)| {
+                first.has_granted_bytes() && now >= accepted_at + STANDING_QUEUE_NS
+            });
         let (
             Some(path),
             Some(Outgoing {
@@ -62,7 +73,12 @@ impl Session {
             return;
         };
         *is_announced = true;
-        message.start(path, self.settings.unscheduled_bytes);
+        let unscheduled_bytes = match path.get_flow() {
+            _ if has_backlog => 0,
+            Some(_) => self.settings.unscheduled_bytes,
+            None => MAX_UNSCHEDULED_BYTES,
+        };
+        message.start(path, unscheduled_bytes);
         if message.has_granted_bytes() {
             // The records of an unscheduled message carry neither a token nor an echo.
             if self.lease.is_renewal_due(now) {
@@ -268,15 +284,16 @@ impl Session {
         refusal: Refusal,
         records: &mut RecordStore,
     ) -> Option<Failure> {
-        let reason = match refusal {
-            Refusal::CallEnded => FailureReason::Cancelled,
-            Refusal::TooLarge => FailureReason::TooLarge,
-            Refusal::LeaseExpired => FailureReason::Timeout,
+        let (reason, delivery) = match refusal {
+            Refusal::CallEnded => (FailureReason::Cancelled, Delivery::No),
+            Refusal::TooLarge => (FailureReason::TooLarge, Delivery::No),
+            Refusal::LeaseExpired => (FailureReason::Timeout, Delivery::No),
+            Refusal::Overloaded => (FailureReason::Backpressure, Delivery::No),
+            Refusal::ReplyTooLarge => (FailureReason::TooLarge, Delivery::Yes),
         };
-        let failure = self.fail_message(number, reason, records)?;
         Some(Failure {
-            delivery: Delivery::No,
-            ..failure
+            delivery,
+            ..self.fail_message(number, reason, records)?
         })
     }
 
@@ -285,11 +302,18 @@ impl Session {
         if now < self.outbox.get_expiry_time() {
             return Vec::new();
         }
-        let has_path = self.path.is_some();
+        // The reason for a message that never left.
+        let unsent_reason = match &self.path {
+            None => FailureReason::Unreachable,
+            Some(path) if now < path.received_at + MAX_QUERY_INTERVAL_NS => {
+                FailureReason::Backpressure
+            }
+            Some(_) => FailureReason::Timeout,
+        };
         let failures = self.fail_outgoing(records, |message, records| {
             (message.submission.deadline <= now).then(|| {
-                if !has_path && message.get_delivery(records) == Delivery::No {
-                    FailureReason::Unreachable
+                if message.is_unsent(records) {
+                    unsent_reason
                 } else {
                     FailureReason::Timeout
                 }

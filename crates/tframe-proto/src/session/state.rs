@@ -16,7 +16,6 @@ use crate::{MICROSECOND, Nanos};
 
 #[derive(Clone, Copy)]
 pub struct SessionSettings {
-    pub max_message_bytes: usize,
     /// Long messages up to this length are sent on a flow without a grant.
     pub unscheduled_bytes: usize,
     /// Priority that a waiting long message gains, in bytes per microsecond.
@@ -48,6 +47,8 @@ pub struct Session {
     pub(super) unconfirmed_replies: u32,
     /// Long messages in progress on the current path.
     pub(super) reassembly: Option<Box<Reassembly>>,
+    /// Requests whose reply was too large, each with the time at which its call fails.
+    pub(super) oversized_replies: Vec<(Nanos, u64)>,
     pub(super) lease: Lease,
     pub(super) keepalive_ns: Nanos,
     pub(super) drain: Drain,
@@ -67,6 +68,7 @@ impl Session {
             received_count: 0,
             unconfirmed_replies: 0,
             reassembly: None,
+            oversized_replies: Vec::new(),
             lease: Lease::default(),
             keepalive_ns: 0,
             drain: Drain::default(),

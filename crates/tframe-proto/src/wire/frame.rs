@@ -55,6 +55,10 @@ pub enum Refusal {
     CallEnded,
     TooLarge,
     LeaseExpired,
+    /// The message cannot be delivered before its deadline.
+    Overloaded,
+    /// The request was delivered, and its reply exceeds the replier's size limit.
+    ReplyTooLarge,
 }
 
 /// Why a path is not accepted.
@@ -438,6 +442,8 @@ impl<'a> Reader<'a> {
                 refusal: match self.read_integer()? {
                     1 => Refusal::TooLarge,
                     2 => Refusal::LeaseExpired,
+                    3 => Refusal::Overloaded,
+                    4 => Refusal::ReplyTooLarge,
                     _ => Refusal::CallEnded,
                 },
             },

@@ -1,6 +1,7 @@
 //! Named experiments on the failures of scale and on overload, each with its targets.
 
 mod aliasing;
+mod deadlines;
 mod firewall;
 mod hashing;
 mod head_of_line;
@@ -35,6 +36,8 @@ pub enum Scenario {
     Overload,
     /// Short messages beside a stalled long one, also through a firewall that reorders
     HeadOfLine,
+    /// Two and ten times what a link carries, for longer than the timeout
+    Deadlines,
 }
 
 /// What all cases of a scenario are built from.
@@ -252,6 +255,7 @@ impl Scenario {
             Self::Aliasing => aliasing::create_cases(options),
             Self::Hashing => hashing::create_cases(options),
             Self::Firewall => firewall::create_cases(options),
+            Self::Deadlines => deadlines::create_cases(options),
             Self::Incast => incast::create_cases(options),
             Self::Recovery => overload::create_recovery_cases(options),
             Self::Overload => overload::create_overload_cases(options),

@@ -18,6 +18,7 @@ use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
 use crate::connection::{Binding, DialResult};
 use crate::path::FlowKey;
 use crate::session::{Charge, Submission};
+use crate::wire::frame::Refusal;
 use crate::{Event, MessageId, Nanos, PeerId, StreamId};
 
 /// Packets are not forwarded to a hand-off queue that holds this much. Other hand-offs are bounded by budgets.
@@ -41,6 +42,7 @@ pub enum Command {
         engine: u32,
     },
     Confirm(MessageId),
+    Refuse(MessageId, Refusal),
     Requeue(Box<HeldMessage>),
     ForceTcp(bool),
     FinishDial(DialResult),

@@ -1,0 +1,148 @@
+//! More traffic than one link carries, for longer than the timeout.
+
+use anyhow::Result;
+use itertools::iproduct;
+use tframe_fabric::{BlockRule, NetworkConfig, Scope};
+use tframe_proto::Nanos;
+
+use super::{Case, Figure, ScenarioOptions, create_row};
+use crate::sim::{MILLISECOND, SECOND, SimReport};
+use crate::workload::{TraceRow, get_load_bytes};
+
+const LINK_GBPS: f64 = 1.0;
+/// The load before and after the overload.
+const NORMAL_LOAD: f64 = 0.8;
+/// Blocked framing falls back in this time.
+const OVERLOAD_START_NS: Nanos = SECOND;
+
+#[derive(Clone, Copy)]
+struct Overload {
+    is_fallback: bool,
+    length: u32,
+    sender_count: u32,
+    factor: u32,
+    timeout_ms: u64,
+}
+
+impl Overload {
+    fn get_end(&self) -> Nanos {
+        OVERLOAD_START_NS + SECOND + self.timeout_ms * MILLISECOND * 3 / 2
+    }
+
+    fn get_transfer_ns(&self) -> f64 {
+        get_load_bytes(self.length) as f64 * 8.0 / LINK_GBPS
+    }
+
+    /// Returns evenly spaced messages from random senders to host 0.
+    fn create_rows(&self, end: Nanos, seed: u64) -> Vec<TraceRow> {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let get_next_time = |time: &Nanos| {
+            let is_overloaded = (OVERLOAD_START_NS..self.get_end()).contains(time);
+            let load = if is_overloaded {
+                self.factor.into()
+            } else {
+                NORMAL_LOAD
+            };
+            Some(time + (self.get_transfer_ns() / load) as Nanos).filter(|&time| time < end)
+        };
+        std::iter::successors(Some(0), get_next_time)
+            .map(|time| create_row(time, random.u32(1..=self.sender_count), 0, self.length))
+            .collect()
+    }
+
+    fn evaluate(&self, report: &SimReport) -> Vec<Figure> {
+        let measurements = &report.common.measurements;
+        let overloaded_ms =
+            (OVERLOAD_START_NS / MILLISECOND) as f64..=(self.get_end() / MILLISECOND) as f64;
+        let utilizations: Vec<f64> = (measurements.timeline.windows(2))
+            .filter(|pair| {
+                pair.iter()
+                    .all(|interval| overloaded_ms.contains(&interval.start_ms))
+            })
+            .map(|pair| pair[0].link_utilization * f64::from(self.sender_count + 1))
+            .collect();
+        let last_third = &utilizations[utilizations.len() * 2 / 3..];
+        let counts = measurements.messages;
+        let latency_us = measurements
+            .latency_by_size
+            .iter()
+            .map(|class| class.p99_us)
+            .fold(0.0, f64::max);
+        vec![
+            Figure::new(
+                "goodput in the last third of the overload",
+                last_third.iter().sum::<f64>() / last_third.len() as f64,
+            )
+            .require_min(0.9),
+            Figure::new(
+                "share of the excess that is refused",
+                counts.refused as f64 / (counts.refused + counts.failed) as f64,
+            )
+            .require_min(0.95),
+            // A message may wait for one that has started, and for a millisecond of queues.
+            Figure::new("p99 from 1 s after the overload, µs", latency_us)
+                .require_max(3.0 * self.get_transfer_ns() / 1e3 + 1000.0),
+        ]
+    }
+
+    fn create_case(self, options: &ScenarioOptions) -> Result<Case> {
+        let mut network = NetworkConfig {
+            link_gbps: LINK_GBPS,
+            ..NetworkConfig::default()
+        };
+        if self.is_fallback {
+            network.firewall.scope = Scope::All;
+            network.firewall.rules.push(BlockRule::default());
+        }
+        let end = self.get_end() + 2 * SECOND;
+        let mut simulation = options.create_replay(
+            network,
+            self.sender_count + 1,
+            self.create_rows(end, options.seed),
+        )?;
+        simulation.timeout_ns = self.timeout_ms * MILLISECOND;
+        simulation.window.start_ns = self.get_end() + SECOND;
+        let Self {
+            length,
+            sender_count,
+            factor,
+            timeout_ms,
+            ..
+        } = self;
+        let path = if self.is_fallback {
+            "fallback"
+        } else {
+            "framed"
+        };
+        let name = format!("{path}-{length}B-{sender_count}-senders-{factor}x-{timeout_ms}ms");
+        Ok(Case::new(name, simulation, move |report| {
+            self.evaluate(report)
+        }))
+    }
+}
+
+pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
+    let sender_counts = options.choose_scale(&[8][..], &[1, 200]);
+    let factors = options.choose_scale(&[2][..], &[2, 10]);
+    let timeouts = options.choose_scale(&[1000][..], &[50, 500, 5000]);
+    iproduct!(
+        [false, true],
+        [1000, 64 << 10, 4 << 20],
+        sender_counts,
+        factors,
+        timeouts
+    )
+    .map(
+        |(is_fallback, length, &sender_count, &factor, &timeout_ms)| {
+            Overload {
+                is_fallback,
+                length,
+                sender_count,
+                factor,
+                timeout_ms,
+            }
+            .create_case(options)
+        },
+    )
+    .collect()
+}

@@ -1,0 +1,107 @@
+//! Choosing which announced long messages to start when there are more than can finish in time.
+
+use std::collections::BTreeSet;
+
+use super::subflow::SubflowTable;
+use crate::Nanos;
+use crate::session::{Backlog, Choice, ReceiveBudget, WaitingSummary};
+use crate::stats::Counters;
+use crate::timeouts::STANDING_QUEUE_NS;
+
+/// A review is repeated no sooner than this time per waiting message.
+const REVIEW_NS_PER_MESSAGE: Nanos = 500;
+
+pub struct LongAdmission {
+    /// Subflows that may have announced messages without a grant.
+    indices: BTreeSet<u32>,
+    backlog: Backlog,
+    /// Whether old announcements yield to recent ones.
+    is_deferring: bool,
+    review_at: Nanos,
+}
+
+impl Default for LongAdmission {
+    fn default() -> Self {
+        Self {
+            indices: BTreeSet::new(),
+            backlog: Backlog::default(),
+            is_deferring: false,
+            review_at: Nanos::MAX,
+        }
+    }
+}
+
+impl LongAdmission {
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        self.review_at
+    }
+
+    pub fn record_announcement(&mut self, now: Nanos, index: u32) {
+        self.indices.insert(index);
+        if self.review_at == Nanos::MAX {
+            self.review_at = now + STANDING_QUEUE_NS / 4;
+        }
+    }
+
+    pub fn record_completion(&mut self, length: usize) {
+        self.backlog.record_service(length as u64);
+    }
+
+    /// Refuses the announced messages that cannot finish at `bytes_per_ns`, which is 0 if unknown, and
+    /// reorders the rest. Returns the subflows whose grant priority may have changed.
+    pub fn review(
+        &mut self,
+        now: Nanos,
+        bytes_per_ns: f64,
+        subflows: &mut SubflowTable,
+        budget: &mut ReceiveBudget,
+        counters: &mut Counters,
+    ) -> Vec<u32> {
+        let mut ns_per_byte = if bytes_per_ns > 0.0 {
+            bytes_per_ns.recip()
+        } else {
+            0.0
+        };
+        // The bottleneck may be a sender or the core, and not this link.
+        if self.backlog.is_overloaded(now) {
+            ns_per_byte = ns_per_byte.max(self.backlog.get_service_time().into());
+        }
+        let reviewed: Vec<u32> = std::mem::take(&mut self.indices).into_iter().collect();
+        let mut summary = WaitingSummary::default();
+        for &index in &reviewed {
+            let Some(subflow) = subflows.get_mut(index) else {
+                continue;
+            };
+            let previous_count = summary.message_count;
+            let refused_count = subflow.session.review_announcements(
+                now,
+                ns_per_byte,
+                self.is_deferring,
+                &mut summary,
+                budget,
+            );
+            if refused_count > 0 {
+                subflows.mark_ready(index);
+            }
+            counters.dropped_overload += refused_count;
+            if summary.message_count > previous_count {
+                self.indices.insert(index);
+            }
+        }
+        let Some((oldest, newest)) = summary.oldest.zip(summary.newest) else {
+            *self = Self::default();
+            return reviewed;
+        };
+        self.is_deferring = self
+            .backlog
+            .choose_end(now, summary.byte_count, oldest, || newest)
+            != Choice::Oldest;
+        let due_at = summary
+            .first_refusal_at
+            .unwrap_or(Nanos::MAX)
+            .min(now + STANDING_QUEUE_NS / 4);
+        self.review_at = due_at.max(now + summary.message_count * REVIEW_NS_PER_MESSAGE);
+        reviewed
+    }
+}

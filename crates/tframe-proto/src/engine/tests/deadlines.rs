@@ -1,0 +1,108 @@
+//! Messages that cannot be delivered in time, and replies that cannot be delivered at all.
+
+use super::{Pair, get_address};
+use crate::{Delivery, Event, FailureReason, MILLISECOND, Nanos, SECOND, SendOptions};
+
+fn start_call(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
+    let options = SendOptions { tag: 9, timeout_ns };
+    pair.engines[0]
+        .call(
+            pair.now,
+            get_address(1).into(),
+            vec![0; length][..].into(),
+            options,
+        )
+        .unwrap();
+}
+
+fn create_connected_pair(size_limits: [usize; 2]) -> Pair {
+    let mut pair = Pair::new();
+    for (engine, limit) in pair.engines.iter_mut().zip(size_limits) {
+        std::sync::Arc::make_mut(&mut engine.config)
+            .limits
+            .max_message_bytes = limit;
+    }
+    pair.send_to(1, 0, 10);
+    pair.run(10 * MILLISECOND);
+    pair.events = Default::default();
+    pair
+}
+
+fn list_failures(events: &[Event]) -> Vec<(FailureReason, Delivery)> {
+    let get_failure = |event: &Event| match *event {
+        Event::Failed {
+            reason, delivery, ..
+        } => Some((reason, delivery)),
+        _ => None,
+    };
+    events.iter().filter_map(get_failure).collect()
+}
+
+#[test]
+fn a_queued_request_is_refused_before_its_deadline_and_never_delivered() {
+    let mut pair = create_connected_pair([4096; 2]);
+    pair.engines[1].set_delivery_paused(true);
+    start_call(&mut pair, 100, 200 * MILLISECOND);
+    pair.run(190 * MILLISECOND);
+    assert_eq!(
+        list_failures(&pair.events[0]),
+        [(FailureReason::Backpressure, Delivery::No)]
+    );
+    pair.engines[1].set_delivery_paused(false);
+    pair.run(SECOND);
+    assert!(pair.list_payloads(1).is_empty());
+}
+
+#[test]
+fn a_request_that_expired_during_its_retransmissions_is_not_delivered() {
+    let mut pair = create_connected_pair([4096; 2]);
+    start_call(&mut pair, 100, 20 * MILLISECOND);
+    pair.run_with(50 * MILLISECOND, |_| Vec::new());
+    pair.run(SECOND);
+    assert!(pair.list_payloads(1).is_empty());
+    assert_eq!(pair.engines[1].get_counters().dropped_overload, 1);
+}
+
+#[test]
+fn a_reply_over_either_limit_fails_its_call() {
+    for (size_limits, length) in [([500, 9000], 600), ([500, 9000], 8000), ([9000, 500], 600)] {
+        let mut pair = create_connected_pair(size_limits);
+        start_call(&mut pair, 100, 5 * SECOND);
+        pair.run(MILLISECOND);
+        reply_to_request(&mut pair, length);
+        pair.run(30 * MILLISECOND);
+        assert_eq!(
+            list_failures(&pair.events[0]),
+            [(FailureReason::TooLarge, Delivery::Yes)]
+        );
+        assert_eq!(pair.engines[0].get_counters().failed_too_large, 1);
+    }
+}
+
+#[test]
+fn a_smaller_reply_can_replace_an_oversized_one() {
+    let mut pair = create_connected_pair([500; 2]);
+    start_call(&mut pair, 100, 5 * SECOND);
+    for length in [600, 10] {
+        pair.run(MILLISECOND);
+        reply_to_request(&mut pair, length);
+    }
+    pair.run(SECOND);
+    assert_eq!(pair.list_payloads(0), [[0; 10]]);
+}
+
+fn reply_to_request(pair: &mut Pair, length: usize) {
+    let Event::Message(request) = &pair.events[1][0] else {
+        panic!("the first event is not the request")
+    };
+    let result = pair.engines[1].reply(
+        pair.now,
+        request.id,
+        vec![0; length][..].into(),
+        SendOptions::default(),
+    );
+    assert_eq!(
+        result.is_ok(),
+        length <= pair.engines[1].config.limits.max_message_bytes
+    );
+}

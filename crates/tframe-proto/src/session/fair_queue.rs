@@ -1,0 +1,281 @@
+//! Received messages that wait for the application: one queue per peer, served in rotation.
+
+use std::collections::VecDeque;
+
+use super::backlog::{Backlog, Choice, QueueTimes};
+use crate::Nanos;
+use crate::collections::{List, ListPool, prefetch_element};
+
+/// A scan for late messages is repeated no sooner than this time per message.
+const SCAN_NS_PER_MESSAGE: Nanos = 200;
+
+#[derive(Default)]
+struct PeerQueue {
+    entries: List,
+    backlog: Backlog,
+    is_in_rotation: bool,
+    is_deferred: bool,
+}
+
+pub struct FairQueue<T> {
+    pool: ListPool<(QueueTimes, T)>,
+    peers: Vec<PeerQueue>,
+    /// Peers in the order of their turns.
+    rotation: VecDeque<u32>,
+    /// The peer that was served last. It rejoins the rotation at the next turn, behind the peers
+    /// whose messages arrived in between.
+    served_peer: Option<u32>,
+    /// Overloaded peers, whose old messages are served when the rotation is empty.
+    deferred: VecDeque<u32>,
+    /// No message must be refused before this time.
+    scan_at: Nanos,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            pool: ListPool::default(),
+            peers: Vec::new(),
+            rotation: VecDeque::new(),
+            served_peer: None,
+            deferred: VecDeque::new(),
+            scan_at: Nanos::MAX,
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.pool.get_length() == 0
+    }
+
+    pub fn has_messages_of(&self, peer_index: u32) -> bool {
+        self.peers
+            .get(peer_index as usize)
+            .is_some_and(|peer| peer.entries.get_length() > 0)
+    }
+
+    /// Returns when `remove_late` is due.
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        if self.is_empty() {
+            Nanos::MAX
+        } else {
+            self.scan_at
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_peer(&self, peer_index: u32) {
+        prefetch_element(&self.peers, peer_index as usize);
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, peer_index: u32, times: QueueTimes, value: T) {
+        self.scan_at = self.get_deadline().min(times.refuse_at);
+        if self.peers.len() <= peer_index as usize {
+            self.peers
+                .resize_with(peer_index as usize + 1, PeerQueue::default);
+        }
+        let peer = &mut self.peers[peer_index as usize];
+        self.pool.push_back(&mut peer.entries, (times, value));
+        if !std::mem::replace(&mut peer.is_in_rotation, true) {
+            self.rotation.push_back(peer_index);
+        }
+    }
+
+    /// Removes the next message, and returns it with the time from which it must be refused.
+    #[inline(always)]
+    pub fn pop(&mut self, now: Nanos) -> Option<(QueueTimes, T)> {
+        if self.is_empty() {
+            return None;
+        }
+        if let Some(index) = self.served_peer.take() {
+            self.rotation.push_back(index);
+        }
+        while let Some(index) = self.rotation.pop_front() {
+            let peer = &mut self.peers[index as usize];
+            peer.is_in_rotation = false;
+            let Some(&(oldest, _)) = self.pool.get_front(&peer.entries) else {
+                continue;
+            };
+            let get_newest = || {
+                self.pool
+                    .get_back(&peer.entries)
+                    .map_or(oldest, |entry| entry.0)
+            };
+            let choice =
+                peer.backlog
+                    .choose_end(now, peer.entries.get_length().into(), oldest, get_newest);
+            if choice == Choice::OldestIfIdle {
+                if !std::mem::replace(&mut peer.is_deferred, true) {
+                    self.deferred.push_back(index);
+                }
+                continue;
+            }
+            peer.backlog.record_service(1);
+            peer.is_in_rotation = peer.entries.get_length() > 1;
+            self.served_peer = peer.is_in_rotation.then_some(index);
+            return self
+                .pool
+                .pop_end(&mut peer.entries, choice == Choice::Newest);
+        }
+        self.pop_deferred()
+    }
+
+    fn pop_deferred(&mut self) -> Option<(QueueTimes, T)> {
+        loop {
+            let index = self.deferred.pop_front()?;
+            let peer = &mut self.peers[index as usize];
+            peer.is_deferred = peer.entries.get_length() > 1;
+            if peer.is_deferred {
+                self.deferred.push_back(index);
+            }
+            if let Some(entry) = self.pool.pop_end(&mut peer.entries, false) {
+                peer.backlog.record_service(1);
+                return Some(entry);
+            }
+        }
+    }
+
+    /// Removes a peer's oldest message if its queue is overloaded, to make room for a recent one.
+    pub fn evict_oldest(&mut self, now: Nanos, peer_index: u32) -> Option<T> {
+        let peer = self
+            .peers
+            .get_mut(peer_index as usize)
+            .filter(|peer| peer.backlog.is_overloaded(now))?;
+        Some(self.pool.pop_end(&mut peer.entries, false)?.1)
+    }
+
+    /// Removes the messages that can no longer finish in time.
+    pub fn remove_late(&mut self, now: Nanos) -> Vec<T> {
+        let (mut late, mut earliest) = (Vec::new(), Nanos::MAX);
+        for &index in self
+            .rotation
+            .iter()
+            .chain(&self.served_peer)
+            .chain(&self.deferred)
+        {
+            let is_late = |(times, _): &(QueueTimes, T)| {
+                if now < times.refuse_at {
+                    earliest = earliest.min(times.refuse_at);
+                }
+                now >= times.refuse_at
+            };
+            self.pool.remove_matching(
+                &mut self.peers[index as usize].entries,
+                is_late,
+                |(_, value)| late.push(value),
+            );
+        }
+        self.scan_at = earliest.max(now + self.pool.get_length() as u64 * SCAN_NS_PER_MESSAGE);
+        late
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    /// A reader that takes one message per millisecond. Each value is its message's arrival time.
+    #[derive(Default)]
+    struct Reader {
+        queue: FairQueue<Nanos>,
+        now: Nanos,
+        refused_count: usize,
+        waits: Vec<(Nanos, Nanos)>,
+    }
+
+    impl Reader {
+        fn push(&mut self, peer_index: u32) {
+            self.queue.push(
+                peer_index,
+                QueueTimes::new(self.now, self.now + 5 * SECOND),
+                self.now,
+            );
+        }
+
+        /// Calls `add_messages` before each turn of the reader.
+        fn run(&mut self, duration: Nanos, mut add_messages: impl FnMut(&mut Self, u32)) {
+            for step in 0..(duration / MILLISECOND) as u32 {
+                self.now += MILLISECOND;
+                add_messages(self, step);
+                if self.now >= self.queue.get_deadline() {
+                    self.refused_count += self.queue.remove_late(self.now).len();
+                }
+                if let Some((_, queued_at)) = self.queue.pop(self.now) {
+                    self.waits.push((queued_at, self.now - queued_at));
+                }
+            }
+        }
+
+        fn refill(&mut self, length: usize) {
+            while self.queue.pool.get_length() < length {
+                self.push(0);
+            }
+        }
+
+        /// Offers 80% of the capacity for 3 s, and returns the longest wait after the first second.
+        fn measure_recovery(&mut self, peer_count: u32) -> Nanos {
+            let start = self.now + SECOND;
+            self.run(3 * SECOND, |reader, step| {
+                if step % 5 != 0 {
+                    reader.push(step * 7 % peer_count)
+                }
+            });
+            let waits: Vec<_> = self
+                .waits
+                .iter()
+                .filter(|(queued_at, _)| *queued_at > start)
+                .map(|wait| wait.1)
+                .collect();
+            assert_eq!(waits.len(), 1600);
+            waits.into_iter().max().unwrap()
+        }
+    }
+
+    #[test]
+    fn latency_is_normal_within_a_second_of_an_overload() {
+        for peer_count in [1, 200] {
+            let mut reader = Reader::default();
+            reader.run(8 * SECOND, |reader, step| {
+                (0..2).for_each(|offset| reader.push((2 * step + offset) % peer_count))
+            });
+            assert_eq!(
+                reader.measure_recovery(peer_count),
+                0,
+                "peer_count = {peer_count}"
+            );
+        }
+    }
+
+    #[test]
+    fn new_messages_pass_a_shrinking_backlog_that_still_finishes() {
+        let mut reader = Reader::default();
+        reader.run(8 * SECOND, |reader, _| reader.refill(800));
+        assert_eq!(reader.measure_recovery(1), 0);
+        reader.run(3 * SECOND, |_, _| {});
+        assert_eq!(reader.refused_count, 0);
+    }
+
+    #[test]
+    fn a_slow_reader_whose_senders_have_time_is_served_in_order_even_after_a_pause() {
+        let mut reader = Reader::default();
+        reader.run(8 * SECOND, |reader, _| reader.refill(3000));
+        reader.now += SECOND;
+        reader.run(12 * SECOND, |reader, _| reader.refill(3000));
+        assert_eq!(reader.refused_count, 0);
+        assert!(reader.waits.is_sorted());
+    }
+
+    #[test]
+    fn a_greedy_peer_does_not_delay_another() {
+        let mut queue = FairQueue::default();
+        (0..100).for_each(|value| queue.push(0, QueueTimes::new(0, SECOND), value));
+        queue.pop(0);
+        queue.push(1, QueueTimes::new(0, SECOND), 1000);
+        assert_eq!(queue.pop(0).unwrap().1, 1000);
+    }
+}
