@@ -15,13 +15,19 @@ pub struct Config {
     pub name: String,
     /// Random value, different at each start.
     pub incarnation: u64,
-    /// Secret seed for sequence numbers, nonces and jitter.
+    /// Orders the incarnations of `name` ahead of their start times. `None` counts as 0.
+    pub fencing_token: Option<u64>,
+    /// Seed for jitter, and with `entropy` for keys and secrets.
     pub seed: u64,
+    /// Random bytes from the operating system. Only a simulation may leave them zero.
+    pub entropy: [u8; 24],
     /// The address that the driver has bound exclusively.
     pub address: SocketAddr,
     /// The forwarded address at which peers reach an endpoint behind NAT. It lets a peer that
     /// sends to this address use the flow that this endpoint opened.
     pub advertised_address: Option<SocketAddr>,
+    /// Whether a peer's report that it was just reached at its stated address verifies that address.
+    pub trust_address_claims: bool,
     /// Source ports for outgoing flows, reserved by the driver. Empty makes the endpoint TCP-only.
     pub dial_ports: Vec<u16>,
     /// Largest IP packet on the wire.
@@ -56,9 +62,12 @@ impl Config {
         Self {
             name,
             incarnation,
+            fencing_token: None,
             seed,
+            entropy: [0; 24],
             address,
             advertised_address: None,
+            trust_address_claims: true,
             dial_ports: Vec::new(),
             mtu: 1500,
             max_burst_bytes: 65_535,

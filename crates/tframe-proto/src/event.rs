@@ -8,11 +8,26 @@ use bytes::Bytes;
 use crate::wire::record::AckPolicy;
 use crate::{Nanos, SECOND};
 
-/// A peer known to the endpoint. Valid on all its engines until the peer is forgotten.
+/// A name known to the endpoint. Valid on all its engines until the peer is forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId {
     pub(crate) index: u32,
     pub(crate) generation: u32,
+}
+
+impl PeerId {
+    /// Stands for the peer at an address that has not answered yet.
+    pub(crate) const UNKNOWN: Self = Self {
+        index: u32::MAX,
+        generation: 0,
+    };
+}
+
+/// One session with a peer. Valid on all engines until the subflow is forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubflowId {
+    pub index: u32,
+    pub generation: u32,
 }
 
 /// One incarnation of a peer, as stated in its handshake.
@@ -242,6 +257,7 @@ impl PathKind {
 #[derive(Clone, Copy, Debug, Eq)]
 pub struct MessageId {
     pub(crate) peer: PeerId,
+    pub(crate) subflow: SubflowId,
     pub(crate) session: u32,
     pub(crate) number: u64,
     /// Of a reply: when its call times out, also if the reply is requeued. Of any other message:
@@ -265,8 +281,8 @@ impl std::hash::Hash for MessageId {
 
 impl MessageId {
     /// Returns the fields that identify the message. A cancellation does not repeat the others.
-    fn get_key(&self) -> (PeerId, u32, u64) {
-        (self.peer, self.session, self.number)
+    fn get_key(&self) -> (SubflowId, u32, u64) {
+        (self.subflow, self.session, self.number)
     }
 
     #[inline(always)]
@@ -327,6 +343,9 @@ pub enum PeerEvent {
     Recovered,
     /// The peer is shutting down.
     Closing,
+    /// The peer knows a later incarnation of this endpoint's name. Every further send to it or to
+    /// its successors fails as `Rejected`. The application should usually exit.
+    Superseded,
 }
 
 /// The result of [`Engine::poll_event`](crate::Engine::poll_event).

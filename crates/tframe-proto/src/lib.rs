@@ -29,6 +29,7 @@ pub mod wire;
 pub use collections::{BufferPool, Ipv4Key, Ipv4Map};
 pub use config::Config;
 pub use congestion::{CongestionControl, Link, Tuning};
+pub use connection::format_default_name;
 pub use driver::{Action, Class, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
 pub use engine::{Engine, Handler, MessageView};
 pub use event::{

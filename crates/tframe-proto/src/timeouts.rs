@@ -27,6 +27,22 @@ pub const MAX_PROBE_BACKOFF_NS: Nanos = 48 * MILLISECOND;
 // A flow stalls only when five probes in a row are lost, which random loss does not do.
 const _: () = assert!(5 * (MAX_PROBE_ALLOWANCE_NS + MAX_PROBE_BACKOFF_NS) < STALL_NS);
 
+// Identity and addresses.
+
+/// Ages are compared on the assumption that clock rates differ by at most one part in this many,
+/// which is NTP's limit. The lease's margin would leave starts half an hour apart unordered after a day.
+pub const AGE_DRIFT_DIVISOR: u64 = 2000;
+/// The result of challenging a name's incumbent is used for this long after the challenge began.
+pub const CHALLENGE_LIFETIME_NS: Nanos = SECOND;
+const _: () = assert!(2 * LEASE_NS < CHALLENGE_LIFETIME_NS);
+/// At `max_peers`, a peer that has been without a path for this long is evicted although messages
+/// wait for it.
+pub const DEPARTURE_NS: Nanos = 500 * MILLISECOND;
+/// An endpoint reports for this long that a peer has reached it at its stated address.
+pub const REACHED_LIFETIME_NS: Nanos = SECOND;
+/// Messages whose address has lost its connection wait this long for that report before a dial.
+pub const CLAIM_WAIT_NS: Nanos = 50 * MILLISECOND;
+
 // Liveness of a path.
 
 /// Time without cumulative progress after which a flow is replaced. A shorter pause of the peer
@@ -40,6 +56,8 @@ pub const KEEPALIVE_NS: Nanos = 10 * SECOND;
 pub const RESPONDER_KEEPALIVE_NS: Nanos = 12 * SECOND;
 /// Behind NAT only the initiator can redial, so it must notice a blocked path by itself.
 pub const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
+/// Sends to a draining peer are refused, so nothing else would show that it has been killed.
+pub const DRAINING_KEEPALIVE_NS: Nanos = 100 * MILLISECOND;
 /// The shortest idle timeout of a firewall that flows must survive.
 const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
 const _: () = assert!(KEEPALIVE_NS + ECHO_TIMEOUT_NS < RESPONDER_KEEPALIVE_NS);

@@ -262,19 +262,25 @@ pub(crate) fn create_pollers(
     if config.drop_capabilities {
         tframe_io::drop_capabilities()?;
     }
+    let incarnation = u64::from_ne_bytes(draw_random()?);
     let info = EndpointInfo {
-        name: config
-            .name
-            .clone()
-            .unwrap_or_else(|| derive_name(config.advertised_address.unwrap_or(address))),
-        incarnation: draw_random()?,
+        name: config.name.clone().unwrap_or_else(|| {
+            tframe_proto::format_default_name(
+                config.advertised_address.unwrap_or(address),
+                incarnation,
+            )
+        }),
+        incarnation,
         address,
         device: attachment.device_name,
         device_description: attachment.device_description,
         metrics_address: metrics_listener.as_ref().map(|(_, address)| *address),
     };
     let engine_config = tframe_proto::Config {
+        fencing_token: config.fencing_token,
+        entropy: draw_random()?,
         advertised_address: config.advertised_address,
+        trust_address_claims: config.trust_address_claims,
         dial_ports: attachment.dial_ports,
         mtu: attachment.mtu,
         max_burst_bytes: attachment.max_burst_bytes,
@@ -287,7 +293,12 @@ pub(crate) fn create_pollers(
         allowed_subnets: config.allowed_subnets.clone(),
         limits: config.limits.clone(),
         tuning: config.tuning.clone(),
-        ..tframe_proto::Config::new(info.name.clone(), address, info.incarnation, draw_random()?)
+        ..tframe_proto::Config::new(
+            info.name.clone(),
+            address,
+            incarnation,
+            u64::from_ne_bytes(draw_random()?),
+        )
     };
     let signals = (0..config.engines)
         .map(|_| Signal::new().map(Arc::new))
@@ -328,21 +339,9 @@ pub(crate) fn create_pollers(
         .map_err(BindError::System)
 }
 
-/// Returns `ADDRESS@MACHINE`. `MACHINE` is a hash, because the machine ID is confidential.
-fn derive_name(address: SocketAddr) -> String {
-    let machine_id = std::fs::read("/etc/machine-id").unwrap_or_default();
-    let system = rustix::system::uname();
-    let identity = match machine_id.trim_ascii() {
-        [] => system.nodename().to_bytes(),
-        machine_id => machine_id,
-    };
-    let hash = twox_hash::XxHash3_64::oneshot(&[b"tframe", identity].concat());
-    format!("{address}@{:08x}", hash as u32)
-}
-
-fn draw_random() -> Result<u64, BindError> {
-    let mut bytes = [0; 8];
+fn draw_random<const N: usize>() -> Result<[u8; N], BindError> {
+    let mut bytes = [0; N];
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
         .map_err(|error| BindError::System(error.into()))?;
-    Ok(u64::from_ne_bytes(bytes))
+    Ok(bytes)
 }

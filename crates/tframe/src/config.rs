@@ -35,11 +35,19 @@ pub enum DeviceChoice {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// Stable identity, 1 to 255 bytes, unique in the fleet. By default it is derived from the
-    /// machine's identity and the bound address.
+    /// Identity across restarts, 1 to 255 bytes, unique in the fleet. The default is
+    /// `ADDRESS@INCARNATION`, which is new at each start.
     pub name: Option<String>,
+    /// Orders the incarnations of `name`: a higher token supersedes a lower one, whichever started
+    /// first. Take it from a counter of the scheduler. By default it is 0, and the later start wins.
+    pub fencing_token: Option<u64>,
     /// The forwarded address at which peers reach an endpoint behind NAT.
     pub advertised_address: Option<SocketAddr>,
+    /// Send to a peer's address over the connection that it opened from that IP address, once it
+    /// reports that it has just been dialled there. Turning it off protects against modified
+    /// software on that IP address, and costs each pair a second firewall entry for about 10 s.
+    /// See `journal/address-claims.md`.
+    pub trust_address_claims: bool,
     /// The device that carries framed packets.
     pub device: DeviceChoice,
     /// Use kernel TCP alone. It needs no privileges, and gives up the latency target: turn it on
@@ -101,7 +109,9 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             name: None,
+            fencing_token: None,
             advertised_address: None,
+            trust_address_claims: true,
             device: DeviceChoice::Auto,
             tcp_only: false,
             engines: 1,
@@ -172,6 +182,11 @@ impl Config {
     pub fn validate(&self) -> Result<(), ConfigError> {
         if let Some(name) = &self.name {
             check_range("the length of name in bytes", name.len(), 1..=255)?;
+        }
+        if self.fencing_token.is_some() && self.name.is_none() {
+            return Err(ConfigError::Value(
+                "fencing_token orders the incarnations of one name; set name as well".into(),
+            ));
         }
         check_range("engines", self.engines, 1..=MAX_ENGINES)?;
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
+use crate::event::SubflowId;
 use crate::path::{Path, PathLoss};
 use crate::wire::frame::Rejection;
-use crate::{FailureReason, MILLISECOND, Nanos, PathKind, PeerId, SECOND};
+use crate::{FailureReason, MILLISECOND, Nanos, PathKind, SECOND};
 
 /// Segment sizes to try after the largest: one for tunnels, and one for any IPv4 path.
 pub const REDUCED_SEGMENT_SIZES: [usize; 2] = [1200, 536];
@@ -53,8 +54,8 @@ pub enum DialFailure {
 
 #[derive(Clone, Copy)]
 pub enum DialResult {
-    /// This peer answered at this address, and now has a path.
-    Reached(PeerId, SocketAddr),
+    /// This subflow answered, and now has a path.
+    Reached(SubflowId),
     Failed(DialFailure),
 }
 
@@ -172,6 +173,13 @@ impl Dialer {
         self.earliest_at = now;
         if let DialState::Scheduled(time) = &mut self.state {
             *time = now.min(*time);
+        }
+    }
+
+    /// Postpones a scheduled dial until `time`.
+    pub fn delay_dial(&mut self, time: Nanos) {
+        if let DialState::Scheduled(scheduled_at) = &mut self.state {
+            *scheduled_at = time.max(*scheduled_at);
         }
     }
 
@@ -302,9 +310,10 @@ impl Dialer {
                 self.restart_round(now + add_jitter(random, 20 * MILLISECOND));
                 return None;
             }
-            (_, DialFailure::Lost(PathLoss::Rejected(Rejection::Denied))) => {
-                fatal_reason = Some(FailureReason::Rejected)
-            }
+            (
+                _,
+                DialFailure::Lost(PathLoss::Rejected(Rejection::Denied | Rejection::Superseded)),
+            ) => fatal_reason = Some(FailureReason::Rejected),
             (DialStep::Framed, DialFailure::Lost(PathLoss::KernelAnswered))
                 if !self.uses_push_mark =>
             {

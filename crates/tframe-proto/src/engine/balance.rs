@@ -8,7 +8,8 @@ use super::group::Handoff;
 use super::subflow::Subflow;
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
-use crate::{MILLISECOND, Nanos, PeerId, SECOND};
+use crate::event::SubflowId;
+use crate::{MILLISECOND, Nanos, SECOND};
 
 /// Work is counted in units of about one byte's cost.
 const PACKET_WORK: u64 = 2048;
@@ -77,7 +78,7 @@ fn get_arrival_engine(peer: &Subflow) -> Option<usize> {
 }
 
 impl Engine {
-    pub(super) fn place_peer(&mut self, id: PeerId) {
+    pub(super) fn place_peer(&mut self, id: SubflowId) {
         let Some(arrival_engine) = self
             .subflows
             .find(id)
@@ -85,7 +86,9 @@ impl Engine {
         else {
             return;
         };
-        let mut counts = self.group.lock_directory().peer_counts.clone();
+        let mut counts = self
+            .group
+            .with_registry(|registry| registry.get_subflow_counts().to_vec());
         counts[self.index] -= 1;
         let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len());
         let emptiest = (0..counts.len())
@@ -201,7 +204,8 @@ impl Engine {
             .visit_records(|id| self.records.export_record(*id, &mut records));
         peer.session.prepare_move();
         peer.account_received(false, &mut self.receive_budget);
-        self.group.lock_directory().move_peer(peer.id, engine);
+        self.group
+            .with_registry(|registry| registry.set_engine(peer.id, engine));
         if let Some(path) = peer.session.get_path() {
             self.transfer_path(path, engine);
             self.steer_path(path, Some(engine));

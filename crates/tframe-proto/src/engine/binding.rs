@@ -1,75 +1,99 @@
-//! Finding the peer that a handshake belongs to, and giving it the path.
+//! Asking the registry which subflow a handshake belongs to, and giving that subflow the path.
 
 use std::net::SocketAddr;
 
 use super::group::{Command, Handoff, Target};
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
-use crate::connection::{Binding, DialFailure, DialResult, DialState, Verdict};
+use crate::connection::{
+    Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult, DialState,
+    Notices, Registry, Verdict,
+};
+use crate::event::SubflowId;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
 use crate::timeouts::{KEEPALIVE_NS, LEASE_NS, NAT_KEEPALIVE_NS, RESPONDER_KEEPALIVE_NS};
-use crate::wire::VERSION;
-use crate::wire::frame::{Frame, Hello, MAX_INTEGER, Rejection};
-use crate::{FailureReason, Nanos, PathKind, PeerEvent, PeerId, PeerIdentity};
+use crate::wire::frame::{Frame, Rejection};
+use crate::wire::hello::Hello;
+use crate::{FailureReason, Nanos, PathKind, PeerEvent, PeerIdentity};
 
 impl Engine {
-    /// Returns the peer that has the hello's name, and this side's session number for it. A peer
-    /// that was known only by the address that `dialer` dialled takes the name.
-    pub(super) fn admit_hello(
+    /// Returns the hello of a connection that `dialer` has opened to `address`.
+    pub(super) fn build_hello(&mut self, dialer: SubflowId, address: SocketAddr) -> Box<Hello> {
+        let key = self.secrets.draw_u64();
+        self.group
+            .with_registry(|registry| registry.build_hello(dialer, address, key).into())
+    }
+
+    /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.
+    pub(super) fn admit_initiator(
         &mut self,
         now: Nanos,
         hello: &Hello,
-        dialer: Option<PeerId>,
-        is_flow: bool,
-    ) -> Result<(PeerId, u64), Rejection> {
-        if !hello.versions.contains(&VERSION) || hello.name == self.config.name {
-            return Err(Rejection::Denied);
-        }
-        if dialer.is_none() && (now < self.ready_at || self.shutdown_deadline.is_some()) {
+        source: SocketAddr,
+    ) -> Result<Box<Admission>, Rejection> {
+        if now < self.ready_at || self.shutdown_deadline.is_some() {
             return Err(Rejection::Retry);
         }
-        self.find_named_peer(now, &hello.name, dialer, is_flow)
+        let (key, mut notices) = (self.secrets.draw_u64(), Notices::new());
+        let result = self.admit_hello(now, |registry, engine| {
+            registry.admit_initiator(now, hello, source, key, engine, &mut notices)
+        });
+        self.route_notices(now, notices);
+        result
     }
 
-    fn find_named_peer(
+    /// Admits the answer to the hello that `dialer` has sent.
+    pub(super) fn admit_responder(
         &mut self,
         now: Nanos,
-        name: &str,
-        dialer: Option<PeerId>,
-        is_flow: bool,
-    ) -> Result<(PeerId, u64), Rejection> {
-        let mut directory = self.group.lock_directory();
-        if directory.find_name(name).is_none()
-            && let Some(dialer) = dialer.filter(|&dialer| {
-                directory
-                    .get_entry(dialer)
-                    .is_some_and(|entry| entry.name.is_none())
-            })
-        {
-            directory.set_name(dialer, name);
-        }
-        drop(directory);
-        let id = self
-            .find_or_create_peer(
-                now,
-                |directory| directory.find_name(name),
-                |directory, id| directory.set_name(id, name),
-            )
-            .ok_or(Rejection::Retry)?;
-        match self.group.lock_directory().get_entry(id) {
-            Some(entry) if is_flow && (entry.is_forced_tcp || self.is_forced_tcp) => {
-                Err(Rejection::UseTcp)
-            }
-            Some(entry) => Ok((id, entry.session)),
-            None => Err(Rejection::Retry),
-        }
+        dialer: SubflowId,
+        sent: &Hello,
+        answer: &Hello,
+    ) -> Result<Box<Admission>, Rejection> {
+        self.admit_hello(now, |registry, engine| {
+            registry.admit_responder(dialer, sent, answer, engine)
+        })
     }
 
-    /// Gives a peer that is this endpoint itself a path that needs no socket.
-    pub(super) fn bind_loopback(&mut self, now: Nanos, dialer: PeerId, address: SocketAddr) {
-        let Ok((peer, local_session)) =
-            self.find_named_peer(now, &self.config.name.clone(), Some(dialer), false)
-        else {
+    fn admit_hello(
+        &mut self,
+        now: Nanos,
+        mut admit: impl FnMut(&mut Registry, usize) -> Result<Admission, AdmissionError>,
+    ) -> Result<Box<Admission>, Rejection> {
+        let engine = self.index;
+        let admission = self
+            .retry_with_eviction(now, |registry| match admit(registry, engine) {
+                Ok(admission) => Some(Ok(admission)),
+                Err(AdmissionError::Rejected(rejection)) => Some(Err(rejection)),
+                Err(AdmissionError::Full) => None,
+            })
+            .ok_or(Rejection::Retry)??;
+        if admission.is_new {
+            self.create_subflow(now, admission.subflow);
+        }
+        Ok(admission.into())
+    }
+
+    /// Returns whether the operator has forced kernel TCP for a subflow on any engine.
+    pub(super) fn is_subflow_forced_tcp(&self, id: SubflowId) -> bool {
+        self.is_forced_tcp
+            || self
+                .group
+                .with_registry(|registry| registry.is_forced_tcp(id))
+    }
+
+    /// The advertised address is only a claim until a connection has arrived there.
+    pub(super) fn is_own_address(&self, address: SocketAddr) -> bool {
+        address == self.config.address
+            || (Some(address) == self.config.advertised_address
+                && self.group.with_registry(|registry| registry.was_reached()))
+    }
+
+    /// Gives a subflow to this endpoint itself a path that needs no socket.
+    pub(super) fn bind_loopback(&mut self, now: Nanos, dialer: SubflowId, address: SocketAddr) {
+        let Ok(admission) = self.admit_hello(now, |registry, engine| {
+            registry.admit_loopback(now, dialer, address, engine)
+        }) else {
             return;
         };
         if let Some(dialer) = self.subflows.find(dialer) {
@@ -86,28 +110,24 @@ impl Engine {
             false,
             crate::path::compute_prompt_delay(self.config.link.get_rate()),
         );
-        let mut hello = self.build_hello(&path, local_session, false);
-        hello.epoch += 1;
-        self.route_binding(
-            now,
-            Binding {
-                path,
-                peer,
-                local_session,
-                hello,
-                fresh_until: now + LEASE_NS,
-                dial: Some((dialer, address)),
-            },
-        );
+        let binding = Binding {
+            path,
+            admission,
+            started_at: now,
+            hello_sent_at: now,
+            bind: None,
+        };
+        self.route_binding(now, binding);
     }
 
     pub(super) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
-        let is_local = self.subflows.find(binding.peer).is_some();
-        // A flow can also wait in this engine's hand-off queue for a peer that is on its way here.
+        let id = binding.admission.subflow;
+        let is_local = self.subflows.find(id).is_some();
+        // A flow can also wait in this engine's hand-off queue for a subflow that is on its way here.
         let can_move = |owner: &usize| {
             !is_local && (*owner != self.index || binding.path.get_flow().is_some())
         };
-        match self.group.find_peer_owner(binding.peer).filter(can_move) {
+        match self.group.find_subflow_owner(id).filter(can_move) {
             None => self.bind_path(now, binding),
             Some(owner) => {
                 self.transfer_path(&binding.path, owner);
@@ -122,199 +142,162 @@ impl Engine {
         }
     }
 
-    /// Runs on the engine that owns the peer. A stream is transferred only once, so if its peer has
-    /// moved again, the initiator retries.
-    pub(super) fn bind_path(&mut self, now: Nanos, mut binding: Binding) {
-        let (id, dial) = (binding.peer, binding.dial);
-        if !binding.path.is_initiator {
-            binding.path.rank = (binding.hello.epoch, binding.hello.incarnation);
-            self.count_bound_path(&binding.path);
+    /// Runs on the engine that owns the subflow. A stream is transferred only once, so if its
+    /// subflow has moved again, the initiator retries.
+    pub(super) fn bind_path(&mut self, now: Nanos, binding: Binding) {
+        let Admission {
+            subflow: id,
+            dialer,
+            ..
+        } = *binding.admission;
+        let mut notices = Notices::new();
+        let mut result = DialResult::Reached(id);
+        match self.judge_binding(now, &binding, &mut notices) {
+            Verdict::Accept(acceptance) => self.accept_binding(now, binding, acceptance),
+            Verdict::Redundant => self.close_path(binding.path, PathLoss::Replaced),
+            Verdict::Reject(rejection) => {
+                result = DialResult::Failed(DialFailure::Lost(PathLoss::Rejected(rejection)));
+                self.counters.dropped_handshake += u64::from(dialer.is_none());
+                if dialer.is_none() || rejection == Rejection::Superseded {
+                    self.begin_closing(now, binding.path, Some(Frame::Reject(rejection)));
+                } else {
+                    self.close_path(binding.path, PathLoss::Replaced);
+                }
+            }
         }
-        let verdict = self.judge_binding(now, &binding);
-        let result = match (&verdict, dial) {
-            (Verdict::Accept | Verdict::Redundant, Some((_, address))) => {
-                DialResult::Reached(id, address)
-            }
-            (Verdict::Reject(rejection), _) => {
-                DialResult::Failed(DialFailure::Lost(PathLoss::Rejected(*rejection)))
-            }
-            (_, None) => DialResult::Failed(DialFailure::Unanswered),
-        };
-        match verdict {
-            Verdict::Accept => self.accept_binding(now, binding),
-            Verdict::Reject(rejection) if dial.is_none() => {
-                self.counters.dropped_handshake += 1;
-                self.begin_closing(now, binding.path, Some(Frame::Reject(rejection)));
-            }
-            _ => self.close_path(binding.path, PathLoss::Replaced),
-        }
-        if let Some((dialer, _)) = dial {
-            self.route_command(now, Target::Peer(dialer), Command::FinishDial(result));
+        self.reroute_messages(now, id);
+        self.route_notices(now, notices);
+        if let Some(dialer) = dialer {
+            self.route_command(now, Target::Subflow(dialer), Command::FinishDial(result));
         }
         self.place_peer(id);
     }
 
-    fn count_bound_path(&self, path: &Path) {
-        let mut directory = self.group.lock_directory();
-        directory.path_count += usize::from(!path.is_initiator);
-        directory.fallback_count += usize::from(path.get_kind() == PathKind::Tcp);
-    }
-
-    fn judge_binding(&mut self, now: Nanos, binding: &Binding) -> Verdict {
-        let session = self
-            .group
-            .lock_directory()
-            .get_entry(binding.peer)
-            .map(|entry| entry.session);
-        let Some(peer) = self
-            .subflows
-            .activate(binding.peer)
-            .filter(|_| session == Some(binding.local_session))
-        else {
-            return Verdict::Reject(Rejection::Retry);
-        };
-        let verdict = peer.incumbent.judge_binding(
-            now,
-            binding,
-            self.is_forced_tcp,
-            &mut peer.session,
-            &mut peer.dialer,
-        );
-        if matches!(verdict, Verdict::Accept) && peer.incumbent.trim_retired_list(binding) {
-            let mut directory = self.group.lock_directory();
-            let session = directory.allocate_session();
-            if let Some(entry) = directory.get_entry(binding.peer) {
-                entry.session = session;
-            }
+    fn judge_binding(&mut self, now: Nanos, binding: &Binding, notices: &mut Notices) -> Verdict {
+        let (id, kind) = (binding.admission.subflow, binding.path.get_kind());
+        if self.subflows.activate(id).is_none() {
             return Verdict::Reject(Rejection::Retry);
         }
-        verdict
+        if kind == PathKind::Framed && self.is_subflow_forced_tcp(id) {
+            return Verdict::Reject(Rejection::UseTcp);
+        }
+        let completion = Completion {
+            kind,
+            started_at: binding.started_at,
+            hello_sent_at: binding.hello_sent_at,
+            bind: binding.bind,
+        };
+        self.group.with_registry(|registry| {
+            registry.judge_handshake(now, &binding.admission, &completion, notices)
+        })
     }
 
-    fn accept_binding(&mut self, now: Nanos, mut binding: Binding) {
-        let id = binding.peer;
+    fn accept_binding(&mut self, now: Nanos, mut binding: Binding, acceptance: Acceptance) {
+        let (id, path) = (binding.admission.subflow, &mut binding.path);
         self.cancel_dial(now, id.index);
         if let Some(previous) = self.take_path(id.index) {
             self.close_path(previous, PathLoss::Replaced);
         }
-        self.record_addresses(now, &binding);
+        path.is_bound = true;
         let mut directory = self.group.lock_directory();
-        // One step is limited, so that a peer cannot exhaust the epochs.
-        directory.epoch = directory
-            .epoch
-            .max(binding.hello.epoch.min(directory.epoch + (1 << 32)))
-            .min(MAX_INTEGER - 1)
-            + u64::from(binding.path.is_initiator);
-        let epoch = directory.epoch;
-        let is_over_budget =
-            directory.path_count >= self.config.limits.flow_budget && !binding.path.is_initiator;
-        drop(directory);
-        if binding.path.is_initiator {
-            binding.path.rank = (epoch, self.config.incarnation);
-            self.count_bound_path(&binding.path);
-            binding.path.push_handshake_frame(
-                Frame::Bind {
-                    session: binding.local_session,
-                    epoch,
-                },
-                0,
-            );
+        directory.path_count += usize::from(!path.is_initiator);
+        match path.get_kind() {
+            PathKind::Framed => directory.end_probe(now, id),
+            PathKind::Tcp => directory.fallback_count += 1,
         }
-        if is_over_budget {
+        let is_over_budget = directory.path_count >= self.config.limits.flow_budget;
+        drop(directory);
+        if is_over_budget && !path.is_initiator {
             self.evict_path(now);
         }
+        if let Some(bind) = acceptance.bind.filter(|_| path.is_initiator) {
+            path.push_handshake_frame(Frame::Bind(bind.into()), 0);
+        }
         self.counters.paths_opened += 1;
-        self.add_route(&binding.path, Route::Peer(id.index));
-        self.steer_path(&binding.path, Some(self.index));
-        self.attach_binding(now, binding);
+        self.add_route(path, Route::Peer(id.index));
+        self.steer_path(path, Some(self.index));
+        if acceptance.ends_session {
+            self.restart_session(id);
+        }
+        self.attach_binding(now, binding, acceptance);
     }
 
-    /// Gives an accepted path to its session, which restarts if the peer has.
-    fn attach_binding(&mut self, now: Nanos, binding: Binding) {
-        let index = binding.peer.index;
-        if let Some(peer) = self.subflows.activate(binding.peer)
-            && peer.incumbent.record_binding(&binding)
-        {
-            peer.path_kind = None;
-            self.events
-                .report_failures(peer.session.restart(&mut self.records), &mut self.counters);
-            self.discard_held_messages(index, FailureReason::PeerRestarted);
+    fn restart_session(&mut self, id: SubflowId) {
+        if let Some(subflow) = self.subflows.activate(id) {
+            subflow.path_kind = None;
+            let failures = subflow.session.restart(&mut self.records);
+            self.events.report_failures(failures, &mut self.counters);
+            self.discard_held_messages(id.index, FailureReason::PeerRestarted);
         }
-        let Some(peer) = self.subflows.find(binding.peer) else {
+    }
+
+    fn attach_binding(&mut self, now: Nanos, binding: Binding, acceptance: Acceptance) {
+        let Binding {
+            path, admission, ..
+        } = binding;
+        let (id, hellos) = (admission.subflow, &admission.hellos);
+        let Some(subflow) = self.subflows.activate(id) else {
             return;
         };
-        let Binding {
-            path,
-            hello,
-            fresh_until,
-            ..
-        } = binding;
-        peer.dialer.is_behind_nat = self.config.advertised_address.is_none()
-            && hello.observed_ip != self.config.address.ip();
-        if peer
+        subflow.peer = admission.peer;
+        subflow.protects_name = hellos.protects_name();
+        subflow
             .identity
-            .as_ref()
-            .is_none_or(|identity| identity.incarnation != hello.incarnation)
-        {
-            let identity = PeerIdentity {
-                name: hello.name,
-                incarnation: hello.incarnation,
-            };
-            if peer.identity.replace(identity.into()).is_some() {
-                peer.report_event(PeerEvent::Restarted, &mut self.events);
-            }
+            .get_or_insert_with(|| create_identity(&hellos.remote).into());
+        if acceptance.is_successor {
+            subflow.report_event(PeerEvent::Restarted, &mut self.events);
         }
-        peer.report_path_kind(path.get_kind(), &mut self.events, &mut self.counters);
-        peer.dialer.handle_path_opened(now, &path, &mut self.random);
-        let keepalive_ns = match (path.is_initiator, peer.dialer.is_behind_nat) {
+        subflow.report_path_kind(path.get_kind(), &mut self.events, &mut self.counters);
+
+        let dialer = &mut subflow.dialer;
+        dialer.address = match hellos.is_initiator {
+            true => Some(hellos.local.recipient_address),
+            false => hellos
+                .get_remote_location()
+                .get_dial_address()
+                .or(dialer.address),
+        };
+        dialer.is_forced_tcp = self
+            .group
+            .with_registry(|registry| registry.is_forced_tcp(id));
+        dialer.is_behind_nat = self.config.advertised_address.is_none()
+            && hellos.remote.recipient_address.ip() != self.config.address.ip();
+        dialer.handle_path_opened(now, &path, &mut self.random);
+        let keepalive_ns = match (path.is_initiator, dialer.is_behind_nat) {
             (true, true) => NAT_KEEPALIVE_NS,
             (true, false) => KEEPALIVE_NS,
             (false, _) => RESPONDER_KEEPALIVE_NS,
         };
-        peer.session
-            .attach_path(now, path, fresh_until, keepalive_ns, &mut self.records);
+
+        let (session, lease_end) = (&mut subflow.session, binding.hello_sent_at + LEASE_NS);
+        session.share_lease(acceptance.lease);
+        session.attach_path(now, path, lease_end, keepalive_ns, &mut self.records);
         if self.shutdown_deadline.is_some() {
-            peer.session.push_control(Frame::Closing);
+            session.push_control(Frame::Closing);
         }
-        self.offer_held_messages(now, index);
+        self.offer_held_messages(now, id.index);
     }
 
-    /// Remembers where the peer can be dialled. An address that the peer states is believed only
-    /// if its packets come from that IP address, and only if no other peer has it.
-    fn record_addresses(&mut self, now: Nanos, binding: &Binding) {
-        let Some(peer) = self.subflows.find(binding.peer) else {
-            return;
-        };
-        let mut directory = self.group.lock_directory();
-        let dialled = binding.dial.map(|(_, address)| address);
-        if binding.path.get_kind() == PathKind::Framed {
-            directory.end_probe(now, peer.id);
-        }
-        if peer
-            .identity
-            .as_ref()
-            .is_some_and(|identity| identity.incarnation != binding.hello.incarnation)
-            && !peer.incumbent.is_at_same_location(binding)
+    /// Handles a `Reject` that follows both hellos of a handshake.
+    pub(super) fn handle_rejection(&mut self, admission: &Admission, rejection: Rejection) {
+        if rejection == Rejection::Superseded
+            && self
+                .group
+                .with_registry(|registry| registry.fence_candidate(admission))
         {
-            directory.clear_addresses(peer.id);
-            self.group.invalidate_caches();
-            peer.dialer.address = None;
+            let event = crate::Event::Peer {
+                peer: admission.peer,
+                identity: create_identity(&admission.hellos.remote).into(),
+                event: PeerEvent::Superseded,
+            };
+            self.events.push_outcome(event, None);
         }
-        let stated = Some(binding.hello.address).filter(|address| {
-            address.ip() == binding.path.get_key().remote_ip && address.port() != 0
-        });
-        let address = dialled.or(stated);
-        if let Some(address) = address.filter(|&address| {
-            directory.find_address(address).is_none() && !directory.has_address(peer.id)
-        }) {
-            directory.set_address(peer.id, address);
-        }
-        peer.dialer.address = dialled.or(peer.dialer.address).or(stated);
-        // Messages may wait for that address under a peer whose dials have backed off.
-        let holder = stated.and_then(|address| directory.find_address(address));
-        drop(directory);
-        if let Some(holder) = holder.filter(|&holder| holder != binding.peer) {
-            self.route_command(now, Target::Peer(holder), Command::Redial);
-        }
+    }
+}
+
+fn create_identity(hello: &Hello) -> PeerIdentity {
+    PeerIdentity {
+        name: hello.name.clone(),
+        incarnation: hello.incarnation,
     }
 }

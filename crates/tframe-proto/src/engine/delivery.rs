@@ -82,7 +82,7 @@ impl Engine {
     #[cold]
     fn extend_validity(&mut self, now: Nanos, message: &mut Message) -> bool {
         let id = message.id;
-        if let Some(subflow) = self.subflows.find(id.peer)
+        if let Some(subflow) = self.subflows.find(id.subflow)
             && !id.is_reply()
             && subflow.session.get_serial() == id.session
             && let Some(validity) = subflow.check_lease(now, id, None)
@@ -97,7 +97,7 @@ impl Engine {
         self.counters.dropped_overload += 1;
         self.route_command(
             now,
-            Target::Peer(message.peer),
+            Target::Subflow(message.subflow),
             Command::Refuse(message, Refusal::Overloaded),
         );
     }
@@ -151,9 +151,13 @@ impl Engine {
     /// Sends the receipt of a message from `poll_event_deferred`.
     #[inline(always)]
     pub fn confirm(&mut self, now: Nanos, message: MessageId) {
-        match self.subflows.activate(message.peer) {
+        match self.subflows.activate(message.subflow) {
             Some(subflow) => subflow.confirm_message(now, message),
-            None => self.route_command(now, Target::Peer(message.peer), Command::Confirm(message)),
+            None => self.route_command(
+                now,
+                Target::Subflow(message.subflow),
+                Command::Confirm(message),
+            ),
         }
     }
 
@@ -175,7 +179,7 @@ impl Engine {
         };
         self.route_command(
             now,
-            Target::Peer(message.id.peer),
+            Target::Subflow(message.id.subflow),
             Command::Requeue(Box::new(HeldMessage::new(now, message, ticket))),
         );
     }
@@ -202,7 +206,7 @@ impl Engine {
     ) {
         let Some(from) = self
             .subflows
-            .get(id.peer.index)
+            .get(id.subflow.index)
             .and_then(|subflow| subflow.identity.clone())
         else {
             return;
@@ -222,7 +226,7 @@ impl Engine {
     #[inline(always)]
     pub(super) fn offer_message(&mut self, now: Nanos, mut held: HeldMessage) {
         let id = held.message.id;
-        let Some(subflow) = self.subflows.get_mut(id.peer.index) else {
+        let Some(subflow) = self.subflows.get_mut(id.subflow.index) else {
             return;
         };
         if id.session != subflow.session.get_serial() {
@@ -242,7 +246,7 @@ impl Engine {
                 .events
                 .report_outcome(ticket, Event::Message(held.message)),
             None => self.events.push_inbound(
-                id.peer.index,
+                id.subflow.index,
                 QueueTimes::new(now, validity.deadline),
                 Event::Message(held.message),
                 &mut self.receive_budget,

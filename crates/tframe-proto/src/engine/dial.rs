@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 
 use super::Engine;
-use super::group::{Command, Handoff, Target};
+use super::group::Handoff;
 use crate::connection::{DialFailure, DialResult, DialState, DialStep};
+use crate::event::SubflowId;
 use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
 use crate::wire::frame::Rejection;
-use crate::{Action, FailureReason, MILLISECOND, Nanos, PathKind, PeerId};
+use crate::{Action, FailureReason, MILLISECOND, Nanos, PathKind};
 
 /// How long a dial waits when the flow budget or the dial ports are exhausted.
 const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
@@ -34,16 +35,13 @@ impl Engine {
                     || (peer.dialer.is_required(now) && self.shutdown_deadline.is_none())
             }
         };
-        if peer.dialer.address.is_none() {
-            peer.dialer.address = self.group.lock_directory().find_next_address(id, None);
-        }
+
         let Some(address) = peer.dialer.address.filter(|_| is_needed) else {
             let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
                 && !has_path
                 && !peer.session.has_unresolved_messages();
-            if is_unused && !peer.incumbent.has_retired_incarnations() && !peer.dialer.is_forced_tcp
-            {
-                self.forget_peer(index);
+            if is_unused && !peer.dialer.is_forced_tcp {
+                self.forget_subflow(id, FailureReason::Unreachable);
             } else {
                 peer.dialer.set_idle(now, has_path);
             }
@@ -68,7 +66,7 @@ impl Engine {
         peer.dialer.state = DialState::Scheduled(
             now + crate::connection::add_jitter(&mut self.random, RESOURCE_RETRY_NS),
         );
-        if address == self.config.address || Some(address) == self.config.advertised_address {
+        if self.is_own_address(address) {
             return self.bind_loopback(now, id, address);
         }
         let is_within_budget =
@@ -83,7 +81,7 @@ impl Engine {
         }
     }
 
-    fn start_dial(&mut self, now: Nanos, id: PeerId, address: SocketAddr) {
+    fn start_dial(&mut self, now: Nanos, id: SubflowId, address: SocketAddr) {
         let max_segment_size = self.get_max_segment_size();
         let Some(peer) = self.subflows.activate(id) else {
             return;
@@ -169,12 +167,10 @@ impl Engine {
         let failure = match result {
             DialResult::Failed(failure) => failure,
             // The peer itself answered and kept another path, or a load balancer chose another backend.
-            DialResult::Reached(answering, _) if answering == id || has_path => {
+            DialResult::Reached(answering) if answering == id || has_path => {
                 DialFailure::Lost(PathLoss::Rejected(Rejection::Retry))
             }
-            DialResult::Reached(answering, address) => {
-                return self.redirect_address(now, id, answering, address);
-            }
+            DialResult::Reached(_) => return self.abandon_address(now, id),
         };
         if matches!(
             failure,
@@ -183,7 +179,6 @@ impl Engine {
             self.group.lock_directory().end_probe(now, id);
         }
         self.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
-        let has_round_ended = peer.dialer.step == DialStep::Tcp;
         if !has_path && failure == DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) {
             let failures = peer.session.fail_messages(
                 FailureReason::Unreachable,
@@ -195,55 +190,8 @@ impl Engine {
         let fatal_reason = peer
             .dialer
             .handle_failure(now, failure, has_path, &mut self.random);
-        if has_round_ended {
-            let address = peer.dialer.address;
-            peer.dialer.address = self
-                .group
-                .lock_directory()
-                .find_next_address(id, address)
-                .or(address);
-        }
         if let Some(reason) = fatal_reason {
             self.fail_all_messages(index, reason);
-        }
-    }
-
-    /// Gives `address` and the messages that wait for it to the peer that answers there. The other
-    /// messages stay if their peer has another address.
-    fn redirect_address(&mut self, now: Nanos, id: PeerId, answering: PeerId, address: SocketAddr) {
-        let Some(peer) = self.subflows.activate(id) else {
-            return;
-        };
-        let messages = peer
-            .session
-            .take_unseen_messages(&mut self.records, |submission| {
-                submission.address_hash == crate::session::hash_address(address)
-            });
-
-        // The setting follows the address only if the operator could not have meant this peer.
-        let is_forced_tcp = peer.dialer.is_forced_tcp && peer.identity.is_none();
-        let mut directory = self.group.lock_directory();
-        if directory.get_entry(answering).is_some() {
-            directory.set_address(answering, address);
-        }
-        peer.dialer.address = directory.find_next_address(id, None);
-        drop(directory);
-        peer.dialer.set_idle(now, false);
-        if peer.dialer.address.is_some() {
-            peer.dialer.request_path(now, 0);
-        } else {
-            self.fail_all_messages(id.index, FailureReason::PeerRestarted);
-        }
-        self.group.invalidate_caches();
-        if is_forced_tcp {
-            self.route_command(now, Target::Peer(answering), Command::ForceTcp(true));
-        }
-        for (submission, data) in messages {
-            self.route_command(
-                now,
-                Target::Peer(answering),
-                Command::Submit(submission, data),
-            );
         }
     }
 }

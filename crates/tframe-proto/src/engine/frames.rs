@@ -398,6 +398,11 @@ impl Engine {
                     subflow.report_event(PeerEvent::Closing, &mut self.events);
                 }
             }
+            Some(Frame::Reached) => {
+                let id = subflow.id;
+                self.verify_claim(now, id);
+                return Ok(());
+            }
             Some(Frame::Drained) => session.handle_drained(),
             Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
             Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),

@@ -70,7 +70,7 @@ impl<'a> MessageView<'a> {
             None => self
                 .engine
                 .subflows
-                .get(self.id.peer.index)
+                .get(self.id.subflow.index)
                 .and_then(|subflow| subflow.identity.as_ref()),
         };
         identity.expect("a subflow with a path has an identity")

@@ -2,9 +2,10 @@
 
 use super::Engine;
 use super::group::{Command, Handoff, Target};
+use crate::event::SubflowId;
 use crate::session::{Failure, Submission};
 use crate::wire::frame::Refusal;
-use crate::{Delivery, FailureReason, Nanos, Payload, PeerId, SECOND};
+use crate::{Delivery, FailureReason, Nanos, Payload, SECOND};
 
 /// How long `connect` keeps dialling.
 const CONNECT_NS: Nanos = 5 * SECOND;
@@ -17,7 +18,7 @@ impl Engine {
             return self.run_command(now, id, command);
         }
         // The owner may be this engine, if the peer is still in its hand-off queue.
-        match (id.and_then(|id| self.group.find_peer_owner(id)), command) {
+        match (id.and_then(|id| self.group.find_subflow_owner(id)), command) {
             (Some(owner), command) => self
                 .group
                 .post_handoff(owner, Handoff::Command(target, command)),
@@ -29,6 +30,25 @@ impl Engine {
                 &mut self.counters,
             ),
             (None, _) => {}
+        }
+    }
+
+    /// Routes a command to the target and to the other subflows of its peer.
+    pub(super) fn broadcast_command(
+        &mut self,
+        now: Nanos,
+        target: Target,
+        create_command: impl Fn() -> Command,
+    ) {
+        let Ok(id) = self.resolve_target(now, target) else {
+            return;
+        };
+        self.route_command(now, target, create_command());
+        for sibling in self
+            .group
+            .with_registry(|registry| registry.list_siblings(id))
+        {
+            self.route_command(now, Target::Subflow(sibling), create_command());
         }
     }
 
@@ -55,7 +75,7 @@ impl Engine {
         self.group.flush_handoffs();
     }
 
-    fn run_command(&mut self, now: Nanos, id: PeerId, command: Command) {
+    fn run_command(&mut self, now: Nanos, id: SubflowId, command: Command) {
         let Some(peer) = self.subflows.activate(id) else {
             return;
         };
@@ -75,9 +95,9 @@ impl Engine {
                 peer.dialer.request_path(now, CONNECT_NS);
             }
             Command::Connect => {}
-            Command::Redial => {
-                peer.dialer.skip_backoff(now);
-            }
+            Command::Notify(notice) => self.handle_notice(now, id, notice),
+            Command::DelayDial(time) => peer.dialer.delay_dial(time),
+            Command::Evict => self.evict_subflow(now, id),
             Command::Cancel { tag, engine } => {
                 let failures = peer.session.fail_messages(
                     FailureReason::Cancelled,
@@ -94,9 +114,8 @@ impl Engine {
             Command::Requeue(held) => self.offer_message(now, *held),
             Command::ForceTcp(is_forced) => {
                 peer.dialer.is_forced_tcp = is_forced;
-                if let Some(entry) = self.group.lock_directory().get_entry(id) {
-                    entry.is_forced_tcp = is_forced;
-                }
+                self.group
+                    .with_registry(|registry| registry.set_forced_tcp(id, is_forced));
                 self.enforce_tcp(now, id.index);
             }
             Command::FinishDial(result) => self.finish_dial(now, id.index, result),

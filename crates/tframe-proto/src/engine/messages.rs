@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::Engine;
 use super::group::{Command, Target};
-use crate::session::{Submission, Ticket, hash_address};
+use crate::session::{Submission, Ticket};
 use crate::wire::frame::{Refusal, Role};
 use crate::{Destination, MICROSECOND, MessageId, Nanos, Payload, SendError, SendOptions};
 
@@ -17,7 +17,7 @@ impl Engine {
     /// Opens a path to `address` ahead of the first send.
     pub fn connect(&mut self, now: Nanos, address: SocketAddr) -> Result<(), SendError> {
         let id = self.resolve_target(now, Target::Address(address))?;
-        self.route_command(now, Target::Peer(id), Command::Connect);
+        self.route_command(now, Target::Subflow(id), Command::Connect);
         Ok(())
     }
 
@@ -43,7 +43,7 @@ impl Engine {
             Role::OneWay {
                 deadline_us: compute_deadline_us(now, options),
             },
-            0,
+            None,
             payload,
             options,
         )
@@ -64,7 +64,7 @@ impl Engine {
             Role::Request {
                 deadline_us: compute_deadline_us(now, options),
             },
-            0,
+            None,
             payload,
             options,
         )
@@ -88,7 +88,7 @@ impl Engine {
             Role::Reply {
                 request: request.number,
             },
-            request.session,
+            Some(&request),
             payload,
             options,
         )
@@ -101,7 +101,7 @@ impl Engine {
         self.counters.dropped_too_large += 1;
         self.route_command(
             now,
-            Target::Peer(request.peer),
+            Target::Subflow(request.subflow),
             Command::Refuse(request, Refusal::ReplyTooLarge),
         );
     }
@@ -115,7 +115,7 @@ impl Engine {
         payload: Payload<'_>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        self.submit(now, destination, Role::Probe, 0, payload, options)
+        self.submit(now, destination, Role::Probe, None, payload, options)
     }
 
     #[inline(always)]
@@ -124,7 +124,7 @@ impl Engine {
         now: Nanos,
         destination: Destination<'_>,
         role: Role,
-        session: u32,
+        request: Option<&MessageId>,
         payload: Payload<'_>,
         options: SendOptions,
     ) -> Result<(), SendError> {
@@ -142,29 +142,24 @@ impl Engine {
         }
         // A separate arm keeps an IPv4 address in registers. A `SocketAddr` is copied in unaligned
         // parts, which defeats store forwarding.
-        let (id, address_hash) = match destination {
-            Destination::Address(SocketAddr::V4(address)) => (
-                self.resolve_ipv4_address(now, address)?,
-                hash_address(address.into()),
-            ),
-            Destination::Address(address) => (
-                self.resolve_target(now, Target::Address(address))?,
-                hash_address(address),
-            ),
-            _ => (
-                self.resolve_target(now, self.convert_destination(destination)?)?,
-                0,
-            ),
+        let id = match (request, destination) {
+            (Some(request), _) => request.subflow,
+            (None, Destination::Address(SocketAddr::V4(address))) => {
+                self.resolve_ipv4_address(now, address)?
+            }
+            _ => self.resolve_target(now, self.convert_destination(destination)?)?,
         };
+        let session = request.map_or(0, |request| request.session);
 
         let peer = self.subflows.activate(id);
         match &peer {
             Some(peer) => peer.session.check_submission(role, session)?,
-            None => drop(
-                self.group
-                    .find_peer_owner(id)
-                    .ok_or(SendError::Unreachable)?,
-            ),
+            None if self.group.find_subflow_owner(id).is_some() => {}
+            None => {
+                let successor =
+                    request.and_then(|request| self.group.find_peer_subflow(request.peer));
+                return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
+            }
         }
         let charge = self.send_budget.reserve(id.index, length, is_reply);
         if charge.is_none() {
@@ -180,7 +175,7 @@ impl Engine {
             },
             role,
             session,
-            address_hash,
+            is_for_address: matches!(destination, Destination::Address(_)),
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
             is_fail_fast: self.is_fail_fast,
@@ -195,7 +190,8 @@ impl Engine {
                 };
                 let target = match destination {
                     Destination::Address(address) => Target::Address(address),
-                    _ => Target::Peer(id),
+                    Destination::Peer(peer) if !is_reply => Target::Peer(peer),
+                    _ => Target::Subflow(id),
                 };
                 self.route_command(now, target, Command::Submit(submission, data));
             }
@@ -207,14 +203,8 @@ impl Engine {
     /// the receiver. Call it on the engine that accepted them.
     pub fn cancel(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
         if let Ok(target) = self.convert_destination(destination) {
-            self.route_command(
-                now,
-                target,
-                Command::Cancel {
-                    tag,
-                    engine: self.index as u32,
-                },
-            );
+            let engine = self.index as u32;
+            self.broadcast_command(now, target, || Command::Cancel { tag, engine });
         }
     }
 
@@ -226,7 +216,7 @@ impl Engine {
         forced: bool,
     ) {
         match destination.map(|destination| self.convert_destination(destination)) {
-            Some(Ok(target)) => self.route_command(now, target, Command::ForceTcp(forced)),
+            Some(Ok(target)) => self.broadcast_command(now, target, || Command::ForceTcp(forced)),
             Some(Err(_)) => {}
             None => {
                 self.is_forced_tcp = forced;

@@ -17,6 +17,7 @@ mod handshake;
 mod held;
 mod input;
 mod messages;
+mod notices;
 mod paths;
 mod peers;
 mod shutdown;
@@ -35,6 +36,7 @@ use self::group::{Group, Handoff};
 pub use self::handler::{Handler, MessageView};
 use crate::collections::{Arena, RecordStore, TimerHeap};
 use crate::congestion::LinkState;
+use crate::connection::{Registry, SecretGenerator};
 use crate::path::Envelope;
 use crate::session::{ReceiveBudget, SendBudget};
 use crate::stats::LatencyRecorder;
@@ -62,7 +64,10 @@ pub struct Engine {
     index: usize,
     config: Arc<Config>,
     group: Group,
+    /// For jitter alone.
     random: fastrand::Rng,
+    /// For every value that a peer must not predict.
+    secrets: SecretGenerator,
     counters: Counters,
     latencies: LatencyRecorder,
     events: events::EventQueues,
@@ -114,12 +119,15 @@ impl Engine {
             "max_message_bytes must be below 4 GiB"
         );
         let mut random = fastrand::Rng::with_seed(config.seed);
+        let mut secrets = SecretGenerator::new(config.seed, config.entropy);
+        let registry = Registry::new(now, &config, &mut secrets);
         let config = Arc::new(config);
         let create_engine = |(index, group)| Engine {
             index,
             config: config.clone(),
             group,
             random: random.fork(),
+            secrets: secrets.fork(),
             counters: Counters::default(),
             latencies: LatencyRecorder::default(),
             events: events::EventQueues::new(index),
@@ -149,7 +157,7 @@ impl Engine {
             drain_check_at: Nanos::MAX,
             polled_at: now,
         };
-        Group::create_members(config.engine_count.max(1))
+        Group::create_members(config.engine_count.max(1), registry)
             .enumerate()
             .map(create_engine)
             .collect()

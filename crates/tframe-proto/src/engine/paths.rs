@@ -54,7 +54,7 @@ impl Engine {
     pub(super) fn close_path(&mut self, mut path: Path, loss: PathLoss) {
         self.remove_route(&path);
         path.visit_records(&mut |id| self.records.release(*id));
-        let is_bound = path.rank.0 > 0;
+        let is_bound = path.is_bound;
         if is_bound {
             self.steer_path(&path, None);
         }
@@ -106,6 +106,7 @@ impl Engine {
     /// Removes a peer's path and plans its replacement.
     pub(super) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
         let path = self.take_path(index)?;
+        self.end_connection(now, index, &path, loss);
         let peer = self.subflows.get_mut(index)?;
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
@@ -128,16 +129,27 @@ impl Engine {
         self.close_path(path, loss);
     }
 
-    /// Closes the least recently used idle path, and returns whether there was one. The peer
-    /// answers the goodbye with RST, which frees a firewall entry sooner than FIN does.
+    /// Closes the least recently used idle path, and returns whether a new one may open. A path that
+    /// protects a name stays, and may take the endpoint over its budget. The peer answers the goodbye
+    /// with RST, which frees a firewall entry sooner than FIN does.
     pub(super) fn evict_path(&mut self, now: Nanos) -> bool {
-        let idle_peers = self.subflows.iter().filter(|peer| peer.is_idle());
+        let idle_peers = self
+            .subflows
+            .iter()
+            .filter(|peer| peer.is_idle() && !peer.protects_name);
         let oldest = idle_peers
             .filter_map(|peer| Some((peer.session.get_path()?.received_at, peer.id.index)))
             .min();
         oldest
             .inspect(|&(_, index)| self.close_idle_path(now, index))
             .is_some()
+            || {
+                let protected_count = self
+                    .group
+                    .with_registry(|registry| registry.get_protected_count());
+                self.group.lock_directory().path_count
+                    < self.config.limits.flow_budget + protected_count
+            }
     }
 
     fn close_idle_path(&mut self, now: Nanos, index: u32) {

@@ -1,13 +1,18 @@
-//! The peers that an engine owns: creating, finding and forgetting them.
+//! The subflows that an engine owns: creating, finding and forgetting them.
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use super::Engine;
-use super::group::{Directory, Target};
+use super::group::{Command, Target};
 use super::subflow::Subflow;
-use crate::connection::Dialer;
+use crate::connection::{Dialer, Registry};
+use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
-use crate::{Destination, FailureReason, Nanos, PeerId, SendError};
+use crate::timeouts::DEPARTURE_NS;
+use crate::{Destination, FailureReason, Nanos, SendError};
+
+/// Bounds the work for one new subflow when the oldest disconnected ones are still in use.
+const MAX_EVICTION_ATTEMPTS: usize = 16;
 
 impl Engine {
     pub(super) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
@@ -43,35 +48,50 @@ impl Engine {
                     .any(|subnet| subnet.contains(&ip)))
     }
 
-    /// Returns the peer that `find` finds in the directory, or else a new one that `register` has
-    /// entered there. Returns `None` if the table is full of peers in use.
-    pub(super) fn find_or_create_peer(
+    /// Repeats `add_subflow` after an eviction while it finds the registry full.
+    pub(super) fn retry_with_eviction<T>(
         &mut self,
         now: Nanos,
-        find: impl Fn(&Directory) -> Option<PeerId>,
-        register: impl FnOnce(&mut Directory, PeerId),
-    ) -> Option<PeerId> {
-        let mut directory = self.group.lock_directory();
-        if let Some(id) = find(&directory) {
-            return Some(id);
+        mut add_subflow: impl FnMut(&mut Registry) -> Option<T>,
+    ) -> Option<T> {
+        for _ in 0..MAX_EVICTION_ATTEMPTS {
+            match self.group.with_registry(|registry| {
+                add_subflow(registry).ok_or_else(|| registry.begin_eviction())
+            }) {
+                Ok(result) => return Some(result),
+                Err(None) => break,
+                Err(Some(oldest)) => {
+                    self.route_command(now, Target::Subflow(oldest), Command::Evict)
+                }
+            }
         }
-        if directory.get_peer_count() >= self.config.limits.max_peers {
-            drop(directory);
-            let unused = self.subflows.iter().filter(|peer| {
-                peer.session.get_path().is_none()
-                    && !peer.dialer.is_dialing()
-                    && !peer.session.has_unresolved_messages()
-            });
-            let index = unused
-                .min_by_key(|peer| peer.dialer.get_deadline())?
-                .id
-                .index;
-            self.forget_peer(index);
-            return self.find_or_create_peer(now, find, register);
+        let notices = self.group.with_registry(Registry::probe_connections);
+        self.route_notices(now, notices);
+        None
+    }
+
+    /// Forgets a subflow that is unused, or whose peer has been unreachable for a while.
+    pub(super) fn evict_subflow(&mut self, now: Nanos, id: SubflowId) {
+        let is_evictable = self.subflows.find(id).is_some_and(|subflow| {
+            let is_used = subflow.dialer.is_dialing() || subflow.session.has_unresolved_messages();
+            let has_departed =
+                subflow.identity.is_some() && now >= subflow.disconnected_at + DEPARTURE_NS;
+            subflow.session.get_path().is_none() && (!is_used || has_departed)
+        });
+        if !is_evictable {
+            return self
+                .group
+                .with_registry(|registry| registry.cancel_eviction(id));
         }
-        let id = directory.add_peer(self.index);
-        register(&mut directory, id);
-        drop(directory);
+        self.cancel_dial(now, id.index);
+        self.group
+            .with_registry(|registry| registry.release_address(id));
+        self.reroute_messages(now, id);
+        self.forget_subflow(id, FailureReason::Unreachable);
+    }
+
+    /// Creates the state of a subflow that the registry has assigned to this engine.
+    pub(super) fn create_subflow(&mut self, now: Nanos, id: SubflowId) {
         let parameters = &self.link_state.parameters;
         let session = Session::new(SessionSettings {
             unscheduled_bytes: parameters.unscheduled_bytes,
@@ -80,22 +100,25 @@ impl Engine {
         let dialer = Dialer::new(now, &mut self.random);
         self.subflows
             .insert(Box::new(Subflow::new(id, session, dialer)));
-        Some(id)
     }
 
-    /// Returns the peer that a target refers to. An address gets one if it has none.
+    /// Returns the subflow that a target refers to. An address gets one if it has none.
     #[inline(always)]
     pub(super) fn resolve_target(
         &mut self,
         now: Nanos,
         target: Target,
-    ) -> Result<PeerId, SendError> {
+    ) -> Result<SubflowId, SendError> {
         match target {
-            Target::Peer(id) => Ok(id),
+            Target::Subflow(id) => Ok(id),
+            Target::Peer(peer) => self
+                .group
+                .find_peer_subflow(peer)
+                .ok_or(SendError::Unreachable),
             Target::Address(address) => self
                 .group
                 .find_address(address)
-                .map_or_else(|| self.create_addressed_peer(now, address), Ok),
+                .map_or_else(|| self.create_dialing_subflow(now, address), Ok),
         }
     }
 
@@ -105,30 +128,34 @@ impl Engine {
         &mut self,
         now: Nanos,
         address: SocketAddrV4,
-    ) -> Result<PeerId, SendError> {
+    ) -> Result<SubflowId, SendError> {
         match self.group.find_ipv4_address(address) {
             Some(id) => Ok(id),
-            None => self.create_addressed_peer(now, address.into()),
+            None => self.create_dialing_subflow(now, address.into()),
         }
     }
 
-    fn create_addressed_peer(
+    fn create_dialing_subflow(
         &mut self,
         now: Nanos,
         address: SocketAddr,
-    ) -> Result<PeerId, SendError> {
+    ) -> Result<SubflowId, SendError> {
         if !self.is_ip_allowed(address.ip()) || address.port() == 0 {
             return Err(SendError::Unreachable);
         }
-        let id = self
-            .find_or_create_peer(
-                now,
-                |directory| directory.find_address(address),
-                |directory, id| directory.set_address(id, address),
-            )
+        let engine = self.index;
+        let (id, is_new) = self
+            .retry_with_eviction(now, |registry| match registry.find_address(address) {
+                Some(id) => Some((id, false)),
+                None => Some((registry.add_address(address, engine)?, true)),
+            })
             .ok_or(SendError::Backpressure)?;
-        if let Some(peer) = self.subflows.find(id) {
-            peer.dialer.address.get_or_insert(address);
+        if is_new {
+            self.create_subflow(now, id);
+        }
+        if let Some(subflow) = self.subflows.find(id).filter(|_| is_new) {
+            subflow.address = Some(address);
+            subflow.dialer.address = Some(address);
         }
         Ok(id)
     }
@@ -143,8 +170,7 @@ impl Engine {
             Destination::Peer(id) => Ok(Target::Peer(id)),
             Destination::Name(name) => self
                 .group
-                .lock_directory()
-                .find_name(name)
+                .with_registry(|registry| registry.find_name(name))
                 .map(Target::Peer)
                 .ok_or(SendError::Unreachable),
         }
@@ -153,13 +179,13 @@ impl Engine {
     /// Returns the index of the engine that owns `destination`. Sending there avoids a hand-off.
     pub fn get_owner(&mut self, destination: Destination<'_>) -> Option<usize> {
         let id = match self.convert_destination(destination).ok()? {
-            Target::Peer(id) => id,
             Target::Address(address) => self.group.find_address(address)?,
+            target => self.resolve_target(self.polled_at, target).ok()?,
         };
         if self.subflows.find(id).is_some() {
             Some(self.index)
         } else {
-            self.group.find_peer_owner(id)
+            self.group.find_subflow_owner(id)
         }
     }
 
@@ -173,15 +199,15 @@ impl Engine {
         Some(peer)
     }
 
-    /// Forgets a peer that has no path and no dial. If it returns, it finds a new session.
-    pub(super) fn forget_peer(&mut self, index: u32) {
-        let Some(id) = self.subflows.get(index).map(|peer| peer.id) else {
+    /// Forgets a subflow of this engine that has no path and no dial, and fails its messages.
+    pub(super) fn forget_subflow(&mut self, id: SubflowId, reason: FailureReason) {
+        if self.subflows.find(id).is_none() {
             return;
-        };
-        self.fail_all_messages(index, FailureReason::Unreachable);
-        self.discard_held_messages(index, FailureReason::Unreachable);
-        self.group.lock_directory().remove_peer(id);
-        self.group.invalidate_caches();
-        self.detach_peer(index);
+        }
+        self.fail_all_messages(id.index, reason);
+        self.discard_held_messages(id.index, reason);
+        self.group
+            .with_registry(|registry| registry.remove_subflow(id));
+        self.detach_peer(id.index);
     }
 }

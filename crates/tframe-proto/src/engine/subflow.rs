@@ -1,15 +1,16 @@
 //! A subflow: one session, the identity at its other end, and the dialer that keeps it connected.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::events::EventQueues;
 use super::held::HeldMessages;
 use crate::Nanos;
 use crate::collections::{RecordStore, prefetch_bytes, prefetch_element};
-use crate::connection::{Dialer, Incumbent};
+use crate::connection::Dialer;
 use crate::event::{
-    Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity,
+    Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SubflowId,
 };
 use crate::path::Path;
 use crate::session::{ReceiveBudget, Session, Submission, Ticket};
@@ -27,7 +28,8 @@ pub struct Validity {
 }
 
 pub struct Subflow {
-    pub id: PeerId,
+    pub id: SubflowId,
+    pub peer: PeerId,
     /// Whether the subflow is in its table's ready queue.
     is_ready: bool,
     /// Whether the subflow is in the engine's list of senders of long data.
@@ -37,23 +39,31 @@ pub struct Subflow {
     pub session: Session,
     pub held: HeldMessages,
     pub identity: Option<Arc<PeerIdentity>>,
-    pub incumbent: Incumbent,
+    /// The address that its unsent messages are for, unless they are for the peer.
+    pub address: Option<SocketAddr>,
+    /// Whether the path must stay open, because nothing else shows that the initiator's name is in use.
+    pub protects_name: bool,
+    /// When the last path ended.
+    pub disconnected_at: Nanos,
     pub dialer: Dialer,
     /// The kind of the session's last path.
     pub path_kind: Option<PathKind>,
 }
 
 impl Subflow {
-    pub fn new(id: PeerId, session: Session, dialer: Dialer) -> Self {
+    pub fn new(id: SubflowId, session: Session, dialer: Dialer) -> Self {
         Self {
             id,
+            peer: PeerId::UNKNOWN,
             is_ready: false,
             is_sending: false,
             served_at: 0,
             session,
             held: HeldMessages::default(),
             identity: None,
-            incumbent: Incumbent::default(),
+            address: None,
+            protects_name: false,
+            disconnected_at: 0,
             dialer,
             path_kind: None,
         }
@@ -102,7 +112,8 @@ impl Subflow {
         deadline: u64,
     ) -> MessageId {
         MessageId {
-            peer: self.id,
+            peer: self.peer,
+            subflow: self.id,
             session: self.session.get_serial(),
             number,
             receipt_policy,
@@ -172,7 +183,7 @@ impl Subflow {
         if let Some(identity) = self.identity.clone() {
             events.push_outcome(
                 Event::Peer {
-                    peer: self.id,
+                    peer: self.peer,
                     identity,
                     event,
                 },
@@ -234,7 +245,7 @@ impl Subflow {
             _ => None,
         };
         PeerStatus {
-            peer: self.id,
+            peer: self.peer,
             identity: self.identity.clone(),
             address: path
                 .map(|path| path.get_key().get_remote())
@@ -252,7 +263,7 @@ impl Subflow {
     }
 }
 
-/// An engine's subflows, indexed by `PeerId::index`, which is the same on all engines.
+/// An engine's subflows, indexed by `SubflowId::index`, which is the same on all engines.
 #[derive(Default)]
 pub struct SubflowTable {
     entries: Vec<Option<Box<Subflow>>>,
@@ -272,7 +283,7 @@ impl SubflowTable {
     }
 
     #[inline(always)]
-    pub fn find(&mut self, id: PeerId) -> Option<&mut Subflow> {
+    pub fn find(&mut self, id: SubflowId) -> Option<&mut Subflow> {
         self.get_mut(id.index).filter(|subflow| subflow.id == id)
     }
 
@@ -289,7 +300,7 @@ impl SubflowTable {
 
     /// Like `mark_ready`, for an identifier that may be stale or belong to another engine.
     #[inline(always)]
-    pub fn activate(&mut self, id: PeerId) -> Option<&mut Subflow> {
+    pub fn activate(&mut self, id: SubflowId) -> Option<&mut Subflow> {
         self.mark_ready(id.index).filter(|subflow| subflow.id == id)
     }
 

@@ -103,8 +103,8 @@ pub struct Path {
     pub send_key: u64,
     pub receive_key: u64,
     pub is_initiator: bool,
-    /// The path's epoch and its initiator's incarnation. Of two paths the greater one stays.
-    pub rank: (u64, u64),
+    /// Whether a session has adopted the path.
+    pub is_bound: bool,
     pub opened_at: Nanos,
     pub received_at: Nanos,
 }
@@ -118,7 +118,7 @@ impl Path {
             send_key: 0,
             receive_key: 0,
             is_initiator,
-            rank: (0, 0),
+            is_bound: false,
             opened_at: now,
             received_at: now,
         }

@@ -7,6 +7,7 @@
 //! The peer adds the time for which it has held the token, so a message that follows a silence
 //! renews the lease without a round trip.
 
+use super::shared_lease::SharedLease;
 use crate::collections::StoredRecord;
 use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, TOKEN_INTERVAL_NS};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
@@ -40,6 +41,7 @@ impl PeerToken {
 #[derive(Default)]
 pub struct Lease {
     valid_until: Nanos,
+    shared: Option<SharedLease>,
     /// This endpoint's clock less the peer's. It moves only when a token or an echo excludes it, so
     /// a delayed frame does not make the messages beside it look recent.
     clock_offset_ns: Option<i64>,
@@ -55,8 +57,13 @@ impl Lease {
     pub fn restart(&mut self, valid_until: Nanos) {
         *self = Self {
             valid_until: self.valid_until.max(valid_until),
+            shared: self.shared.take(),
             ..Self::default()
         };
+    }
+
+    pub fn set_shared(&mut self, shared: SharedLease) {
+        self.shared = Some(shared);
     }
 
     #[inline(always)]
@@ -179,8 +186,12 @@ impl Lease {
         let time = convert_to_nanos(value);
         self.bound_offset(peer_clock_us, time, now);
         // An echo from the future shows that one of the two clocks stopped or jumped.
-        if time as Nanos <= now {
-            self.valid_until = self.valid_until.max(time as Nanos + LEASE_NS);
+        let end = time as Nanos + LEASE_NS;
+        if time as Nanos <= now
+            && end > self.valid_until
+            && self.shared.as_ref().is_none_or(|shared| shared.extend(end))
+        {
+            self.valid_until = end;
         }
         self.requested_at = None;
     }
@@ -202,6 +213,16 @@ mod tests {
             SECOND + LEASE_NS,
             "the echo is ahead of the clock"
         );
+    }
+
+    #[test]
+    fn an_echo_renews_nothing_after_another_engine_has_revoked_the_lease() {
+        let (mut lease, shared) = (Lease::default(), SharedLease::default());
+        lease.set_shared(shared.clone());
+        lease.handle_echo(SECOND, 1_000_000, 0);
+        assert!(!shared.revoke(SECOND) && shared.revoke(2 * SECOND));
+        lease.handle_echo(2 * SECOND, 2_000_000, 0);
+        assert_eq!(lease.get_end(), SECOND + LEASE_NS);
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod reassembly;
 mod receive;
 mod repair;
 mod send;
+mod shared_lease;
 mod slots;
 mod state;
 
@@ -25,5 +26,6 @@ pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
-pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket, hash_address};
+pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket};
+pub use shared_lease::SharedLease;
 pub use state::{Session, SessionSettings};

@@ -1,11 +1,8 @@
 //! One accepted send, from its submission to its outcome.
 
-use std::hash::BuildHasher;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
-use rustc_hash::FxBuildHasher;
 
 use super::budget::Charge;
 use super::long_message::LongMessage;
@@ -31,19 +28,12 @@ pub struct Submission {
     pub role: Role,
     /// For a reply, the serial number of the request's session.
     pub session: u32,
-    /// The hash of the address that the message is for, whoever answers there. 0 if it is for the
-    /// peer. A peer behind a load balancer has several addresses.
-    pub address_hash: u32,
+    /// Whether the message is for whoever answers at its subflow's address, and not for the peer.
+    pub is_for_address: bool,
     pub accepted_at: Nanos,
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
-}
-
-/// Returns the value of `Submission::address_hash` for `address`.
-#[inline(always)]
-pub fn hash_address(address: SocketAddr) -> u32 {
-    (FxBuildHasher.hash_one(address) as u32).max(1)
 }
 
 impl Submission {

@@ -294,6 +294,7 @@ impl Session {
 
     /// Returns whether this is the peer's first `Closing` on the path.
     pub fn handle_closing(&mut self) -> bool {
+        self.keepalive_ns = crate::timeouts::DRAINING_KEEPALIVE_NS;
         self.drain.handle_closing()
     }
 

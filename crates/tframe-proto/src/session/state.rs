@@ -9,6 +9,7 @@ use super::lease::Lease;
 use super::outbox::Outbox;
 use super::query::QuerySchedule;
 use super::reassembly::Reassembly;
+use super::shared_lease::SharedLease;
 use crate::collections::RecordId;
 use crate::path::Path;
 use crate::wire::frame::Frame;
@@ -102,6 +103,11 @@ impl Session {
     #[inline(always)]
     pub fn get_lease(&self) -> &Lease {
         &self.lease
+    }
+
+    /// Makes every renewal of the lease depend on that of the peer's incarnation.
+    pub fn share_lease(&mut self, shared: SharedLease) {
+        self.lease.set_shared(shared);
     }
 
     pub fn get_sent_count(&self) -> u64 {

@@ -1,12 +1,13 @@
 //! Frames. Integers are QUIC variable-length integers (RFC 9000, section 16) unless noted.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
+
+use super::hello::{Bind, Hello};
 
 /// Upper bound on the bytes of a message or chunk frame that precede its data.
 pub const MAX_DATA_HEADER_BYTES: usize = 21;
 
-/// Upper bound on the length of any frame without data, except `Hello`.
+/// Upper bound on the length of any frame without data, except `Hello` and `Bind`.
 pub const MAX_CONTROL_BYTES: usize = 27;
 
 const PADDING: u8 = 0;
@@ -29,6 +30,7 @@ const GOODBYE: u8 = 22;
 const HELLO: u8 = 23;
 const BIND: u8 = 24;
 const REJECT: u8 = 25;
+const REACHED: u8 = 32;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const FIRST_EXTENSION: u8 = 0x80;
 
@@ -70,30 +72,8 @@ pub enum Rejection {
     UseTcp,
     /// The name belongs to another incarnation, or no version is shared.
     Denied,
-}
-
-/// The first frame in each direction of a path.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hello {
-    pub versions: Range<u64>,
-    /// Optional features; none is defined, and unknown bits are ignored.
-    pub features: u64,
-    /// The checksum key that the recipient must use from now on.
-    pub key: u64,
-    pub incarnation: u64,
-    /// The responder's session number. The initiator sends its own in `Bind`.
-    pub session: u64,
-    /// The sender's highest path epoch.
-    pub epoch: u64,
-    pub segment_size: u64,
-    pub window_scale: u64,
-    /// Asks for a full-size record in each direction before `Bind`.
-    pub verify_size: bool,
-    /// The advertised address, or else the bound one.
-    pub address: SocketAddr,
-    /// The recipient's IP address as the sender sees it.
-    pub observed_ip: IpAddr,
-    pub name: String,
+    /// The recipient's name has a later incarnation.
+    Superseded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,10 +132,9 @@ pub enum Frame<'a> {
     Drained,
     Goodbye,
     Hello(Box<Hello>),
-    Bind {
-        session: u64,
-        epoch: u64,
-    },
+    Bind(Box<Bind>),
+    /// The sender has just accepted a connection at the address in its hello.
+    Reached,
     Reject(Rejection),
 }
 
@@ -178,7 +157,7 @@ fn encode_integer(target: &mut [u8], value: u64) -> usize {
     }
 }
 
-fn write_integer(buffer: &mut Vec<u8>, value: u64) {
+pub(super) fn write_integer(buffer: &mut Vec<u8>, value: u64) {
     let mut bytes = [0; 8];
     let length = encode_integer(&mut bytes, value);
     buffer.extend_from_slice(&bytes[..length]);
@@ -199,7 +178,7 @@ fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u
 }
 
 #[inline(always)]
-fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+pub(super) fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
     write_integer(buffer, bytes.len() as u64);
     buffer.extend_from_slice(bytes);
 }
@@ -221,59 +200,6 @@ fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role, 
 #[inline(always)]
 fn write_range(buffer: &mut Vec<u8>, frame_type: u8, range: &Range<u64>) {
     write_fields(buffer, frame_type, [range.start, range.end - range.start]);
-}
-
-fn write_ip(buffer: &mut Vec<u8>, ip: IpAddr) {
-    buffer.extend_from_slice(&match ip {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
-        IpAddr::V6(ip) => ip.octets(),
-    });
-}
-
-impl Hello {
-    fn encode(&self) -> Vec<u8> {
-        let mut body = Vec::new();
-        for field in [
-            self.versions.start,
-            self.versions.end - self.versions.start,
-            self.features,
-            self.session,
-            self.epoch,
-            self.segment_size,
-            self.window_scale,
-            self.verify_size.into(),
-        ] {
-            write_integer(&mut body, field);
-        }
-        body.extend_from_slice(&self.key.to_be_bytes());
-        body.extend_from_slice(&self.incarnation.to_be_bytes());
-        write_ip(&mut body, self.address.ip());
-        body.extend_from_slice(&self.address.port().to_be_bytes());
-        write_ip(&mut body, self.observed_ip);
-        write_bytes(&mut body, self.name.as_bytes());
-        body
-    }
-
-    /// Bytes after the name are ignored, so that later versions can add fields.
-    fn decode(mut body: Reader<'_>) -> Option<Self> {
-        Some(Self {
-            versions: body.read_range()?,
-            features: body.read_integer()?,
-            session: body.read_integer()?,
-            epoch: body.read_integer()?,
-            segment_size: body.read_integer()?,
-            window_scale: body.read_integer()?,
-            verify_size: body.read_integer()? & 1 != 0,
-            key: u64::from_be_bytes(body.read_array()?),
-            incarnation: u64::from_be_bytes(body.read_array()?),
-            address: SocketAddr::new(body.read_ip()?, u16::from_be_bytes(body.read_array()?)),
-            observed_ip: body.read_ip()?,
-            name: str::from_utf8(body.read_bytes()?)
-                .ok()
-                .filter(|name| (1..=255).contains(&name.len()))?
-                .to_owned(),
-        })
-    }
 }
 
 impl Frame<'_> {
@@ -329,7 +255,11 @@ impl Frame<'_> {
                 buffer.push(HELLO);
                 write_bytes(buffer, &hello.encode());
             }
-            Self::Bind { session, epoch } => write_fields(buffer, BIND, [session, epoch]),
+            Self::Bind(ref bind) => {
+                buffer.push(BIND);
+                write_bytes(buffer, &bind.encode());
+            }
+            Self::Reached => buffer.push(REACHED),
             Self::Reject(rejection) => write_fields(buffer, REJECT, [rejection as u64]),
         }
     }
@@ -344,14 +274,14 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
+    pub(super) fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (array, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
         Some(*array)
     }
 
     #[inline(always)]
-    fn read_integer(&mut self) -> Option<u64> {
+    pub(super) fn read_integer(&mut self) -> Option<u64> {
         Some(match self.0.first()? >> 6 {
             0 => u8::from_be_bytes(self.read_array()?).into(),
             1 => (u16::from_be_bytes(self.read_array()?) & 0x3fff).into(),
@@ -361,7 +291,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn read_bytes(&mut self) -> Option<&'a [u8]> {
+    pub(super) fn read_bytes(&mut self) -> Option<&'a [u8]> {
         let length = usize::try_from(self.read_integer()?).ok()?;
         self.0.split_off(..length)
     }
@@ -370,10 +300,6 @@ impl<'a> Reader<'a> {
     fn read_range(&mut self) -> Option<Range<u64>> {
         let start = self.read_integer()?;
         Some(start..start + self.read_integer()?).filter(|range| range.end <= MAX_INTEGER)
-    }
-
-    fn read_ip(&mut self) -> Option<IpAddr> {
-        Some(Ipv6Addr::from(self.read_array::<16>()?).to_canonical())
     }
 
     #[inline(always)]
@@ -459,14 +385,13 @@ impl<'a> Reader<'a> {
             CLOSING => Frame::Closing,
             DRAINED => Frame::Drained,
             GOODBYE => Frame::Goodbye,
-            HELLO => Frame::Hello(Box::new(Hello::decode(Reader(self.read_bytes()?))?)),
-            BIND => Frame::Bind {
-                session: self.read_integer()?,
-                epoch: self.read_integer()?,
-            },
+            HELLO => Frame::Hello(Box::new(Hello::decode(&mut Reader(self.read_bytes()?))?)),
+            BIND => Frame::Bind(Box::new(Bind::decode(&mut Reader(self.read_bytes()?))?)),
+            REACHED => Frame::Reached,
             REJECT => Frame::Reject(match self.read_integer()? {
                 0 => Rejection::Retry,
                 1 => Rejection::UseTcp,
+                3 => Rejection::Superseded,
                 _ => Rejection::Denied,
             }),
             FIRST_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,

@@ -2,6 +2,7 @@
 
 pub(crate) mod checksum;
 pub(crate) mod frame;
+pub(crate) mod hello;
 pub(crate) mod packet;
 pub(crate) mod record;
 pub(crate) mod tag;

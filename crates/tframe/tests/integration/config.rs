@@ -105,7 +105,7 @@ fn file_saved_on_windows_loads_or_is_explained() {
 }
 
 #[test]
-fn default_name_is_stable_and_incarnation_is_not() {
+fn default_name_and_incarnation_are_new_at_each_start() {
     let network = MemoryNetwork::new();
     let bind = |address| {
         network.bind(address, &Config::default()).unwrap()[0]
@@ -117,7 +117,7 @@ fn default_name_is_stable_and_incarnation_is_not() {
         bind("192.0.2.1:1"),
         bind("192.0.2.1:2"),
     );
-    assert_eq!(first.name, second.name);
+    assert_ne!(first.name, second.name);
     assert_ne!(first.incarnation, second.incarnation);
     assert_ne!(first.name, other.name);
 }

@@ -51,9 +51,12 @@ pub struct Args {
     /// Local address to listen on and send from; port 0 picks a free port
     #[arg(long, value_name = "IP:PORT")]
     bind: SocketAddr,
-    /// Name that peers see [default: derived from the machine and the address]
+    /// Name that peers see [default: ADDRESS@INCARNATION, new at each start]
     #[arg(long)]
     name: Option<String>,
+    /// Orders the processes that share the name: a higher token supersedes a lower one
+    #[arg(long, value_name = "NUMBER")]
+    fencing_token: Option<u64>,
     #[command(flatten)]
     config: ConfigOptions,
     /// Stop reading input while the send queue is full, instead of failing with `backpressure`
@@ -71,6 +74,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut config = args.config.load_config()?;
     config.name = args.name.or(config.name);
+    config.fencing_token = args.fencing_token.or(config.fencing_token);
     let mut poller = bind_poller(args.bind, &config)?;
     let stop = StopFlag::install(poller.get_waker())?;
     wait_until_ready(&mut poller);
@@ -217,6 +221,7 @@ impl Pipe {
                     PeerEvent::Fallback => ("fallback", None),
                     PeerEvent::Recovered => ("recovered", None),
                     PeerEvent::Closing => ("closing", None),
+                    PeerEvent::Superseded => ("superseded", None),
                     _ => ("other", None),
                 };
                 self.output.push_report(&Report::Peer {

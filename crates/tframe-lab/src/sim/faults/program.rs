@@ -333,7 +333,9 @@ impl<'a> FaultProgram<'a> {
 impl Program for FaultProgram<'_> {
     fn configure(&mut self, config: &mut Config) {
         let name = self.plan.names[&config.incarnation].clone();
-        self.name = name.unwrap_or_else(|| format!("{}@0", config.address));
+        self.name = name.unwrap_or_else(|| {
+            tframe_proto::format_default_name(config.address, config.incarnation)
+        });
         config.name.clone_from(&self.name);
     }
 

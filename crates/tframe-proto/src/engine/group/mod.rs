@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 use super::held::HeldMessage;
 use super::subflow::Subflow;
 use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
-use crate::connection::{Binding, DialResult};
+use crate::connection::{Binding, DialResult, Notice, Registry};
+use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::session::{Charge, Submission};
 use crate::wire::frame::Refusal;
@@ -29,14 +30,18 @@ const MAX_QUEUE_LENGTH: usize = 8192;
 pub enum Target {
     Address(SocketAddr),
     Peer(PeerId),
+    Subflow(SubflowId),
 }
 
 /// Work for the engine that owns a peer.
 pub enum Command {
     Submit(Submission, Bytes),
     Connect,
-    /// Ends the wait before the next dial.
-    Redial,
+    Notify(Notice),
+    /// Postpones the next dial until this time.
+    DelayDial(Nanos),
+    /// Forgets the subflow unless it is in use.
+    Evict,
     Cancel {
         tag: u64,
         engine: u32,
@@ -79,8 +84,10 @@ struct Progress {
 
 struct Shared {
     directory: Mutex<Directory>,
-    /// Increases when a cached lookup may have become wrong.
+    /// The registry's version.
     version: AtomicU64,
+    /// Increases when a cached owner of a flow may have become wrong.
+    flow_version: AtomicU64,
     queues: Box<[HandoffQueue]>,
     progress: Box<[Progress]>,
 }
@@ -90,9 +97,11 @@ pub struct Group {
     shared: Arc<Shared>,
     index: usize,
     cache_version: u64,
-    address_cache: FxHashMap<SocketAddr, PeerId>,
-    ipv4_cache: Ipv4Map<PeerId>,
-    owner_cache: FxHashMap<PeerId, usize>,
+    flow_cache_version: u64,
+    peer_cache: FxHashMap<PeerId, SubflowId>,
+    address_cache: FxHashMap<SocketAddr, SubflowId>,
+    ipv4_cache: Ipv4Map<SubflowId>,
+    owner_cache: FxHashMap<SubflowId, usize>,
     flow_cache: FxHashMap<FlowKey, usize>,
     unsent: Vec<Vec<Handoff>>,
     has_unsent: bool,
@@ -104,10 +113,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Group {
-    pub fn create_members(engine_count: usize) -> impl Iterator<Item = Self> {
+    pub fn create_members(engine_count: usize, registry: Registry) -> impl Iterator<Item = Self> {
         let shared = Arc::new(Shared {
-            directory: Mutex::new(Directory::new(engine_count)),
+            directory: Mutex::new(Directory::new(registry)),
             version: AtomicU64::new(0),
+            flow_version: AtomicU64::new(0),
             queues: (0..engine_count).map(|_| HandoffQueue::default()).collect(),
             progress: (0..engine_count).map(|_| Progress::default()).collect(),
         });
@@ -115,6 +125,8 @@ impl Group {
             shared: shared.clone(),
             index,
             cache_version: 0,
+            flow_cache_version: 0,
+            peer_cache: FxHashMap::default(),
             address_cache: FxHashMap::default(),
             ipv4_cache: Ipv4Map::default(),
             owner_cache: FxHashMap::default(),
@@ -132,9 +144,20 @@ impl Group {
         lock(&self.shared.directory)
     }
 
-    /// Call after removing or changing an address, an owner or a flow in the directory.
+    /// Runs `access` under the lock, and invalidates the lookups that it has made wrong.
+    pub fn with_registry<T>(&self, access: impl FnOnce(&mut Registry) -> T) -> T {
+        let registry = &mut self.lock_directory().registry;
+        let version = registry.get_version();
+        let result = access(registry);
+        if registry.get_version() != version {
+            self.shared.version.store(registry.get_version(), Release);
+        }
+        result
+    }
+
+    /// Call after removing a flow from the directory or changing its owner.
     pub fn invalidate_caches(&self) {
-        self.shared.version.fetch_add(1, Release);
+        self.shared.flow_version.fetch_add(1, Release);
     }
 
     #[inline(always)]
@@ -145,30 +168,32 @@ impl Group {
             self.address_cache.clear();
             self.ipv4_cache.clear();
             self.owner_cache.clear();
-            self.flow_cache.clear();
+            self.peer_cache.clear();
         }
     }
 
     #[inline(always)]
-    pub fn find_address(&mut self, address: SocketAddr) -> Option<PeerId> {
+    pub fn find_address(&mut self, address: SocketAddr) -> Option<SubflowId> {
         if let SocketAddr::V4(address) = address {
             return self.find_ipv4_address(address);
         }
         self.refresh_caches();
         find_cached(&mut self.address_cache, address, || {
-            lock(&self.shared.directory).find_address(address)
+            lock(&self.shared.directory).registry.find_address(address)
         })
     }
 
     #[inline(always)]
-    pub fn find_ipv4_address(&mut self, address: SocketAddrV4) -> Option<PeerId> {
+    pub fn find_ipv4_address(&mut self, address: SocketAddrV4) -> Option<SubflowId> {
         self.refresh_caches();
         let key = Ipv4Key::new(address.ip().to_bits(), address.port(), 0);
         if let Some(id) = self.ipv4_cache.get(key) {
             return Some(id);
         }
         std::hint::cold_path();
-        let id = lock(&self.shared.directory).find_address(address.into())?;
+        let id = lock(&self.shared.directory)
+            .registry
+            .find_address(address.into())?;
         self.ipv4_cache.insert(key, id);
         Some(id)
     }
@@ -178,15 +203,27 @@ impl Group {
         self.ipv4_cache.prefetch_slot(Ipv4Key::new(ip, port, 0));
     }
 
-    pub fn find_peer_owner(&mut self, peer: PeerId) -> Option<usize> {
+    pub fn find_peer_subflow(&mut self, peer: PeerId) -> Option<SubflowId> {
         self.refresh_caches();
-        find_cached(&mut self.owner_cache, peer, || {
-            Some(lock(&self.shared.directory).get_entry(peer)?.engine)
+        find_cached(&mut self.peer_cache, peer, || {
+            lock(&self.shared.directory)
+                .registry
+                .find_peer_subflow(peer)
+        })
+    }
+
+    pub fn find_subflow_owner(&mut self, id: SubflowId) -> Option<usize> {
+        self.refresh_caches();
+        find_cached(&mut self.owner_cache, id, || {
+            lock(&self.shared.directory).registry.get_engine(id)
         })
     }
 
     pub fn find_flow_owner(&mut self, key: FlowKey) -> Option<usize> {
-        self.refresh_caches();
+        let version = self.shared.flow_version.load(Acquire);
+        if std::mem::replace(&mut self.flow_cache_version, version) != version {
+            self.flow_cache.clear();
+        }
         find_cached(&mut self.flow_cache, key, || {
             lock(&self.shared.directory).flows.get(&key).copied()
         })

@@ -3,11 +3,12 @@
 use super::{Handshake, Remote, State};
 use crate::Engine;
 use crate::connection::{Binding, DialState};
-use crate::path::{Carrier, Cursor, Path, PathLoss};
-use crate::wire::frame::{Frame, Hello, Reader, Rejection};
+use crate::path::{Carrier, Cursor, PathLoss};
+use crate::wire::frame::{Frame, Reader, Rejection};
+use crate::wire::hello::{Hello, PathParameters};
 use crate::wire::packet::{ACK, RST, SYN, Segment};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, tag};
-use crate::{LEASE_NS, MILLISECOND, Nanos};
+use crate::{MILLISECOND, Nanos};
 
 /// The wait for full-size records after a prompt hello. Overload does not extend it, because three
 /// such waits and a stall must fit in one second.
@@ -79,7 +80,7 @@ impl Engine {
                         &mut self.random,
                     ),
                 );
-                self.send_hello(now, index, 0);
+                self.send_first_hello(now, index);
             }
             _ => self.counters.dropped_stray += 1,
         }
@@ -196,57 +197,57 @@ impl Engine {
         };
         match (&mut handshake.state, reader.read_frame()) {
             (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
-                self.send_hello(now, index, 0)
+                self.send_first_hello(now, index)
             }
             (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}
             (State::AwaitingHello, Some(Frame::Hello(hello))) => {
                 return self.handle_hello(now, index, hello, end);
             }
-            (State::AwaitingBind(remote), Some(Frame::Bind { session, epoch })) if epoch > 0 => {
-                remote.hello.session = session;
-                remote.hello.epoch = epoch;
+            (State::AwaitingBind(remote), Some(Frame::Bind(bind))) => {
+                remote.bind = Some(*bind);
                 self.complete_handshake(now, index);
                 return Ok(true);
             }
-            (_, Some(Frame::Reject(rejection))) => return Err(PathLoss::Rejected(rejection)),
+            (state, Some(Frame::Reject(rejection))) => {
+                if let State::AwaitingBind(remote) = state {
+                    let admission = remote.admission.clone();
+                    self.handle_rejection(&admission, rejection);
+                }
+                return Err(PathLoss::Rejected(rejection));
+            }
             _ => return Err(PathLoss::ProtocolError),
         }
         Ok(false)
     }
 
-    pub(in crate::engine) fn build_hello(
-        &self,
-        path: &Path,
-        session: u64,
-        verify_size: bool,
-    ) -> Box<Hello> {
-        let config = &self.config;
-        Box::new(Hello {
-            versions: VERSION..VERSION + 1,
-            features: 0,
-            key: path.receive_key,
-            incarnation: config.incarnation,
-            session,
-            epoch: self.group.lock_directory().epoch,
+    fn send_first_hello(&mut self, now: Nanos, index: u32) {
+        if let Some((dialer, address)) = self
+            .handshakes
+            .get_mut(index)
+            .and_then(|handshake| handshake.dial)
+        {
+            let hello = self.build_hello(dialer, address);
+            self.send_hello(now, index, hello);
+        }
+    }
+
+    fn send_hello(&mut self, now: Nanos, index: u32, mut hello: Box<Hello>) {
+        let Some(mut handshake) = self.handshakes.entries[index as usize].take() else {
+            return;
+        };
+        let path = &mut handshake.path;
+        path.receive_key = hello.key;
+        hello.path = PathParameters {
+            version: VERSION,
             segment_size: path.get_segment_size() as u64,
             window_scale: path
                 .get_flow()
                 .and_then(|flow| flow.window_scale)
                 .unwrap_or(0)
                 .into(),
-            verify_size,
-            address: config.advertised_address.unwrap_or(config.address),
-            observed_ip: path.get_key().remote_ip,
-            name: config.name.clone(),
-        })
-    }
-
-    fn send_hello(&mut self, now: Nanos, index: u32, session: u64) {
-        let Some(mut handshake) = self.handshakes.entries[index as usize].take() else {
-            return;
+            verify_size: handshake.verifies_size,
         };
-        handshake.path.receive_key = self.random.u64(..);
-        let hello = self.build_hello(&handshake.path, session, handshake.verifies_size);
+        handshake.sent_hello = path.is_initiator.then(|| hello.clone());
         handshake.path.push_handshake_frame(Frame::Hello(hello), 0);
         handshake.hello_sent_at = now;
         handshake.set_state(now, State::AwaitingHello);
@@ -270,10 +271,10 @@ impl Engine {
         match &mut path.carrier {
             Carrier::Flow(flow) => {
                 flow.receive_segment_size =
-                    (hello.segment_size as usize).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+                    (hello.path.segment_size as usize).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
                 flow.window_scale = flow
                     .window_scale
-                    .map(|scale| u64::from(scale).min(hello.window_scale) as u8);
+                    .map(|scale| u64::from(scale).min(hello.path.window_scale) as u8);
                 if dial.is_none() {
                     flow.set_initial_rtt(
                         elapsed,
@@ -282,26 +283,37 @@ impl Engine {
                             &mut self.random,
                         ),
                     );
-                    handshake.verifies_size = hello.verify_size;
+                    handshake.verifies_size = hello.path.verify_size;
                 }
             }
             Carrier::Stream(stream) => stream.rtt_ns = elapsed,
         }
         let is_flow = path.get_flow().is_some();
-        let (peer, local_session) =
-            match self.admit_hello(now, &hello, dial.map(|(peer, _)| peer), is_flow) {
-                Ok(admitted) => admitted,
-                Err(rejection) if dial.is_some() => return Err(PathLoss::Rejected(rejection)),
-                Err(rejection) => {
-                    self.counters.dropped_handshake += u64::from(rejection == Rejection::Denied);
-                    if let Some(handshake) = self.remove_handshake(index) {
-                        self.begin_closing(now, handshake.path, Some(Frame::Reject(rejection)));
-                    }
-                    return Ok(true);
+        let source = path.get_key().get_remote();
+        let admission = match dial.zip(handshake.sent_hello.take()) {
+            _ if hello.path.version != VERSION => Err(Rejection::Denied),
+            Some(((dialer, _), sent)) => self.admit_responder(now, dialer, &sent, &hello),
+            None => self.admit_initiator(now, &hello, source),
+        };
+        let admission = admission.and_then(|admission| {
+            match is_flow && self.is_subflow_forced_tcp(admission.subflow) {
+                true => Err(Rejection::UseTcp),
+                false => Ok(admission),
+            }
+        });
+        let admission = match admission {
+            Ok(admitted) => admitted,
+            Err(rejection) if dial.is_some() => return Err(PathLoss::Rejected(rejection)),
+            Err(rejection) => {
+                self.counters.dropped_handshake += u64::from(rejection == Rejection::Denied);
+                if let Some(handshake) = self.remove_handshake(index) {
+                    self.begin_closing(now, handshake.path, Some(Frame::Reject(rejection)));
                 }
-            };
+                return Ok(true);
+            }
+        };
         if dial.is_none() {
-            self.send_hello(now, index, local_session);
+            self.send_hello(now, index, admission.hellos.local.clone().into());
         }
         let Some(handshake) = self.handshakes.get_mut(index) else {
             return Ok(true);
@@ -316,9 +328,8 @@ impl Engine {
                 .push_handshake_frame(Frame::Padding, handshake.path.get_segment_size());
         }
         let remote = Remote {
-            hello,
-            peer,
-            local_session,
+            admission,
+            bind: None,
             hello_end,
         };
         handshake.set_state(
@@ -349,22 +360,13 @@ impl Engine {
         if let Some(peer) = dial.and_then(|(peer, _)| self.subflows.find(peer)) {
             peer.dialer.state = DialState::Binding;
         }
-        let Remote {
-            hello,
-            peer,
-            local_session,
-            ..
-        } = remote;
-        self.route_binding(
-            now,
-            Binding {
-                path,
-                peer,
-                local_session,
-                hello,
-                fresh_until: hello_sent_at + LEASE_NS,
-                dial,
-            },
-        );
+        let binding = Binding {
+            started_at: path.opened_at,
+            path,
+            admission: remote.admission,
+            hello_sent_at,
+            bind: remote.bind,
+        };
+        self.route_binding(now, binding);
     }
 }

@@ -16,13 +16,15 @@ use std::net::SocketAddr;
 
 use super::{Engine, Route};
 use crate::collections::TimerHeap;
-use crate::connection::{DialFailure, DialResult, DialState};
+use crate::connection::{Admission, DialFailure, DialResult, DialState};
 use crate::engine::group::{Command, Target};
+use crate::event::SubflowId;
 use crate::path::{Carrier, Flow, FlowKey, PacketWriter, Path, PathLoss, Stream};
-use crate::wire::frame::{Frame, Hello};
+use crate::wire::frame::Frame;
+use crate::wire::hello::{Bind, Hello};
 use crate::wire::packet::{self, ACK, PSH, Segment};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
-use crate::{MILLISECOND, Nanos, Output, PeerId, SECOND, StreamId};
+use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
 
 /// Incoming handshakes beyond this number are refused, which bounds the cost of a SYN flood.
 const MAX_HANDSHAKES: usize = 4096;
@@ -55,9 +57,8 @@ enum State {
 
 /// The other side, once its hello has arrived.
 struct Remote {
-    hello: Box<Hello>,
-    peer: PeerId,
-    local_session: u64,
+    admission: Box<Admission>,
+    bind: Option<Bind>,
     /// The position after the hello.
     hello_end: u64,
 }
@@ -65,7 +66,7 @@ struct Remote {
 pub(super) struct Handshake {
     pub path: Path,
     state: State,
-    dial: Option<(PeerId, SocketAddr)>,
+    dial: Option<(SubflowId, SocketAddr)>,
     step_timeout_ns: Nanos,
     deadline: Nanos,
     /// The flags besides SYN of the SYN or SYN-ACK.
@@ -73,6 +74,8 @@ pub(super) struct Handshake {
     is_syn_due: bool,
     repeats_syn: bool,
     verifies_size: bool,
+    /// An initiator's hello.
+    sent_hello: Option<Box<Hello>>,
     /// When this side's hello was queued.
     hello_sent_at: Nanos,
     is_ready: bool,
@@ -90,6 +93,7 @@ impl Handshake {
             is_syn_due: false,
             repeats_syn: true,
             verifies_size: false,
+            sent_hello: None,
             hello_sent_at: now,
             is_ready: false,
         }
@@ -167,7 +171,7 @@ impl Engine {
         &mut self,
         now: Nanos,
         path: Path,
-        peer: PeerId,
+        peer: SubflowId,
         address: SocketAddr,
     ) {
         let Some(dialer) = self.subflows.find(peer).map(|peer| &peer.dialer) else {
@@ -326,7 +330,7 @@ impl Engine {
         if let Some((peer, _)) = handshake.dial {
             self.route_command(
                 now,
-                Target::Peer(peer),
+                Target::Subflow(peer),
                 Command::FinishDial(DialResult::Failed(failure)),
             );
         }

@@ -94,10 +94,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
         36 => Frame::Closing,
         37 => Frame::Drained,
         38 => [Frame::Goodbye, Frame::Reject(Rejection::UseTcp)][random.usize(..2)].clone(),
-        _ => Frame::Bind {
-            session: number,
-            epoch: value,
-        },
+        _ => Frame::Reached,
     }
 }
 

@@ -1,0 +1,148 @@
+//! The order of a name's incarnations, and the names that have only one.
+
+use std::cmp::Ordering;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+
+use super::secret::Secret;
+use crate::Nanos;
+
+/// Returns the name of an endpoint that was not given one. It contains the incarnation, because
+/// everything else about a machine can be cloned.
+pub fn format_default_name(address: SocketAddr, incarnation: u64) -> String {
+    format!("{address}@{incarnation:016x}")
+}
+
+/// Returns whether no other incarnation can have `name`.
+pub fn is_default_name(name: &str, incarnation: u64) -> bool {
+    name.rsplit_once('@').is_some_and(|(_, suffix)| {
+        suffix.len() == 16 && u64::from_str_radix(suffix, 16) == Ok(incarnation)
+    })
+}
+
+/// An age that a peer measured at some time between `asked_at` and `answered_at` on the local clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct StartTime {
+    pub asked_at: Nanos,
+    pub answered_at: Nanos,
+    pub age_ns: Nanos,
+}
+
+impl StartTime {
+    /// Returns the bounds of the start on the local clock, which it may precede.
+    fn compute_bounds(&self, drift_divisor: u64) -> RangeInclusive<i128> {
+        let (age, drift) = (self.age_ns, self.age_ns / drift_divisor);
+        i128::from(self.asked_at) - i128::from(age) - i128::from(drift)
+            ..=i128::from(self.answered_at) - i128::from(age - drift)
+    }
+
+    /// Orders two starts, if that is certain for clock rates within one part in `drift_divisor`.
+    pub fn compare(&self, other: &Self, drift_divisor: u64) -> Option<Ordering> {
+        let [own, other] = [self, other].map(|start| start.compute_bounds(drift_divisor));
+        if own.end() < other.start() {
+            Some(Ordering::Less)
+        } else {
+            (own.start() > other.end()).then_some(Ordering::Greater)
+        }
+    }
+
+    /// Returns whether this start can be later than the handshake in which `other` was measured.
+    pub fn may_follow_handshake(&self, other: &Self, drift_divisor: u64) -> bool {
+        *self.compute_bounds(drift_divisor).end() >= i128::from(other.asked_at)
+    }
+
+    /// Returns the most likely start.
+    pub fn estimate_time(&self) -> i128 {
+        i128::from(self.asked_at.midpoint(self.answered_at)) - i128::from(self.age_ns)
+    }
+
+    /// Keeps the more precise of two measurements of one start.
+    pub fn refine(&mut self, other: Self, drift_divisor: u64) {
+        *self = std::cmp::min_by_key(*self, other, |start| {
+            let bounds = start.compute_bounds(drift_divisor);
+            bounds.end() - bounds.start()
+        });
+    }
+}
+
+/// Where a peer runs, as far as a handshake shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Location {
+    /// The address in the peer's hello.
+    pub stated_address: SocketAddr,
+    /// The IP address that was dialled, or that the peer's packets come from.
+    pub observed_ip: IpAddr,
+}
+
+impl Location {
+    /// Returns the stated address, unless it is on a host with which nothing was exchanged.
+    pub fn get_dial_address(&self) -> Option<SocketAddr> {
+        Some(self.stated_address)
+            .filter(|address| address.ip() == self.observed_ip && address.port() != 0)
+    }
+}
+
+/// One run of a peer, as a completed handshake describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Incarnation {
+    pub id: u64,
+    pub fencing_token: u64,
+    pub start: StartTime,
+    pub location: Location,
+    /// The peer's secret for this endpoint.
+    pub secret: Secret,
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::SECOND;
+
+    #[test]
+    fn clones_have_different_default_names() {
+        let address = "10.0.0.2:7000".parse().unwrap();
+        let [first, second] = [1, 2].map(|incarnation| format_default_name(address, incarnation));
+        assert_ne!(first, second);
+        assert!(is_default_name(&first, 1));
+        assert!(!is_default_name(&first, 2) && !is_default_name("shard@1", 1));
+    }
+
+    #[test]
+    fn start_may_precede_the_local_clock() {
+        let [older, younger] = [100 * SECOND, 90 * SECOND].map(|age_ns| StartTime {
+            asked_at: 1,
+            answered_at: 2,
+            age_ns,
+        });
+        assert_eq!(older.compare(&younger, 50), Some(Ordering::Less));
+        assert_eq!(older.compare(&younger, 10), None);
+    }
+
+    /// A true start and its measurement, by a clock within one part in 1,000.
+    fn draw_measurement() -> impl Strategy<Value = (Nanos, StartTime)> {
+        let ranges = (
+            0..SECOND,
+            SECOND..1000 * SECOND,
+            -999..=999i64,
+            [0..SECOND / 10, 0..SECOND / 10],
+        );
+        ranges.prop_map(|(start, age, drift_ppm, delays)| {
+            let measurement = StartTime {
+                asked_at: start + age - delays[0],
+                answered_at: start + age + delays[1],
+                age_ns: age.saturating_add_signed(age as i64 / 1_000_000 * drift_ppm),
+            };
+            (start, measurement)
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn certain_order_is_the_true_order(first in draw_measurement(), second in draw_measurement()) {
+            let order = first.1.compare(&second.1, 1000);
+            prop_assert!(order.is_none_or(|order| order == first.0.cmp(&second.0)));
+        }
+    }
+}

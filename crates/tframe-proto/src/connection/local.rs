@@ -1,0 +1,210 @@
+//! What this endpoint states about itself in a handshake, and whom it refuses to talk to.
+
+use std::net::{IpAddr, SocketAddr};
+
+use hashlink::LinkedHashSet;
+use rustc_hash::FxBuildHasher;
+
+use super::incarnation::{Location, is_default_name};
+use super::secret::Secret;
+use crate::Nanos;
+use crate::config::Config;
+use crate::wire::frame::MAX_INTEGER;
+use crate::wire::hello::{Credentials, Hello, SubflowNumber};
+
+/// Peers that are remembered to have reported a successor of this endpoint.
+const MAX_FENCES: usize = 1 << 16;
+/// One handshake advances the epoch by at most this much, so that a peer cannot exhaust the epochs.
+const MAX_EPOCH_STEP: u64 = 1 << 32;
+
+/// The two hellos of a handshake.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct HelloPair {
+    pub local: Hello,
+    pub remote: Hello,
+    pub is_initiator: bool,
+}
+
+impl HelloPair {
+    /// Returns the initiator's hello and the responder's.
+    fn order_by_role(&self) -> (&Hello, &Hello) {
+        match self.is_initiator {
+            true => (&self.local, &self.remote),
+            false => (&self.remote, &self.local),
+        }
+    }
+
+    /// Returns the subflow that the connection is for. Both sides get the same result.
+    pub fn select_subflow(&self) -> SubflowNumber {
+        let (initiator, responder) = self.order_by_role();
+        match initiator.request {
+            Some(request) if request.incarnation == responder.incarnation => request.number,
+            _ if self.is_direct() => SubflowNumber::PRIMARY,
+            _ => SubflowNumber::new_indirect(initiator.key),
+        }
+    }
+
+    /// Returns whether the initiator dialled the address that the responder states.
+    pub fn is_direct(&self) -> bool {
+        let (initiator, responder) = self.order_by_role();
+        let [dialled, stated] = [initiator.recipient_address, responder.address];
+        // An IPv6 scope is not on the wire.
+        (dialled.ip(), dialled.port()) == (stated.ip(), stated.port())
+    }
+
+    pub fn get_remote_location(&self) -> Location {
+        Location {
+            stated_address: self.remote.address,
+            observed_ip: self.local.recipient_address.ip(),
+        }
+    }
+
+    /// Returns whether closing the connection would let another endpoint take the initiator's
+    /// name, because the responder has no other way to challenge it.
+    pub fn protects_name(&self) -> bool {
+        let (initiator, responder) = self.order_by_role();
+        initiator.address.ip() != responder.recipient_address.ip()
+            && !is_default_name(&initiator.name, initiator.incarnation)
+    }
+
+    /// Returns the mask for the secret that one side states. It is valid for this handshake alone.
+    fn derive_mask(&self, recipient_secret: Secret, is_from_initiator: bool) -> u128 {
+        let (initiator, responder) = self.order_by_role();
+        let dialled_ip = match initiator.recipient_address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let mask = recipient_secret.derive(&[
+            &[is_from_initiator.into()],
+            &initiator.key.to_be_bytes(),
+            &responder.key.to_be_bytes(),
+            &self.select_subflow().to_be_bytes(),
+            &dialled_ip.octets(),
+            &initiator.recipient_address.port().to_be_bytes(),
+        ]);
+        mask.0
+    }
+}
+
+/// Matches a peer that has reported a successor of this endpoint, and that peer's successors.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Fence {
+    Name(String),
+    Location(Location),
+}
+
+impl Fence {
+    /// A peer with a default name has no successor of that name.
+    fn new(name: &str, incarnation: u64, location: Location) -> Self {
+        match is_default_name(name, incarnation) {
+            true => Self::Location(location),
+            false => Self::Name(name.to_owned()),
+        }
+    }
+}
+
+#[derive(Debug)]
+#[cfg_attr(test, derive(Clone, Hash))]
+pub struct LocalIdentity {
+    name: String,
+    incarnation: u64,
+    fencing_token: u64,
+    address: SocketAddr,
+    started_at: Nanos,
+    /// The secret for each peer derives from this one, and so survives forgetting the peer.
+    root_secret: Secret,
+    /// The highest path epoch seen or assigned.
+    epoch: u64,
+    fences: LinkedHashSet<Fence, FxBuildHasher>,
+}
+
+impl LocalIdentity {
+    pub fn new(now: Nanos, config: &Config, root_secret: Secret) -> Self {
+        Self {
+            name: config.name.clone(),
+            incarnation: config.incarnation,
+            fencing_token: config.fencing_token.unwrap_or(0),
+            address: config.advertised_address.unwrap_or(config.address),
+            started_at: now,
+            root_secret,
+            epoch: 0,
+            fences: LinkedHashSet::default(),
+        }
+    }
+
+    /// Returns a hello with neither `request` nor `credentials`.
+    pub fn build_hello(&self, recipient_address: SocketAddr, key: u64) -> Hello {
+        Hello {
+            path: Default::default(),
+            features: 0,
+            key,
+            incarnation: self.incarnation,
+            fencing_token: self.fencing_token,
+            epoch: self.epoch,
+            address: self.address,
+            recipient_address,
+            name: self.name.clone(),
+            request: None,
+            credentials: None,
+        }
+    }
+
+    fn derive_secret(&self, peer: &Hello) -> Secret {
+        let parts = [&peer.incarnation.to_be_bytes(), peer.name.as_bytes()];
+        self.root_secret.derive(&parts)
+    }
+
+    /// With `peer_secret`, only the incarnation that stated it can read this side's secret.
+    pub fn build_credentials(
+        &self,
+        now: Nanos,
+        hellos: &HelloPair,
+        session: u64,
+        peer_secret: Option<Secret>,
+    ) -> Credentials {
+        let mask = peer_secret.map_or(0, |secret| hellos.derive_mask(secret, hellos.is_initiator));
+        Credentials {
+            session,
+            age_ns: now.saturating_sub(self.started_at),
+            secret: self.derive_secret(&hellos.remote).0 ^ mask,
+            is_masked: peer_secret.is_some(),
+        }
+    }
+
+    /// Returns the secret in the peer's credentials.
+    pub fn unmask_secret(&self, hellos: &HelloPair, credentials: &Credentials) -> Secret {
+        let mask = match credentials.is_masked {
+            true => hellos.derive_mask(self.derive_secret(&hellos.remote), !hellos.is_initiator),
+            false => 0,
+        };
+        Secret(credentials.secret ^ mask)
+    }
+
+    /// Returns an epoch above `peer_epoch` and above every earlier result.
+    pub fn advance_epoch(&mut self, peer_epoch: u64) -> u64 {
+        let seen = peer_epoch.clamp(self.epoch, self.epoch + MAX_EPOCH_STEP);
+        self.epoch = (seen + 1).min(MAX_INTEGER);
+        self.epoch
+    }
+
+    /// Records that the peer knows a successor of this endpoint. Returns whether that is new.
+    pub fn add_fence(&mut self, name: &str, incarnation: u64, location: Location) -> bool {
+        if is_default_name(&self.name, self.incarnation) {
+            return false;
+        }
+        let is_new = self.fences.insert(Fence::new(name, incarnation, location));
+        if self.fences.len() > MAX_FENCES {
+            self.fences.pop_front();
+        }
+        is_new
+    }
+
+    pub fn is_fenced(&self, hellos: &HelloPair) -> bool {
+        !self.fences.is_empty()
+            && self.fences.contains(&Fence::new(
+                &hellos.remote.name,
+                hellos.remote.incarnation,
+                hellos.get_remote_location(),
+            ))
+    }
+}

@@ -1,0 +1,243 @@
+//! Exchanging hellos, and choosing the subflow that a handshake is for.
+
+use std::net::SocketAddr;
+
+use super::{Notices, Registry, SubflowKey};
+use crate::Nanos;
+use crate::connection::local::HelloPair;
+use crate::event::{PeerId, SubflowId};
+use crate::wire::frame::Rejection;
+use crate::wire::hello::{Credentials, Hello, SubflowRequest};
+
+/// Bounds the searches among one name's subflows.
+const MAX_SUBFLOWS_PER_PEER: usize = 1024;
+
+/// A handshake whose hellos are known. Nothing in the peer's hello has been judged yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Admission {
+    pub hellos: HelloPair,
+    pub peer: PeerId,
+    pub subflow: SubflowId,
+    /// Whether the subflow was created for this handshake.
+    pub is_new: bool,
+    /// The session number that this side states.
+    pub(super) local_session: u64,
+    /// The subflow that dialled. It differs from `subflow` if it is not the one that answered.
+    pub dialer: Option<SubflowId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmissionError {
+    /// A subflow must be evicted first.
+    Full,
+    Rejected(Rejection),
+}
+
+impl Registry {
+    /// Returns the hello of a connection that `dialer` has opened to `address`.
+    pub fn build_hello(&self, dialer: SubflowId, address: SocketAddr, key: u64) -> Hello {
+        let subflow_key = self.get_entry(dialer).and_then(|entry| entry.key);
+        Hello {
+            request: subflow_key.map(|key| SubflowRequest {
+                incarnation: key.incarnation,
+                number: key.number,
+            }),
+            ..self.local.build_hello(address, key)
+        }
+    }
+
+    /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.
+    pub fn admit_initiator(
+        &mut self,
+        now: Nanos,
+        hello: &Hello,
+        source: SocketAddr,
+        key: u64,
+        engine: usize,
+        notices: &mut Notices,
+    ) -> Result<Admission, AdmissionError> {
+        let hellos = HelloPair {
+            local: self.local.build_hello(source, key),
+            remote: hello.clone(),
+            is_initiator: false,
+        };
+        if hellos.is_direct() {
+            self.record_reached(now, notices);
+            if (hello.incarnation, &hello.name) == (hellos.local.incarnation, &hellos.local.name) {
+                // The next attempt needs no connection.
+                return Err(AdmissionError::Rejected(Rejection::Retry));
+            }
+        }
+        self.check_hellos(&hellos)?;
+        let mut admission = self.assign_subflow(hellos, None, engine)?;
+        admission.hellos.local.credentials = Some(self.build_credentials(now, &admission));
+        Ok(admission)
+    }
+
+    /// Admits the answer to the hello that `dialer` has sent.
+    pub fn admit_responder(
+        &mut self,
+        dialer: SubflowId,
+        sent: &Hello,
+        answer: &Hello,
+        engine: usize,
+    ) -> Result<Admission, AdmissionError> {
+        let hellos = HelloPair {
+            local: sent.clone(),
+            remote: answer.clone(),
+            is_initiator: true,
+        };
+        self.check_hellos(&hellos)?;
+        self.assign_subflow(hellos, Some(dialer), engine)
+    }
+
+    /// Admits this endpoint as the peer of `dialer`, whose `address` is its own.
+    pub fn admit_loopback(
+        &mut self,
+        now: Nanos,
+        dialer: SubflowId,
+        address: SocketAddr,
+        engine: usize,
+    ) -> Result<Admission, AdmissionError> {
+        let hellos = HelloPair {
+            local: self.build_hello(dialer, address, 0),
+            remote: self.local.build_hello(address, 0),
+            is_initiator: true,
+        };
+        let mut admission = self.assign_subflow(hellos, Some(dialer), engine)?;
+        let Admission {
+            hellos,
+            local_session,
+            ..
+        } = &mut admission;
+        hellos.remote.credentials =
+            Some(
+                self.local
+                    .build_credentials(now, hellos, *local_session, None),
+            );
+        Ok(admission)
+    }
+
+    fn check_hellos(&self, hellos: &HelloPair) -> Result<(), AdmissionError> {
+        if hellos.remote.name == hellos.local.name || self.local.is_fenced(hellos) {
+            return Err(AdmissionError::Rejected(Rejection::Denied));
+        }
+        Ok(())
+    }
+
+    fn assign_subflow(
+        &mut self,
+        hellos: HelloPair,
+        dialer: Option<SubflowId>,
+        engine: usize,
+    ) -> Result<Admission, AdmissionError> {
+        const RETRY: AdmissionError = AdmissionError::Rejected(Rejection::Retry);
+        let (incarnation, number) = (hellos.remote.incarnation, hellos.select_subflow());
+        let create_key = |peer| SubflowKey {
+            peer,
+            incarnation,
+            number,
+        };
+        let known_peer = self.peers.find_name(&hellos.remote.name);
+        let existing = known_peer.and_then(|peer| {
+            let mut subflows = self.iter_subflows(peer);
+            let (id, _) = subflows.find(|(_, entry)| entry.key == Some(create_key(peer)))?;
+            Some((peer, id))
+        });
+        let dialer_entry = match dialer {
+            Some(dialer) => Some(self.get_entry(dialer).ok_or(RETRY)?.clone()),
+            None => None,
+        };
+        // A subflow that has a connection, or is an extra one, has no use for another endpoint.
+        if let Some(entry) = &dialer_entry
+            && (entry.connection.is_some() || entry.key.is_some_and(|key| key.number.is_extra()))
+            && existing.map(|(_, id)| id) != dialer
+        {
+            return Err(RETRY);
+        }
+        let unused_dialer = dialer.filter(|_| {
+            dialer_entry
+                .as_ref()
+                .is_some_and(|entry| entry.remote_session.is_none())
+        });
+        let is_new = existing.is_none() && unused_dialer.is_none();
+        // A dialer with a key belongs to a peer that has left, and is evicted once its messages fail.
+        let replaces_peer = dialer_entry
+            .as_ref()
+            .is_some_and(|entry| entry.key.is_some());
+        let has_room = match known_peer.map_or(0, |peer| self.iter_subflows(peer).count()) {
+            0 => replaces_peer || self.peers.get_active_count() < self.max_peers,
+            subflow_count => existing.is_some() || subflow_count < MAX_SUBFLOWS_PER_PEER,
+        };
+        if !has_room || (is_new && !self.has_room()) {
+            return Err(AdmissionError::Full);
+        }
+        let (peer, subflow) = existing.unwrap_or_else(|| {
+            let id = unused_dialer.unwrap_or_else(|| self.add_subflow(engine));
+            self.clear_key(id);
+            let peer = self.peers.add_subflow(&hellos.remote.name, id);
+            self.set_key(id, create_key(peer));
+            (peer, id)
+        });
+        if dialer_entry.is_some_and(|entry| entry.is_forced_tcp && entry.key.is_none()) {
+            self.set_forced_tcp(subflow, true);
+        }
+        Ok(Admission {
+            hellos,
+            peer,
+            subflow,
+            is_new,
+            local_session: self.entries[subflow.index as usize].local_session,
+            dialer,
+        })
+    }
+
+    /// The session number is taken now and not when the subflow was created, because another
+    /// subflow may have had the key in between.
+    pub(super) fn set_key(&mut self, id: SubflowId, key: SubflowKey) {
+        self.last_session += 1;
+        let entry = &mut self.entries[id.index as usize];
+        entry.key = Some(key);
+        entry.local_session = self.last_session;
+    }
+
+    pub(super) fn build_credentials(&self, now: Nanos, admission: &Admission) -> Credentials {
+        let peer_secret = (self.peers.get(admission.peer))
+            .and_then(|peer| peer.succession.get_incumbent())
+            .filter(|incumbent| incumbent.id == admission.hellos.remote.incarnation)
+            .map(|incumbent| incumbent.secret);
+        self.local
+            .build_credentials(now, &admission.hellos, admission.local_session, peer_secret)
+    }
+
+    /// Handles the rejection of this endpoint as superseded during a handshake. Returns whether the
+    /// application must be told.
+    pub fn fence_candidate(&mut self, admission: &Admission) -> bool {
+        let (hello, location) = (
+            &admission.hellos.remote,
+            admission.hellos.get_remote_location(),
+        );
+        // The sender has proved nothing, so it cannot speak for a name that is connected elsewhere.
+        let is_doubtful = self
+            .iter_accepted(admission.peer)
+            .any(|(_, entry)| entry.connection.is_some())
+            && (self.peers.get(admission.peer))
+                .and_then(|peer| peer.succession.get_incumbent())
+                .is_some_and(|incumbent| incumbent.location != location);
+        !is_doubtful
+            && self
+                .local
+                .add_fence(&hello.name, hello.incarnation, location)
+    }
+
+    /// Handles the same rejection from a peer's incumbent.
+    pub fn fence_incumbent(&mut self, peer: PeerId) -> bool {
+        self.peers.get(peer).is_some_and(|peer| {
+            let incumbent = peer.succession.get_incumbent();
+            incumbent.is_some_and(|incumbent| {
+                self.local
+                    .add_fence(&peer.name, incumbent.id, incumbent.location)
+            })
+        })
+    }
+}

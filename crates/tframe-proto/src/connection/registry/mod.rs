@@ -1,0 +1,349 @@
+//! Which subflow belongs to which incarnation, and which one carries the messages for an address.
+//!
+//! An endpoint has one registry, which its engines consult for handshakes and when a cached lookup
+//! misses. It decides and they act: what a decision means for other subflows is returned as notices.
+
+mod addresses;
+mod admission;
+#[cfg(test)]
+mod model;
+mod peers;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::net::SocketAddr;
+
+pub use admission::{Admission, AdmissionError};
+use hashlink::LinkedHashSet;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use slab::Slab;
+pub use verdict::{Acceptance, Completion, Verdict};
+
+use super::local::LocalIdentity;
+use super::secret::SecretGenerator;
+use crate::Nanos;
+use crate::config::Config;
+use crate::event::{PathKind, PeerId, SubflowId};
+use crate::wire::hello::SubflowNumber;
+
+/// Besides two subflows for each of `max_peers`, for further addresses and unanswered dials.
+const SPARE_SUBFLOWS: usize = 64;
+/// Connections that are checked for each peer that finds the registry full.
+const PROBES_PER_REFUSAL: usize = 16;
+
+/// What the engine that owns a subflow must do after a decision about another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Notice {
+    /// Ask the peer for an echo, and dial it if there is no path.
+    Challenge,
+    /// Ask the peer for an echo, and end the path if there is none.
+    Probe,
+    /// Another incarnation holds the peer's name. Remove the subflow.
+    Revoke { is_superseded: bool },
+    /// The destinations of unsent messages may now resolve to another subflow.
+    Reroute,
+    /// Send `Reached`.
+    AnnounceReached,
+    /// End the wait before the next dial, because an endpoint states the address.
+    Redial,
+}
+
+pub type Notices = Vec<(SubflowId, Notice)>;
+
+/// The other end of a subflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct SubflowKey {
+    peer: PeerId,
+    incarnation: u64,
+    number: SubflowNumber,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Connection {
+    /// The epoch and the initiator's incarnation. Of two connections, the higher one stays.
+    rank: (u64, u64),
+    kind: PathKind,
+    protects_name: bool,
+    /// The address that a `Reached` frame binds to this connection.
+    claim: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Entry {
+    generation: u32,
+    engine: usize,
+    /// `None` before the first hello and after a revocation.
+    key: Option<SubflowKey>,
+    /// Above every number that this endpoint stated before it assigned `key`.
+    local_session: u64,
+    /// Set when the first connection is accepted. The key then never changes to another.
+    remote_session: Option<u64>,
+    connection: Option<Connection>,
+    /// When the previous connection last received anything.
+    received_at: Nanos,
+    /// The address whose messages the subflow carries, or dials for if it has no connection.
+    address: Option<SocketAddr>,
+    is_being_evicted: bool,
+    /// Passes to the peer that answers.
+    is_forced_tcp: bool,
+}
+
+#[derive(Debug)]
+#[cfg_attr(test, derive(Clone))]
+pub struct Registry {
+    local: LocalIdentity,
+    max_peers: usize,
+    trusts_claims: bool,
+    peers: peers::PeerTable,
+    entries: Slab<Entry>,
+    /// By engine.
+    subflow_counts: Vec<usize>,
+    addresses: FxHashMap<SocketAddr, SubflowId>,
+    /// Subflows without a connection, longest first.
+    disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
+    /// Subflows whose connection this endpoint opened, and has not sent `Reached` on.
+    unannounced: LinkedHashSet<SubflowId, FxBuildHasher>,
+    /// When a peer last connected to the address that this endpoint states.
+    reached_at: Option<Nanos>,
+    eviction_count: usize,
+    /// Connections with `protects_name`.
+    protected_count: usize,
+    /// Where the next round of probes starts.
+    probe_index: usize,
+    last_generation: u32,
+    last_session: u64,
+    version: u64,
+}
+
+impl Registry {
+    pub fn new(now: Nanos, config: &Config, secrets: &mut SecretGenerator) -> Self {
+        Self {
+            local: LocalIdentity::new(now, config, secrets.draw_secret()),
+            max_peers: config.limits.max_peers,
+            trusts_claims: config.trust_address_claims,
+            subflow_counts: vec![0; config.engine_count.max(1)],
+            peers: peers::PeerTable::default(),
+            entries: Slab::new(),
+            addresses: FxHashMap::default(),
+            disconnected: LinkedHashSet::default(),
+            unannounced: LinkedHashSet::default(),
+            reached_at: None,
+            eviction_count: 0,
+            protected_count: 0,
+            probe_index: 0,
+            last_generation: 0,
+            last_session: 0,
+            version: 0,
+        }
+    }
+
+    /// Returns a number that increases when an earlier result of a lookup may have become wrong.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    fn get_entry(&self, id: SubflowId) -> Option<&Entry> {
+        (self.entries.get(id.index as usize)).filter(|entry| entry.generation == id.generation)
+    }
+
+    fn get_entry_mut(&mut self, id: SubflowId) -> Option<&mut Entry> {
+        (self.entries.get_mut(id.index as usize)).filter(|entry| entry.generation == id.generation)
+    }
+
+    fn iter_subflows(&self, peer: PeerId) -> impl Iterator<Item = (SubflowId, &Entry)> {
+        let ids = self
+            .peers
+            .get(peer)
+            .into_iter()
+            .flat_map(|peer| &peer.subflows);
+        ids.map(|&id| (id, &self.entries[id.index as usize]))
+    }
+
+    /// Iterates over the subflows of the peer's incumbent.
+    fn iter_accepted(&self, peer: PeerId) -> impl Iterator<Item = (SubflowId, &Entry)> {
+        (self.iter_subflows(peer)).filter(|(_, entry)| entry.remote_session.is_some())
+    }
+
+    pub fn find_name(&self, name: &str) -> Option<PeerId> {
+        self.peers.find_name(name)
+    }
+
+    /// Returns the subflow for messages to a peer: a connected one if possible, then the primary one.
+    pub fn find_peer_subflow(&self, peer: PeerId) -> Option<SubflowId> {
+        let candidates = self.iter_accepted(peer).filter_map(|(id, entry)| {
+            let number = Some(entry.key?.number).filter(|number| !number.is_extra())?;
+            Some((
+                id,
+                (entry.connection.is_some(), number == SubflowNumber::PRIMARY),
+            ))
+        });
+        Some(candidates.max_by_key(|&(_, preference)| preference)?.0)
+    }
+
+    pub fn get_engine(&self, id: SubflowId) -> Option<usize> {
+        Some(self.get_entry(id)?.engine)
+    }
+
+    /// Returns how many subflows each engine owns.
+    pub fn get_subflow_counts(&self) -> &[usize] {
+        &self.subflow_counts
+    }
+
+    pub fn set_engine(&mut self, id: SubflowId, engine: usize) {
+        if let Some(entry) = self.get_entry_mut(id) {
+            let previous = std::mem::replace(&mut entry.engine, engine);
+            self.subflow_counts[previous] -= 1;
+            self.subflow_counts[engine] += 1;
+            self.version += 1;
+        }
+    }
+
+    /// Returns the other subflows of a subflow's peer.
+    pub fn list_siblings(&self, id: SubflowId) -> Vec<SubflowId> {
+        let key = self.get_entry(id).and_then(|entry| entry.key);
+        let subflows = key.into_iter().flat_map(|key| self.iter_subflows(key.peer));
+        subflows
+            .map(|(other, _)| other)
+            .filter(|&other| other != id)
+            .collect()
+    }
+
+    /// Applies the operator's choice to the subflow's peer.
+    pub fn set_forced_tcp(&mut self, id: SubflowId, is_forced: bool) {
+        if let Some(entry) = self.get_entry_mut(id) {
+            entry.is_forced_tcp = is_forced;
+            if let Some(peer) = entry.key.and_then(|key| self.peers.get_mut(key.peer)) {
+                peer.is_forced_tcp = is_forced;
+            }
+        }
+    }
+
+    pub fn is_forced_tcp(&self, id: SubflowId) -> bool {
+        self.get_entry(id).is_some_and(|entry| {
+            let peer = entry.key.and_then(|key| self.peers.get(key.peer));
+            peer.map_or(entry.is_forced_tcp, |peer| peer.is_forced_tcp)
+        })
+    }
+
+    /// Returns whether a subflow can be added. One that another engine is evicting makes room at
+    /// once, up to a second limit.
+    fn has_room(&self) -> bool {
+        let limit = 2 * self.max_peers + SPARE_SUBFLOWS;
+        self.entries.len() < limit + self.eviction_count.min(SPARE_SUBFLOWS)
+    }
+
+    fn add_subflow(&mut self, engine: usize) -> SubflowId {
+        self.last_generation = self.last_generation.wrapping_add(1);
+        let generation = self.last_generation;
+        let index = self.entries.insert(Entry {
+            generation,
+            engine,
+            ..Entry::default()
+        }) as u32;
+        let id = SubflowId { index, generation };
+        self.subflow_counts[engine] += 1;
+        self.disconnected.insert(id);
+        id
+    }
+
+    fn clear_key(&mut self, id: SubflowId) {
+        if let Some(key) = self.entries[id.index as usize].key.take() {
+            self.peers.remove_subflow(key.peer, id);
+            self.version += 1;
+        }
+    }
+
+    /// Forgets a subflow. If its peer returns, it finds a new session.
+    pub fn remove_subflow(&mut self, id: SubflowId) {
+        if self.get_entry(id).is_none() {
+            return;
+        }
+        self.cancel_eviction(id);
+        self.set_connection(id, None);
+        self.clear_key(id);
+        self.release_address(id);
+        self.disconnected.remove(&id);
+        self.unannounced.remove(&id);
+        self.subflow_counts[self.entries.remove(id.index as usize).engine] -= 1;
+        self.version += 1;
+    }
+
+    /// Records the end of a subflow's connection, which last received anything at `received_at`.
+    pub fn end_connection(&mut self, id: SubflowId, received_at: Nanos) {
+        let Some(entry) = self.get_entry_mut(id) else {
+            return;
+        };
+
+        entry.received_at = received_at;
+        if let Some(key) = entry.key {
+            self.invalidate_preference(key.peer);
+        }
+        self.set_connection(id, None);
+        self.disconnected.insert(id);
+        self.unannounced.remove(&id);
+    }
+
+    fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
+        let previous =
+            std::mem::replace(&mut self.entries[id.index as usize].connection, connection);
+        let count_protected = |connection: Option<Connection>| {
+            usize::from(connection.is_some_and(|connection| connection.protects_name))
+        };
+        self.protected_count =
+            self.protected_count + count_protected(connection) - count_protected(previous);
+    }
+
+    /// Returns how many connections must stay open whatever the flow budget is.
+    pub fn get_protected_count(&self) -> usize {
+        self.protected_count
+    }
+
+    /// Checks the next few connections, so that dead peers do not keep the registry full until
+    /// their keepalives fail.
+    pub fn probe_connections(&mut self) -> Notices {
+        let capacity = self.entries.capacity();
+        let start = self.probe_index;
+        self.probe_index = (start + PROBES_PER_REFUSAL) % capacity.max(1);
+        let indices =
+            (0..PROBES_PER_REFUSAL.min(capacity)).map(|offset| (start + offset) % capacity);
+        indices
+            .filter_map(|index| {
+                let generation = self.entries.get(index)?.generation;
+                Some((
+                    SubflowId {
+                        index: index as u32,
+                        generation,
+                    },
+                    Notice::Probe,
+                ))
+            })
+            .collect()
+    }
+
+    /// Call when the result of `find_peer_subflow` may have changed.
+    fn invalidate_preference(&mut self, peer: PeerId) {
+        self.version += u64::from(self.iter_accepted(peer).count() > 1);
+    }
+
+    /// Returns the subflow that has been without a connection for longest. It stops counting against
+    /// the limit, and its engine calls either `remove_subflow` or `cancel_eviction`.
+    pub fn begin_eviction(&mut self) -> Option<SubflowId> {
+        let id = self.disconnected.pop_front()?;
+        let entry = &mut self.entries[id.index as usize];
+        self.eviction_count += usize::from(!std::mem::replace(&mut entry.is_being_evicted, true));
+        Some(id)
+    }
+
+    /// Keeps a subflow that is in use, as the last candidate for eviction.
+    pub fn cancel_eviction(&mut self, id: SubflowId) {
+        if let Some(entry) = self.get_entry_mut(id)
+            && std::mem::take(&mut entry.is_being_evicted)
+        {
+            if entry.connection.is_none() {
+                self.disconnected.insert(id);
+            }
+            self.eviction_count -= 1;
+        }
+    }
+}

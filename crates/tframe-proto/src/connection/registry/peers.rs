@@ -1,0 +1,117 @@
+//! The names that an endpoint knows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hashlink::LinkedHashSet;
+use rustc_hash::FxBuildHasher;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::connection::incarnation::is_default_name;
+use crate::connection::succession::Succession;
+use crate::event::{PeerId, SubflowId};
+
+/// Names without a subflow whose incumbent is remembered, at about 300 bytes each.
+const MAX_DORMANT_NAMES: usize = 1 << 16;
+
+#[derive(Debug)]
+#[cfg_attr(test, derive(Clone, Hash))]
+pub struct Peer {
+    generation: u32,
+    pub name: Arc<str>,
+    pub succession: Succession,
+    /// Those of the incumbent, and those of candidates that have not been accepted.
+    pub subflows: SmallVec<[SubflowId; 2]>,
+    pub is_forced_tcp: bool,
+}
+
+#[derive(Debug, Default)]
+#[cfg_attr(test, derive(Clone))]
+pub struct PeerTable {
+    peers: Slab<Peer>,
+    names: BTreeMap<Arc<str>, PeerId>,
+    /// Peers without a subflow, longest first.
+    dormant: LinkedHashSet<PeerId, FxBuildHasher>,
+    last_generation: u32,
+}
+
+impl PeerTable {
+    pub fn get(&self, id: PeerId) -> Option<&Peer> {
+        (self.peers.get(id.index as usize)).filter(|peer| peer.generation == id.generation)
+    }
+
+    pub fn get_mut(&mut self, id: PeerId) -> Option<&mut Peer> {
+        (self.peers.get_mut(id.index as usize)).filter(|peer| peer.generation == id.generation)
+    }
+
+    /// Returns how many peers have a subflow.
+    pub fn get_active_count(&self) -> usize {
+        self.peers.len() - self.dormant.len()
+    }
+
+    pub fn find_name(&self, name: &str) -> Option<PeerId> {
+        self.names.get(name).copied()
+    }
+
+    /// Adds a subflow to the peer with `name`, which is created if necessary.
+    pub fn add_subflow(&mut self, name: &str, subflow: SubflowId) -> PeerId {
+        let id = self
+            .find_name(name)
+            .unwrap_or_else(|| self.create_peer(name.into()));
+        self.dormant.remove(&id);
+        self.peers[id.index as usize].subflows.push(subflow);
+        id
+    }
+
+    fn create_peer(&mut self, name: Arc<str>) -> PeerId {
+        self.last_generation = self.last_generation.wrapping_add(1);
+        let index = self.peers.insert(Peer {
+            generation: self.last_generation,
+            name: name.clone(),
+            succession: Succession::default(),
+            subflows: SmallVec::new(),
+            is_forced_tcp: false,
+        });
+        let id = PeerId {
+            index: index as u32,
+            generation: self.last_generation,
+        };
+        self.names.insert(name, id);
+        id
+    }
+
+    /// A peer outlives its last subflow if an older incarnation could still appear under its name.
+    pub fn remove_subflow(&mut self, id: PeerId, subflow: SubflowId) {
+        let Some(peer) = self.get_mut(id) else { return };
+        peer.subflows.retain(|other| *other != subflow);
+        if !peer.subflows.is_empty() {
+            return;
+        }
+        let incumbent = peer.succession.get_incumbent();
+        if incumbent.is_none_or(|incumbent| is_default_name(&peer.name, incumbent.id)) {
+            return self.remove_peer(id);
+        }
+        self.dormant.insert(id);
+        if self.dormant.len() > MAX_DORMANT_NAMES
+            && let Some(oldest) = self.dormant.pop_front()
+        {
+            self.remove_peer(oldest);
+        }
+    }
+
+    fn remove_peer(&mut self, id: PeerId) {
+        self.names
+            .remove(&self.peers.remove(id.index as usize).name);
+    }
+
+    #[cfg(test)]
+    pub fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().map(|(_, peer)| peer)
+    }
+
+    #[cfg(test)]
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.peers.iter_mut().map(|(_, peer)| peer)
+    }
+}

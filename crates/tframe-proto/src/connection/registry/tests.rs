@@ -1,0 +1,367 @@
+//! Registries that exchange handshake frames directly.
+
+use std::net::SocketAddr;
+
+use super::*;
+use crate::connection::format_default_name;
+use crate::timeouts::{LEASE_NS, REACHED_LIFETIME_NS};
+use crate::wire::frame::Rejection;
+use crate::wire::hello::Bind;
+use crate::{MILLISECOND, SECOND};
+
+pub(super) const NOW: Nanos = 100 * SECOND;
+
+pub(super) fn get_address(host: u8) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, host], 7000))
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Node {
+    pub registry: Registry,
+    /// The address that it states.
+    pub address: SocketAddr,
+    /// The source address of its connections.
+    pub source: SocketAddr,
+    pub notices: Notices,
+}
+
+impl Node {
+    /// It starts at `incarnation` seconds. An empty name stands for the default one.
+    pub fn new(name: &str, host: u8, incarnation: u64) -> Self {
+        Self::with_config(name, host, incarnation, |_| {})
+    }
+
+    fn with_config(name: &str, host: u8, incarnation: u64, edit: impl FnOnce(&mut Config)) -> Self {
+        let address = get_address(host);
+        let name = match name {
+            "" => format_default_name(address, incarnation),
+            name => name.to_owned(),
+        };
+        let mut config = Config::new(name, address, incarnation, incarnation);
+        edit(&mut config);
+        let mut secrets = SecretGenerator::new(config.seed, config.entropy);
+        Self {
+            registry: Registry::new(incarnation * SECOND, &config, &mut secrets),
+            address,
+            source: SocketAddr::new(address.ip(), 40_000),
+            notices: Notices::new(),
+        }
+    }
+
+    /// Dials `address`, at which `responder` answers. Returns this side's admission and the other's.
+    pub fn exchange_hellos(
+        &mut self,
+        now: Nanos,
+        address: SocketAddr,
+        responder: &mut Self,
+    ) -> Result<[Admission; 2], AdmissionError> {
+        let registry = &mut self.registry;
+        let dialer = registry
+            .find_address(address)
+            .or_else(|| registry.add_address(address, 0))
+            .unwrap();
+        let sent = registry.build_hello(dialer, address, now + 2 * u64::from(dialer.generation));
+        let answer = responder.registry.admit_initiator(
+            now,
+            &sent,
+            self.source,
+            !now,
+            0,
+            &mut responder.notices,
+        )?;
+        Ok([
+            registry.admit_responder(dialer, &sent, &answer.hellos.local, 0)?,
+            answer,
+        ])
+    }
+
+    pub fn judge_handshake(
+        &mut self,
+        now: Nanos,
+        started_at: Nanos,
+        admission: &Admission,
+        bind: Option<Bind>,
+    ) -> Verdict {
+        let completion = Completion {
+            kind: PathKind::Framed,
+            started_at,
+            hello_sent_at: started_at,
+            bind,
+        };
+        self.registry
+            .judge_handshake(now, admission, &completion, &mut self.notices)
+    }
+
+    /// Runs a whole handshake. Returns this side's subflow and the other's.
+    pub fn connect_at(
+        &mut self,
+        now: Nanos,
+        address: SocketAddr,
+        responder: &mut Self,
+    ) -> Result<[SubflowId; 2], Rejection> {
+        let admissions =
+            self.exchange_hellos(now, address, responder)
+                .map_err(|error| match error {
+                    AdmissionError::Full => Rejection::Retry,
+                    AdmissionError::Rejected(rejection) => rejection,
+                })?;
+        let ids = admissions.each_ref().map(|admission| admission.subflow);
+        let bind = match self.judge_handshake(now, now, &admissions[0], None) {
+            Verdict::Accept(acceptance) => acceptance.bind,
+            Verdict::Redundant => return Ok(ids),
+            Verdict::Reject(rejection) => return Err(rejection),
+        };
+        let Verdict::Reject(rejection) = responder.judge_handshake(now, now, &admissions[1], bind)
+        else {
+            return Ok(ids);
+        };
+        self.registry.end_connection(ids[0], now);
+        if rejection == Rejection::Superseded {
+            self.registry.fence_incumbent(admissions[0].peer);
+        }
+        Err(rejection)
+    }
+
+    pub fn connect(
+        &mut self,
+        now: Nanos,
+        responder: &mut Self,
+    ) -> Result<[SubflowId; 2], Rejection> {
+        self.connect_at(now, responder.address, responder)
+    }
+
+    pub fn list_subflows(&self) -> Vec<SubflowId> {
+        let create_id = |(index, entry): (usize, &Entry)| SubflowId {
+            index: index as u32,
+            generation: entry.generation,
+        };
+        self.registry.entries.iter().map(create_id).collect()
+    }
+
+    pub fn forget_subflows(&mut self) {
+        self.list_subflows()
+            .into_iter()
+            .for_each(|id| self.registry.remove_subflow(id));
+    }
+}
+
+fn create_pair() -> (Node, Node) {
+    (Node::new("client", 1, 1), Node::new("server", 2, 2))
+}
+
+#[test]
+fn clones_with_default_names_are_separate_peers() {
+    let mut server = Node::new("server", 2, 9);
+    let ids = [1, 2].map(|incarnation| {
+        Node::new("", 1, incarnation)
+            .connect(NOW, &mut server)
+            .unwrap()[1]
+    });
+    assert_ne!(ids[0], ids[1]);
+    assert_eq!(server.notices, []);
+}
+
+#[test]
+fn each_address_of_a_server_has_its_own_subflow_and_follows_its_own_dial() {
+    let ((mut client, mut server), forwarded) = (create_pair(), get_address(9));
+    let [direct, _] = client.connect(NOW, &mut server).unwrap();
+    let [indirect, _] = client.connect_at(NOW, forwarded, &mut server).unwrap();
+    assert_ne!(direct, indirect);
+    client.registry.end_connection(indirect, NOW);
+    let [other, _] = client
+        .connect_at(NOW, forwarded, &mut Node::new("other", 3, 3))
+        .unwrap();
+    assert_eq!(client.registry.find_address(forwarded), Some(other));
+    assert_eq!(client.registry.find_address(server.address), Some(direct));
+}
+
+#[test]
+fn address_does_not_follow_a_name_to_another_host() {
+    let (mut client, mut server) = create_pair();
+    let [old, _] = client.connect(NOW, &mut server).unwrap();
+    let mut moved = Node::new("server", 3, 3);
+    assert_eq!(
+        moved.connect(NOW + SECOND, &mut client),
+        Err(Rejection::Retry)
+    );
+    moved.connect(NOW + SECOND + LEASE_NS, &mut client).unwrap();
+    assert_eq!(
+        client.notices[1..],
+        [
+            (old, Notice::Challenge),
+            (
+                old,
+                Notice::Revoke {
+                    is_superseded: true
+                }
+            )
+        ]
+    );
+    assert_eq!(client.registry.find_address(server.address), None);
+}
+
+#[test]
+fn claim_is_verified_by_a_dial_that_leaves_one_connection() {
+    let (mut client, mut server) = create_pair();
+    let [_, id] = client.connect(NOW, &mut server).unwrap();
+    assert_eq!(server.registry.find_address(client.address), None);
+    let [admission, _] = server
+        .exchange_hellos(NOW, client.address, &mut client)
+        .unwrap();
+    assert!(matches!(
+        server.judge_handshake(NOW, NOW, &admission, None),
+        Verdict::Redundant
+    ));
+    assert_eq!(server.registry.find_address(client.address), Some(id));
+}
+
+#[test]
+fn reached_claim_counts_only_if_recent_trusted_and_from_its_own_ip_address() {
+    for (delay, is_trusted, source_host, expected) in [
+        (MILLISECOND, true, 1, true),
+        (REACHED_LIFETIME_NS, true, 1, false),
+        (MILLISECOND, false, 1, false),
+        (MILLISECOND, true, 8, false),
+    ] {
+        let mut client = Node {
+            source: get_address(source_host),
+            ..Node::new("client", 1, 1)
+        };
+        let mut server = Node::with_config("server", 2, 2, |config| {
+            config.trust_address_claims = is_trusted
+        });
+        Node::new("other", 3, 3).connect(NOW, &mut client).unwrap();
+        client.connect(NOW + delay, &mut server).unwrap();
+        assert_eq!(
+            server.registry.find_address(client.address).is_some(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn verified_claim_ends_with_its_connection() {
+    let (mut client, mut server) = create_pair();
+    let ids = client.connect(NOW, &mut server).unwrap();
+    Node::new("other", 3, 3).connect(NOW, &mut client).unwrap();
+    assert_eq!(client.notices, [(ids[0], Notice::AnnounceReached)]);
+    server.registry.verify_claim(ids[1], &mut server.notices);
+    assert_eq!(server.registry.find_address(client.address), Some(ids[1]));
+    client.registry.end_connection(ids[0], NOW + 1);
+    client.connect(NOW + 2, &mut server).unwrap();
+    assert_eq!(server.registry.find_address(client.address), None);
+}
+
+#[test]
+fn simultaneous_dials_keep_the_same_connection_on_both_sides() {
+    let (mut first, mut second) = create_pair();
+    let forward = first
+        .exchange_hellos(NOW, second.address, &mut second)
+        .unwrap();
+    let backward = second
+        .exchange_hellos(NOW, first.address, &mut first)
+        .unwrap();
+    let [forward_bind, backward_bind] =
+        [(&mut first, &forward), (&mut second, &backward)].map(|(node, admissions)| {
+            match node.judge_handshake(NOW, NOW, &admissions[0], None) {
+                Verdict::Accept(acceptance) => acceptance.bind,
+                verdict => panic!("the initiator's verdict is {verdict:?}"),
+            }
+        });
+    assert!(matches!(
+        second.judge_handshake(NOW, NOW, &forward[1], forward_bind),
+        Verdict::Redundant
+    ));
+    assert!(matches!(
+        first.judge_handshake(NOW, NOW, &backward[1], backward_bind),
+        Verdict::Accept(_)
+    ));
+    assert_eq!(
+        first.registry.find_address(second.address),
+        Some(forward[0].subflow)
+    );
+    assert_eq!(
+        second.registry.find_address(first.address),
+        Some(backward[0].subflow)
+    );
+}
+
+#[test]
+fn predecessor_stays_refused_after_eviction_and_after_the_receivers_restart() {
+    for (name, successor_host) in [("server", 4), ("", 2)] {
+        let (mut predecessor, mut server) = (Node::new("client", 1, 1), Node::new(name, 2, 2));
+        Node::new("client", 3, 3).connect(NOW, &mut server).unwrap();
+        server.forget_subflows();
+        let now = NOW + SECOND;
+        assert_eq!(
+            predecessor.connect(now, &mut server),
+            Err(Rejection::Superseded)
+        );
+        let mut successor = Node::new(name, successor_host, 4);
+        assert_eq!(
+            predecessor.connect(now, &mut successor),
+            Err(Rejection::Denied)
+        );
+        assert_eq!(
+            successor.connect(now, &mut predecessor),
+            Err(Rejection::Denied)
+        );
+        predecessor
+            .connect(now, &mut Node::new("other", 2, 6))
+            .unwrap();
+    }
+}
+
+#[test]
+fn name_and_incarnation_alone_do_not_resume_a_session() {
+    let (mut client, mut server) = create_pair();
+    let [_, id] = client.connect(NOW, &mut server).unwrap();
+    let mut impostor = Node::with_config("client", 1, 1, |config| config.seed = 99);
+    let [_, admission] = impostor
+        .clone()
+        .exchange_hellos(NOW, server.address, &mut server)
+        .unwrap();
+    assert!(admission.hellos.local.credentials.unwrap().is_masked);
+    assert_eq!(
+        impostor.connect(NOW + SECOND, &mut server),
+        Err(Rejection::Retry)
+    );
+    assert_eq!(server.notices, [(id, Notice::Challenge)]);
+}
+
+#[test]
+fn side_that_forgot_reconnects_at_once_from_an_older_subflow() {
+    let (mut client, mut server) = create_pair();
+    client.registry.add_address(server.address, 0).unwrap();
+    let [_, id] = server.connect(NOW, &mut client).unwrap();
+    client.registry.remove_subflow(id);
+    client.connect(NOW + 1, &mut server).unwrap();
+}
+
+#[test]
+fn handshake_expires_after_one_lease() {
+    let (mut client, mut server) = create_pair();
+    let [admission, _] = client
+        .exchange_hellos(NOW, server.address, &mut server)
+        .unwrap();
+    let verdict = client.judge_handshake(NOW + LEASE_NS, NOW, &admission, None);
+    assert!(matches!(verdict, Verdict::Reject(Rejection::Retry)));
+}
+
+#[test]
+fn eviction_takes_departed_peers_before_a_newcomer() {
+    let mut server = Node::with_config("server", 9, 9, |config| config.limits.max_peers = 3);
+    let ids = [1, 2].map(|host| {
+        Node::new("", host, host.into())
+            .connect(NOW, &mut server)
+            .unwrap()[1]
+    });
+    server.registry.end_connection(ids[1], NOW);
+    let mut admit = |host: u8| {
+        Node::new("", host, host.into()).exchange_hellos(NOW, server.address, &mut server)
+    };
+    let [_, newcomer] = admit(3).unwrap();
+    assert_eq!(admit(4), Err(AdmissionError::Full));
+    let order: Vec<_> = std::iter::from_fn(|| server.registry.begin_eviction()).collect();
+    assert_eq!(order, [ids[1], newcomer.subflow]);
+}

@@ -1,0 +1,278 @@
+//! Deciding whether a completed handshake becomes its subflow's connection.
+
+use std::cmp::Ordering;
+
+use super::{Admission, Connection, Notice, Notices, Registry};
+use crate::Nanos;
+use crate::connection::incarnation::{Incarnation, StartTime, is_default_name};
+use crate::connection::succession::{Reachability, Ruling};
+use crate::event::{PathKind, SubflowId};
+use crate::session::SharedLease;
+use crate::timeouts::LEASE_NS;
+use crate::wire::frame::Rejection;
+use crate::wire::hello::{Bind, Credentials, SubflowNumber};
+
+/// How an admitted handshake ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Completion {
+    pub kind: PathKind,
+    /// When the connection was dialled or accepted. The peer has measured its age since then.
+    pub started_at: Nanos,
+    /// When this side's hello was queued. The peer has run since then.
+    pub hello_sent_at: Nanos,
+    /// What a responder has received.
+    pub bind: Option<Bind>,
+}
+
+#[derive(Debug)]
+pub struct Acceptance {
+    /// It lasts until one lease after `hello_sent_at` at least.
+    pub lease: SharedLease,
+    /// What an initiator must send first.
+    pub bind: Option<Bind>,
+    /// Whether the peer has forgotten the subflow's session.
+    pub ends_session: bool,
+    /// Whether the peer has just replaced another incarnation of its name.
+    pub is_successor: bool,
+}
+
+#[derive(Debug)]
+pub enum Verdict {
+    Accept(Acceptance),
+    /// The subflow has a connection that is at least as good.
+    Redundant,
+    Reject(Rejection),
+}
+
+impl Registry {
+    /// Judges a handshake on the engine that owns its subflow, whose address may change.
+    pub fn judge_handshake(
+        &mut self,
+        now: Nanos,
+        admission: &Admission,
+        completion: &Completion,
+        notices: &mut Notices,
+    ) -> Verdict {
+        self.accept_handshake(now, admission, completion, notices)
+            .unwrap_or_else(Verdict::Reject)
+    }
+
+    fn accept_handshake(
+        &mut self,
+        now: Nanos,
+        admission: &Admission,
+        completion: &Completion,
+        notices: &mut Notices,
+    ) -> Result<Verdict, Rejection> {
+        let (id, hellos) = (admission.subflow, &admission.hellos);
+        let credentials = match completion.bind {
+            Some(bind) => bind.credentials,
+            None => hellos.remote.credentials.ok_or(Rejection::Denied)?,
+        };
+        // A later handshake could come from an incarnation whose successor is ready.
+        let lease_end = completion.hello_sent_at + LEASE_NS;
+        if now >= lease_end || !self.is_current(admission) {
+            return Err(Rejection::Retry);
+        }
+        let is_successor =
+            self.judge_identity(now, admission, completion, &credentials, notices)?;
+        let lease = (self.peers.get(admission.peer))
+            .map(|peer| peer.succession.get_lease().clone())
+            .filter(|lease| self.is_current(admission) && lease.extend(lease_end))
+            .ok_or(Rejection::Retry)?;
+
+        let entry = &self.entries[id.index as usize];
+        let is_better = |active: Connection| match completion.bind {
+            Some(bind) => (bind.epoch, hellos.remote.incarnation) > active.rank,
+            None => (active.kind, completion.kind) == (PathKind::Tcp, PathKind::Framed),
+        };
+        let session_order = entry
+            .remote_session
+            .map(|session| credentials.session.cmp(&session));
+        match session_order {
+            Some(Ordering::Less) => return Err(Rejection::Retry),
+            Some(Ordering::Equal) if !entry.connection.is_none_or(is_better) => {
+                self.bind_dialled_address(admission, notices);
+                return Ok(Verdict::Redundant);
+            }
+            _ => {}
+        }
+        let is_successor = is_successor || self.replaces_default_name(admission);
+        self.entries[id.index as usize].remote_session = Some(credentials.session);
+        let bind = match completion.bind {
+            Some(bind) => {
+                self.open_incoming(admission, completion.kind, bind, notices);
+                None
+            }
+            None => Some(self.open_outgoing(now, admission, completion.kind, notices)),
+        };
+        self.disconnected.remove(&id);
+        self.invalidate_preference(admission.peer);
+        let disconnected = self
+            .iter_accepted(admission.peer)
+            .filter(|(_, entry)| entry.connection.is_none());
+        notices.extend(disconnected.map(|(id, _)| (id, Notice::Reroute)));
+        Ok(Verdict::Accept(Acceptance {
+            lease,
+            bind,
+            ends_session: session_order == Some(Ordering::Greater),
+            is_successor,
+        }))
+    }
+
+    /// Returns whether the peer answers at the own address of another, and has a default name.
+    fn replaces_default_name(&self, admission: &Admission) -> bool {
+        let hello = &admission.hellos.remote;
+        let previous = (admission.dialer.and_then(|dialer| self.get_entry(dialer)))
+            .and_then(|entry| entry.key.filter(|_| entry.remote_session.is_some()))
+            .filter(|key| key.peer != admission.peer && key.number == SubflowNumber::PRIMARY);
+        previous.is_some()
+            && admission.hellos.is_direct()
+            && is_default_name(&hello.name, hello.incarnation)
+    }
+
+    /// Returns whether the subflow still has the session that this side stated.
+    fn is_current(&self, admission: &Admission) -> bool {
+        self.get_entry(admission.subflow).is_some_and(|entry| {
+            entry.key.is_some() && entry.local_session == admission.local_session
+        })
+    }
+
+    /// Succeeds if the peer holds its name, with whether it has just replaced another incarnation.
+    fn judge_identity(
+        &mut self,
+        now: Nanos,
+        admission: &Admission,
+        completion: &Completion,
+        credentials: &Credentials,
+        notices: &mut Notices,
+    ) -> Result<bool, Rejection> {
+        let hellos = &admission.hellos;
+        let candidate = Incarnation {
+            id: hellos.remote.incarnation,
+            fencing_token: hellos.remote.fencing_token,
+            start: StartTime {
+                asked_at: completion.started_at,
+                answered_at: now,
+                age_ns: credentials.age_ns,
+            },
+            location: hellos.get_remote_location(),
+            secret: self.local.unmask_secret(hellos, credentials),
+        };
+        let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
+        for (id, entry) in self.iter_accepted(admission.peer) {
+            subflows.push(id);
+            reachability = reachability.max(match entry.connection {
+                Some(_) => Reachability::Connected,
+                None => Reachability::Disconnected,
+            });
+        }
+        let peer = self.peers.get_mut(admission.peer).ok_or(Rejection::Retry)?;
+        match peer
+            .succession
+            .judge_candidate(now, candidate, reachability)
+        {
+            Ruling::Incumbent => Ok(false),
+            Ruling::Successor => {
+                for id in subflows {
+                    self.revoke_subflow(id, candidate.id, notices);
+                }
+                Ok(true)
+            }
+            Ruling::Challenge => {
+                notices.extend(subflows.into_iter().map(|id| (id, Notice::Challenge)));
+                Err(Rejection::Retry)
+            }
+            Ruling::Wait => Err(Rejection::Retry),
+            Ruling::NameInUse => Err(Rejection::Denied),
+            Ruling::Superseded => Err(Rejection::Superseded),
+        }
+    }
+
+    fn revoke_subflow(&mut self, id: SubflowId, successor: u64, notices: &mut Notices) {
+        let key = self.entries[id.index as usize].key;
+        let is_superseded = key.is_some_and(|key| key.incarnation != successor);
+        self.clear_key(id);
+        self.release_address(id);
+        notices.push((id, Notice::Revoke { is_superseded }));
+    }
+
+    /// An initiator has seen who answers at the address that it dialled. That also verifies the
+    /// claim on a connection that the peer opened.
+    fn bind_dialled_address(&mut self, admission: &Admission, notices: &mut Notices) {
+        let hellos = &admission.hellos;
+        let address = hellos.local.recipient_address;
+        if hellos.is_initiator
+            && (hellos.select_subflow() == SubflowNumber::PRIMARY
+                || self.find_address(address) == admission.dialer)
+        {
+            self.bind_address(admission.subflow, address, notices);
+        }
+    }
+
+    fn open_outgoing(
+        &mut self,
+        now: Nanos,
+        admission: &Admission,
+        kind: PathKind,
+        notices: &mut Notices,
+    ) -> Bind {
+        let (id, hellos) = (admission.subflow, &admission.hellos);
+        let epoch = self.local.advance_epoch(hellos.remote.epoch);
+        if self.get_address(id) != Some(hellos.local.recipient_address) {
+            self.release_address(id);
+        }
+        self.bind_dialled_address(admission, notices);
+        self.set_connection(
+            id,
+            Some(Connection {
+                protects_name: hellos.protects_name(),
+                rank: (epoch, hellos.local.incarnation),
+                kind,
+                claim: None,
+            }),
+        );
+        let is_reached = self.is_reached(now, id);
+        if !is_reached && hellos.select_subflow() == SubflowNumber::PRIMARY {
+            self.unannounced.insert(id);
+        }
+        Bind {
+            epoch,
+            is_reached,
+            credentials: self.build_credentials(now, admission),
+        }
+    }
+
+    fn open_incoming(
+        &mut self,
+        admission: &Admission,
+        kind: PathKind,
+        bind: Bind,
+        notices: &mut Notices,
+    ) {
+        let (id, hellos) = (admission.subflow, &admission.hellos);
+        self.local.advance_epoch(bind.epoch);
+        self.unannounced.remove(&id);
+        let stated = hellos.get_remote_location().get_dial_address();
+        let claim = stated
+            .filter(|_| self.trusts_claims && hellos.select_subflow() == SubflowNumber::PRIMARY);
+        self.set_connection(
+            id,
+            Some(Connection {
+                protects_name: hellos.protects_name(),
+                rank: (bind.epoch, hellos.remote.incarnation),
+                kind,
+                claim,
+            }),
+        );
+        let verified = claim.filter(|_| bind.is_reached);
+        if self.get_address(id) != verified {
+            self.release_address(id);
+        }
+        if let Some(address) = verified {
+            self.bind_address(id, address, notices);
+        } else if let Some(holder) = stated.and_then(|address| self.find_address(address)) {
+            notices.push((holder, Notice::Redial));
+        }
+    }
+}

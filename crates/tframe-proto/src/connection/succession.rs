@@ -1,0 +1,298 @@
+//! Which incarnation holds a name at this endpoint.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+
+use super::incarnation::Incarnation;
+use crate::session::SharedLease;
+use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, CLOCK_RATE_DIVISOR, LEASE_NS};
+use crate::{MICROSECOND, Nanos};
+
+/// Superseded incarnations that are recognized even if their clock has stopped in the meantime.
+const MAX_SUPERSEDED_IDS: usize = 16;
+
+/// How the incumbent can be asked whether it still runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reachability {
+    /// It has no subflow.
+    Forgotten,
+    Disconnected,
+    Connected,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// The candidate is the incumbent, or the name's first.
+    Incumbent,
+    /// The candidate has replaced the incumbent, whose lease is revoked.
+    Successor,
+    /// The caller asks the incumbent for an echo, and the candidate retries.
+    Challenge,
+    /// The incumbent still has time to answer.
+    Wait,
+    /// The incumbent has answered, or may be the younger one.
+    NameInUse,
+    /// The candidate is older than an incarnation that was accepted.
+    Superseded,
+}
+
+#[derive(Clone, Debug, Default)]
+#[cfg_attr(test, derive(Hash))]
+pub struct Succession {
+    incumbent: Option<Incarnation>,
+    lease: SharedLease,
+    superseded_ids: VecDeque<u64>,
+    challenged_at: Option<Nanos>,
+}
+
+impl Succession {
+    pub fn get_incumbent(&self) -> Option<&Incarnation> {
+        self.incumbent.as_ref()
+    }
+
+    /// Returns the incumbent's lease.
+    pub fn get_lease(&self) -> &SharedLease {
+        &self.lease
+    }
+
+    pub fn judge_candidate(
+        &mut self,
+        now: Nanos,
+        candidate: Incarnation,
+        reachability: Reachability,
+    ) -> Ruling {
+        let incumbent = self.incumbent.get_or_insert(candidate);
+        if (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret) {
+            incumbent.start.refine(candidate.start, AGE_DRIFT_DIVISOR);
+            incumbent.location = candidate.location;
+            return Ruling::Incumbent;
+        }
+        let incumbent = *incumbent;
+        // A dial to the incumbent's address would reach the candidate.
+        let is_absent = reachability == Reachability::Forgotten
+            || (reachability == Reachability::Disconnected
+                && incumbent.location == candidate.location);
+        match self.order_candidate(&candidate, &incumbent, is_absent) {
+            Some(Ordering::Less) => {
+                self.add_superseded_id(candidate.id);
+                return Ruling::Superseded;
+            }
+            None => return Ruling::NameInUse,
+            Some(_) => {}
+        }
+        if !is_absent && let Some(ruling) = self.challenge_incumbent(now) {
+            return ruling;
+        }
+        if !self.lease.revoke(now) {
+            return Ruling::Wait;
+        }
+        if incumbent.id != candidate.id {
+            self.add_superseded_id(incumbent.id);
+        }
+        self.incumbent = Some(candidate);
+        self.lease = SharedLease::default();
+        self.challenged_at = None;
+        Ruling::Successor
+    }
+
+    /// Returns `Equal` if the candidate has the incumbent's identifier and not its secret. Then
+    /// either may be the impostor, and the one that answers keeps the name.
+    fn order_candidate(
+        &self,
+        candidate: &Incarnation,
+        incumbent: &Incarnation,
+        is_absent: bool,
+    ) -> Option<Ordering> {
+        let (start, incumbent_start) = (&candidate.start, &incumbent.start);
+        if candidate.id == incumbent.id {
+            Some(Ordering::Equal)
+        } else if self.superseded_ids.contains(&candidate.id) {
+            Some(Ordering::Less)
+        } else if candidate.fencing_token != incumbent.fencing_token {
+            Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
+        } else if candidate.location == incumbent.location
+            && candidate.location.get_dial_address().is_some()
+            && start.may_follow_handshake(incumbent_start, CLOCK_RATE_DIVISOR)
+        {
+            // The candidate holds the exclusive bind that the incumbent held then.
+            Some(Ordering::Greater)
+        } else {
+            let is_likely_younger = start.estimate_time() > incumbent_start.estimate_time();
+            let order = start.compare(incumbent_start, AGE_DRIFT_DIVISOR);
+            order.or((is_absent && is_likely_younger).then_some(Ordering::Greater))
+        }
+    }
+
+    /// Gives the incumbent one lease to prove that it runs. Returns `None` if it has not.
+    fn challenge_incumbent(&mut self, now: Nanos) -> Option<Ruling> {
+        let is_current = |time: &Nanos| now < time + CHALLENGE_LIFETIME_NS;
+        let Some(challenged_at) = self.challenged_at.filter(is_current) else {
+            // Tokens have this resolution.
+            self.challenged_at = Some(now - now % MICROSECOND);
+            return Some(Ruling::Challenge);
+        };
+        if self.lease.get_end() >= Some(challenged_at + LEASE_NS) {
+            // The next attempt challenges again, in case the incumbent has stopped by then.
+            self.challenged_at = None;
+            return Some(Ruling::NameInUse);
+        }
+        (now < challenged_at + LEASE_NS).then_some(Ruling::Wait)
+    }
+
+    fn add_superseded_id(&mut self, id: u64) {
+        if !self.superseded_ids.contains(&id) {
+            self.superseded_ids.truncate(MAX_SUPERSEDED_IDS - 1);
+            self.superseded_ids.push_front(id);
+        }
+    }
+
+    /// Gives a clone its own copy of the lease.
+    #[cfg(test)]
+    pub fn detach_lease(&mut self) {
+        let end = std::mem::take(&mut self.lease).get_end();
+        assert!(self.lease.extend(end.unwrap()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::Reachability::{Connected, Disconnected, Forgotten};
+    use super::*;
+    use crate::connection::incarnation::{Location, StartTime};
+    use crate::connection::secret::Secret;
+    use crate::{MILLISECOND, SECOND};
+
+    const NOW: Nanos = 100 * SECOND;
+
+    fn create_incarnation(id: u64, host: u8, started_at: Nanos) -> Incarnation {
+        let stated_address = SocketAddr::from(([192, 0, 2, host], 7000));
+        Incarnation {
+            id,
+            fencing_token: 0,
+            start: StartTime {
+                asked_at: NOW - MILLISECOND,
+                answered_at: NOW,
+                age_ns: NOW - started_at,
+            },
+            location: Location {
+                stated_address,
+                observed_ip: stated_address.ip(),
+            },
+            secret: Secret(id.into()),
+        }
+    }
+
+    /// The incumbent is incarnation 1 on host 1, and started at 50 s.
+    fn create_succession() -> Succession {
+        let mut succession = Succession::default();
+        let first = create_incarnation(1, 1, 50 * SECOND);
+        assert_eq!(
+            succession.judge_candidate(NOW, first, Forgotten),
+            Ruling::Incumbent
+        );
+        succession
+    }
+
+    fn list_rulings(succession: &mut Succession, candidate: Incarnation) -> [Ruling; 3] {
+        [0, LEASE_NS - 1, LEASE_NS]
+            .map(|delay| succession.judge_candidate(NOW + delay, candidate, Connected))
+    }
+
+    const UNANSWERED_CHALLENGE: [Ruling; 3] = [Ruling::Challenge, Ruling::Wait, Ruling::Successor];
+
+    #[test]
+    fn older_incarnation_is_superseded_although_it_was_never_seen() {
+        for (host, reachability) in [(2, Connected), (2, Forgotten), (1, Disconnected)] {
+            let older = create_incarnation(2, host, 40 * SECOND);
+            let ruling = create_succession().judge_candidate(NOW, older, reachability);
+            assert_eq!(ruling, Ruling::Superseded);
+        }
+    }
+
+    #[test]
+    fn younger_incarnation_replaces_a_silent_incumbent_and_revokes_its_lease() {
+        let mut succession = create_succession();
+        let lease = succession.get_lease().clone();
+        let younger = create_incarnation(2, 2, 60 * SECOND);
+        assert_eq!(list_rulings(&mut succession, younger), UNANSWERED_CHALLENGE);
+        assert!(!lease.extend(2 * NOW));
+    }
+
+    #[test]
+    fn incumbent_that_answers_keeps_its_name() {
+        let impostor = Incarnation {
+            secret: Secret(99),
+            ..create_incarnation(1, 1, 50 * SECOND)
+        };
+        for candidate in [create_incarnation(2, 2, 60 * SECOND), impostor] {
+            let mut succession = create_succession();
+            assert_eq!(
+                succession.judge_candidate(NOW, candidate, Connected),
+                Ruling::Challenge
+            );
+            assert!(succession.get_lease().extend(NOW + LEASE_NS));
+            let ruling = succession.judge_candidate(NOW + LEASE_NS, candidate, Connected);
+            assert_eq!(ruling, Ruling::NameInUse);
+        }
+    }
+
+    #[test]
+    fn restart_on_one_address_waits_only_for_the_lease() {
+        let mut succession = Succession::default();
+        let asked_at = 50 * SECOND + LEASE_NS;
+        let first = Incarnation {
+            start: StartTime {
+                asked_at,
+                answered_at: asked_at,
+                age_ns: LEASE_NS,
+            },
+            ..create_incarnation(1, 1, 0)
+        };
+        succession.judge_candidate(asked_at, first, Forgotten);
+        assert!(succession.get_lease().extend(NOW + 1));
+        // A clock that is 1% fast makes it seem older.
+        let successor = create_incarnation(2, 1, 50 * SECOND - 200 * MILLISECOND);
+        let rulings =
+            [NOW, NOW + 1].map(|now| succession.judge_candidate(now, successor, Disconnected));
+        assert_eq!(rulings, [Ruling::Wait, Ruling::Successor]);
+    }
+
+    #[test]
+    fn fencing_token_overrides_the_age() {
+        let mut succession = create_succession();
+        let older = Incarnation {
+            fencing_token: 5,
+            ..create_incarnation(2, 2, 40 * SECOND)
+        };
+        assert_eq!(list_rulings(&mut succession, older), UNANSWERED_CHALLENGE);
+        let younger = Incarnation {
+            fencing_token: 4,
+            ..create_incarnation(3, 2, 60 * SECOND)
+        };
+        assert_eq!(
+            list_rulings(&mut succession, younger),
+            [Ruling::Superseded; 3]
+        );
+    }
+
+    #[test]
+    fn start_within_the_drift_waits_until_the_incumbent_is_forgotten() {
+        let candidate = create_incarnation(2, 2, 50 * SECOND + 10 * MILLISECOND);
+        let rulings = [Disconnected, Forgotten]
+            .map(|reachability| create_succession().judge_candidate(NOW, candidate, reachability));
+        assert_eq!(rulings, [Ruling::NameInUse, Ruling::Successor]);
+    }
+
+    #[test]
+    fn predecessor_whose_clock_stopped_stays_superseded() {
+        let mut succession = create_succession();
+        list_rulings(&mut succession, create_incarnation(2, 2, 60 * SECOND));
+        let resumed = create_incarnation(1, 1, 70 * SECOND);
+        assert_eq!(
+            list_rulings(&mut succession, resumed),
+            [Ruling::Superseded; 3]
+        );
+    }
+}

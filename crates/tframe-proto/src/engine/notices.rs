@@ -1,0 +1,142 @@
+//! Carrying out what the registry has decided about a subflow.
+
+use super::Engine;
+use super::group::{Command, Target};
+use crate::connection::{Notice, Notices};
+use crate::event::SubflowId;
+use crate::path::{Path, PathLoss};
+use crate::session::Submission;
+use crate::timeouts::{CLAIM_WAIT_NS, LEASE_NS};
+use crate::wire::frame::{Frame, Rejection};
+use crate::{FailureReason, Nanos, PeerEvent};
+
+impl Engine {
+    pub(super) fn route_notices(&mut self, now: Nanos, notices: Notices) {
+        for (id, notice) in notices {
+            self.route_command(now, Target::Subflow(id), Command::Notify(notice));
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, now: Nanos, id: SubflowId, notice: Notice) {
+        let Some(subflow) = self.subflows.activate(id) else {
+            return;
+        };
+        match notice {
+            Notice::Challenge if subflow.session.get_path().is_some() => {
+                subflow.session.send_urgent_token(now)
+            }
+            Notice::Challenge => {
+                subflow.dialer.request_path(now, LEASE_NS);
+                subflow.dialer.skip_backoff(now);
+            }
+            Notice::Revoke { is_superseded } => self.revoke_subflow(now, id, is_superseded),
+            Notice::Probe => subflow.session.request_echo(now),
+            Notice::Reroute => self.reroute_messages(now, id),
+            Notice::AnnounceReached => subflow.session.push_control(Frame::Reached),
+            Notice::Redial => subflow.dialer.skip_backoff(now),
+        }
+    }
+
+    fn revoke_subflow(&mut self, now: Nanos, id: SubflowId, is_superseded: bool) {
+        if let Some(path) = self.take_path(id.index) {
+            let rejection = if is_superseded {
+                Rejection::Superseded
+            } else {
+                Rejection::Retry
+            };
+            self.begin_closing(now, path, Some(Frame::Reject(rejection)));
+        }
+        self.cancel_dial(now, id.index);
+        self.reroute_messages(now, id);
+        self.forget_subflow(id, FailureReason::PeerRestarted);
+    }
+
+    /// Handles a `Reached` frame.
+    pub(super) fn verify_claim(&mut self, now: Nanos, id: SubflowId) {
+        let mut notices = Notices::new();
+        self.group
+            .with_registry(|registry| registry.verify_claim(id, &mut notices));
+        self.reroute_messages(now, id);
+        self.route_notices(now, notices);
+    }
+
+    /// Tells the registry that a subflow has lost `path`.
+    pub(super) fn end_connection(&mut self, now: Nanos, index: u32, path: &Path, loss: PathLoss) {
+        let Some(subflow) = self.subflows.get_mut(index) else {
+            return;
+        };
+        subflow.disconnected_at = now;
+        let is_newly_fenced = self.group.with_registry(|registry| {
+            registry.end_connection(subflow.id, path.received_at);
+            loss == PathLoss::Rejected(Rejection::Superseded)
+                && registry.fence_incumbent(subflow.peer)
+        });
+        if is_newly_fenced {
+            subflow.report_event(PeerEvent::Superseded, &mut self.events);
+        }
+    }
+
+    /// Adopts the address that the registry has for a subflow, and resubmits the unsent messages
+    /// whose destination now resolves to another subflow.
+    pub(super) fn reroute_messages(&mut self, now: Nanos, id: SubflowId) {
+        let Some(subflow) = self.subflows.activate(id) else {
+            return;
+        };
+        let (peer, has_path) = (subflow.peer, subflow.session.get_path().is_some());
+        let (address, preferred) = self
+            .group
+            .with_registry(|registry| (registry.get_address(id), registry.find_peer_subflow(peer)));
+        let released = std::mem::replace(&mut subflow.address, address)
+            .filter(|&previous| Some(previous) != address);
+        let has_connected = subflow.identity.is_some();
+        if !has_path && preferred.is_some_and(|preferred| preferred != id) {
+            self.resubmit_messages(now, id, Target::Peer(peer), |submission| {
+                !submission.is_for_address && !submission.is_reply()
+            });
+        }
+        let Some(target) = released.map(Target::Address) else {
+            return;
+        };
+        if self.resubmit_messages(now, id, target, |submission| submission.is_for_address)
+            && has_path
+        {
+            // The peer may still verify its claim, which would save a firewall entry.
+            self.route_command(now, target, Command::DelayDial(now + CLAIM_WAIT_NS));
+        }
+        if !has_connected {
+            self.cancel_dial(now, id.index);
+            self.forget_subflow(id, FailureReason::Unreachable);
+        }
+    }
+
+    /// Returns whether `predicate` selected any message.
+    fn resubmit_messages(
+        &mut self,
+        now: Nanos,
+        id: SubflowId,
+        target: Target,
+        predicate: impl Fn(&Submission) -> bool,
+    ) -> bool {
+        let Some(subflow) = self.subflows.activate(id) else {
+            return false;
+        };
+        let messages = subflow
+            .session
+            .take_unseen_messages(&mut self.records, predicate);
+        let has_messages = !messages.is_empty();
+        for (submission, data) in messages {
+            self.route_command(now, target, Command::Submit(submission, data));
+        }
+        has_messages
+    }
+
+    /// Ends the dialling of a subflow at whose address another endpoint has answered.
+    pub(super) fn abandon_address(&mut self, now: Nanos, id: SubflowId) {
+        self.reroute_messages(now, id);
+        if let Some(subflow) = self.subflows.activate(id) {
+            subflow.dialer.address = subflow.address;
+            subflow.dialer.set_idle(now, false);
+            self.fail_all_messages(id.index, FailureReason::PeerRestarted);
+        }
+    }
+}

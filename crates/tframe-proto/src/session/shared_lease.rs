@@ -1,0 +1,65 @@
+//! The part of an incarnation's lease that its sessions on all engines share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::Nanos;
+
+const REVOKED: Nanos = Nanos::MAX;
+
+/// The latest time until which any session may deliver an incarnation's messages.
+///
+/// A session extends its own lease only after `extend` has succeeded, and `revoke` succeeds only
+/// after that time. So once it has, no engine delivers another message of the incarnation, whether
+/// or not that engine has been told.
+#[derive(Clone, Debug, Default)]
+pub struct SharedLease(Arc<AtomicU64>);
+
+impl SharedLease {
+    /// Returns whether the lease now lasts until `end` at least.
+    #[must_use]
+    pub fn extend(&self, end: Nanos) -> bool {
+        self.0.fetch_max(end.min(REVOKED - 1), SeqCst) != REVOKED
+    }
+
+    /// Returns `None` after a revocation.
+    pub fn get_end(&self) -> Option<Nanos> {
+        Some(self.0.load(SeqCst)).filter(|&end| end != REVOKED)
+    }
+
+    /// Ends the lease for good if it has expired by `now`, and returns whether it had.
+    #[must_use]
+    pub fn revoke(&self, now: Nanos) -> bool {
+        let update = |end| (end <= now).then_some(REVOKED);
+        self.0.fetch_update(SeqCst, SeqCst, update).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl SharedLease {
+        pub fn is_same(&self, other: &Self) -> bool {
+            Arc::ptr_eq(&self.0, &other.0)
+        }
+    }
+
+    impl std::hash::Hash for SharedLease {
+        fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+            self.get_end().hash(state);
+        }
+    }
+
+    #[test]
+    fn revocation_waits_for_the_latest_extension_and_is_final() {
+        let lease = SharedLease::default();
+        let other_session = lease.clone();
+        assert!(other_session.extend(20) && lease.extend(10));
+        assert!(!lease.revoke(19));
+        assert!(lease.revoke(20));
+        assert!(!other_session.extend(30));
+        assert_eq!(lease.get_end(), None);
+    }
+}

@@ -1,0 +1,218 @@
+//! The bodies of `Hello` and `Bind`, in which two endpoints identify themselves.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use super::frame::{MAX_INTEGER, Reader, write_bytes, write_integer};
+
+/// Distinguishes the subflows between two incarnations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SubflowNumber(u64);
+
+impl SubflowNumber {
+    /// The subflow of a connection that was dialled at the responder's stated address.
+    pub const PRIMARY: Self = Self(0);
+
+    /// Returns a number for a connection that was dialled at any other address.
+    pub fn new_indirect(random: u64) -> Self {
+        Self(random | 1)
+    }
+
+    pub fn is_extra(self) -> bool {
+        self != Self::PRIMARY && self.0 & 1 == 0
+    }
+
+    pub fn to_be_bytes(self) -> [u8; 8] {
+        self.0.to_be_bytes()
+    }
+}
+
+/// The subflow that an initiator asks for, provided that `incarnation` answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SubflowRequest {
+    pub incarnation: u64,
+    pub number: SubflowNumber,
+}
+
+/// What a side states once it knows who the other side is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Credentials {
+    /// The sender's session number for the subflow.
+    pub session: u64,
+    /// Time since the sender's incarnation started.
+    pub age_ns: u64,
+    /// The sender's secret for the recipient's incarnation.
+    pub secret: u128,
+    /// Whether `secret` is masked with the recipient's secret for the sender.
+    pub is_masked: bool,
+}
+
+/// The properties of a path, as one side sees them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PathParameters {
+    pub version: u64,
+    pub segment_size: u64,
+    pub window_scale: u64,
+    /// Asks for a full-size record in each direction before `Bind`.
+    pub verify_size: bool,
+}
+
+/// The first frame in which a side names itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Hello {
+    pub path: PathParameters,
+    /// Optional features; none is defined, and unknown bits are ignored.
+    pub features: u64,
+    /// The checksum key that the recipient must use from now on. It is also the handshake's nonce.
+    pub key: u64,
+    pub incarnation: u64,
+    /// 0 if the sender has none.
+    pub fencing_token: u64,
+    /// The sender's highest path epoch.
+    pub epoch: u64,
+    /// The sender's advertised address, or else its bound one.
+    pub address: SocketAddr,
+    /// The address that the initiator dialled, or the source address that the responder sees.
+    pub recipient_address: SocketAddr,
+    pub name: String,
+    /// Only from an initiator.
+    pub request: Option<SubflowRequest>,
+    /// Only from a responder. The initiator sends its own in `Bind`.
+    pub credentials: Option<Credentials>,
+}
+
+/// The initiator's last frame of a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Bind {
+    /// Above the epochs of both hellos.
+    pub epoch: u64,
+    /// Stands for a `Reached` frame.
+    pub is_reached: bool,
+    pub credentials: Credentials,
+}
+
+fn write_address(buffer: &mut Vec<u8>, address: SocketAddr) {
+    buffer.extend_from_slice(&match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
+    });
+    buffer.extend_from_slice(&address.port().to_be_bytes());
+}
+
+fn read_address(reader: &mut Reader<'_>) -> Option<SocketAddr> {
+    let ip = Ipv6Addr::from(reader.read_array::<16>()?).to_canonical();
+    Some(SocketAddr::new(
+        ip,
+        u16::from_be_bytes(reader.read_array()?),
+    ))
+}
+
+fn read_u64(reader: &mut Reader<'_>) -> Option<u64> {
+    reader.read_array().map(u64::from_be_bytes)
+}
+
+fn read_flag(reader: &mut Reader<'_>) -> Option<bool> {
+    Some(reader.read_integer()? & 1 != 0)
+}
+
+impl Credentials {
+    fn encode(&self, body: &mut Vec<u8>) {
+        write_integer(body, self.session);
+        write_integer(body, self.age_ns.min(MAX_INTEGER));
+        write_integer(body, self.is_masked.into());
+        body.extend_from_slice(&self.secret.to_be_bytes());
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Option<Self> {
+        Some(Self {
+            session: body.read_integer()?,
+            age_ns: body.read_integer()?,
+            is_masked: read_flag(body)?,
+            secret: u128::from_be_bytes(body.read_array()?),
+        })
+    }
+}
+
+impl Hello {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        let path = self.path;
+        for field in [
+            path.version,
+            path.segment_size,
+            path.window_scale,
+            path.verify_size.into(),
+        ] {
+            write_integer(&mut body, field);
+        }
+        write_integer(&mut body, self.features);
+        write_integer(&mut body, self.epoch);
+        for field in [self.key, self.incarnation, self.fencing_token] {
+            body.extend_from_slice(&field.to_be_bytes());
+        }
+        write_address(&mut body, self.address);
+        write_address(&mut body, self.recipient_address);
+        write_bytes(&mut body, self.name.as_bytes());
+        write_integer(&mut body, self.request.is_some().into());
+        if let Some(request) = self.request {
+            body.extend_from_slice(&request.incarnation.to_be_bytes());
+            body.extend_from_slice(&request.number.to_be_bytes());
+        }
+        write_integer(&mut body, self.credentials.is_some().into());
+        if let Some(credentials) = self.credentials {
+            credentials.encode(&mut body);
+        }
+        body
+    }
+
+    /// Bytes after the last field are ignored, so that later versions can add fields.
+    pub(super) fn decode(body: &mut Reader<'_>) -> Option<Self> {
+        Some(Self {
+            path: PathParameters {
+                version: body.read_integer()?,
+                segment_size: body.read_integer()?,
+                window_scale: body.read_integer()?,
+                verify_size: read_flag(body)?,
+            },
+            features: body.read_integer()?,
+            epoch: body.read_integer()?,
+            key: read_u64(body)?,
+            incarnation: read_u64(body)?,
+            fencing_token: read_u64(body)?,
+            address: read_address(body)?,
+            recipient_address: read_address(body)?,
+            name: str::from_utf8(body.read_bytes()?)
+                .ok()
+                .filter(|name| (1..=255).contains(&name.len()))?
+                .to_owned(),
+            request: match read_flag(body)? {
+                false => None,
+                true => Some(SubflowRequest {
+                    incarnation: read_u64(body)?,
+                    number: SubflowNumber(read_u64(body)?),
+                }),
+            },
+            credentials: match read_flag(body)? {
+                false => None,
+                true => Some(Credentials::decode(body)?),
+            },
+        })
+    }
+}
+
+impl Bind {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        write_integer(&mut body, self.epoch);
+        write_integer(&mut body, self.is_reached.into());
+        self.credentials.encode(&mut body);
+        body
+    }
+
+    pub(super) fn decode(body: &mut Reader<'_>) -> Option<Self> {
+        Some(Self {
+            epoch: body.read_integer().filter(|&epoch| epoch > 0)?,
+            is_reached: read_flag(body)?,
+            credentials: Credentials::decode(body)?,
+        })
+    }
+}
