@@ -14,6 +14,7 @@ const MAX_ENGINES: usize = 64;
 /// The device that carries framed packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[non_exhaustive]
 pub enum DeviceChoice {
     /// The fastest device that works on the interface.
     #[default]
@@ -89,7 +90,15 @@ pub struct Config {
     /// Congestion-control parameters, for experiments. The file cannot set them.
     #[serde(skip)]
     pub tuning: Tuning,
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub _non_exhaustive: NonExhaustive,
 }
+
+/// Makes a `Config` literal end in `..Config::default()`, so that a new field breaks no program.
+/// The `non_exhaustive` attribute would forbid that syntax too.
+#[derive(Clone, Copy, Debug)]
+pub struct NonExhaustive(());
 
 #[derive(Deserialize)]
 #[serde(remote = "Limits", default = "Limits::default", deny_unknown_fields)]
@@ -127,12 +136,14 @@ impl Default for Config {
             drop_capabilities: false,
             limits: Limits::default(),
             tuning: Tuning::default(),
+            _non_exhaustive: NonExhaustive(()),
         }
     }
 }
 
 /// Why a configuration was rejected.
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum ConfigError {
     /// The file could not be read.
     #[error("cannot read the configuration file: {0}")]

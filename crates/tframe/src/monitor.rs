@@ -16,6 +16,7 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What is fixed when an endpoint is bound.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct EndpointInfo {
     /// The configured or derived name.
     pub name: String,

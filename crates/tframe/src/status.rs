@@ -8,6 +8,7 @@ use tframe_proto::{LatencyHistogram, Nanos};
 
 /// Snapshot of an endpoint. Names are text from users and peers: escape them on output.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
 pub struct EndpointStatus {
     /// The endpoint's name.
     pub name: String,
@@ -39,6 +40,7 @@ impl EndpointStatus {
 
 /// Snapshot of one engine.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[non_exhaustive]
 pub struct EngineStatus {
     /// Age of this snapshot. It is large if the application has not polled the engine.
     pub age_ns: Nanos,
@@ -83,6 +85,7 @@ impl From<&LatencyHistogram> for Histogram {
 
 /// Snapshot of one peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
 pub struct PeerStatus {
     /// `None` until the first handshake completes.
     pub name: Option<String>,
@@ -135,6 +138,7 @@ impl PeerStatus {
 
 /// Where the time of a slow short message went, as seen by its sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
 pub struct SlowMessage {
     /// The receiver's name.
     pub peer: String,

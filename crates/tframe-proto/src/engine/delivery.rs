@@ -161,6 +161,15 @@ impl Engine {
         }
     }
 
+    /// Tells the sender of a reply from `poll_event_deferred` that its caller will never dequeue it.
+    pub fn discard_reply(&mut self, now: Nanos, reply: MessageId) {
+        self.route_command(
+            now,
+            Target::Subflow(reply.subflow),
+            Command::Refuse(reply, Refusal::CallEnded),
+        );
+    }
+
     /// Takes back an unconfirmed message that the application has not seen. It is returned again
     /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
     /// gone becomes a `Failed` event.

@@ -199,6 +199,7 @@ impl Channel {
         target: Target,
         payload: Payload<'_>,
         timeout_ns: Nanos,
+        is_fail_fast: bool,
     ) -> Result<usize, SendError> {
         let length = payload.as_slice().len();
         let mut long_bytes = None;
@@ -228,6 +229,7 @@ impl Channel {
                 target,
                 body,
                 options,
+                is_fail_fast,
             })
         });
         Ok(index)
@@ -312,7 +314,11 @@ impl Channel {
         let mut state = self.state.lock();
         let progress = &mut state.slots[index].progress;
         if matches!(progress, Progress::Complete(_)) {
-            _ = self.remove_complete(state, index);
+            state.complete_count -= 1;
+            if let Progress::Complete(Outcome::Replied(reply)) = state.slots.remove(index).progress
+            {
+                self.push_and_unlock(state, Command::DiscardReply(reply.id));
+            }
         } else {
             let _previous = mem::replace(progress, Progress::Abandoned);
             drop(state);
@@ -447,7 +453,7 @@ impl State {
             Progress::Abandoned => {
                 self.slots.remove(index);
                 if let Outcome::Replied(reply) = outcome {
-                    self.batch.push_receipt(reply.id, reply.from);
+                    self.batch.push_command(|| Command::DiscardReply(reply.id));
                 }
                 None
             }

@@ -46,6 +46,7 @@ const DROP_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A change in a peer's state.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct PeerChange {
     /// The peer.
     pub peer: PeerId,
@@ -161,6 +162,7 @@ impl Drop for Threads {
 pub struct Endpoint {
     threads: Arc<Threads>,
     timeout_ns: Nanos,
+    is_fail_fast: bool,
 }
 
 impl std::fmt::Debug for Endpoint {
@@ -210,6 +212,7 @@ impl Endpoint {
         Ok(Self {
             threads: Arc::new(threads),
             timeout_ns: SendOptions::default().timeout_ns,
+            is_fail_fast: false,
         })
     }
 
@@ -231,8 +234,17 @@ impl Endpoint {
     /// Returns a clone whose sends, calls and replies fail after `timeout` instead of 5 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
-            threads: self.threads.clone(),
             timeout_ns: convert_to_nanos(timeout),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a clone whose sends and calls fail as soon as their destination is known to be down,
+    /// starting or draining, so that the caller can try a replica. By default they wait for it.
+    pub fn with_fail_fast(&self) -> Self {
+        Self {
+            is_fail_fast: true,
+            ..self.clone()
         }
     }
 
@@ -375,8 +387,17 @@ impl Endpoint {
         target: Target,
         payload: Payload<'_>,
     ) -> Result<Ticket, SendError> {
-        let index = channel.submit(operation, target, payload, self.timeout_ns)?;
-        Ok(Ticket::new(channel.clone(), index))
+        let result = channel.submit(
+            operation,
+            target,
+            payload,
+            self.timeout_ns,
+            self.is_fail_fast,
+        );
+        if let (Err(SendError::TooLarge { .. }), Operation::Reply(request)) = (result, operation) {
+            channel.push(Command::ReportOversizedReply(request));
+        }
+        Ok(Ticket::new(channel.clone(), result?))
     }
 
     async fn submit_when_ready(

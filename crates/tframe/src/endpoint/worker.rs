@@ -128,7 +128,9 @@ impl Worker {
                     target,
                     body,
                     options,
+                    is_fail_fast,
                 } => {
+                    engine.set_fail_fast(is_fail_fast);
                     let destination = target.as_destination();
                     let payload = match &body {
                         Body::Inline(range) => {
@@ -156,6 +158,10 @@ impl Worker {
                     }
                 }
                 Command::Confirm(message) => engine.confirm(now, message),
+                Command::DiscardReply(reply) => engine.discard_reply(now, reply),
+                Command::ReportOversizedReply(request) => {
+                    engine.report_oversized_reply(now, request)
+                }
                 Command::Requeue(message) => engine.requeue(now, message),
                 Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
                 // `connect` is a hint: the first send reports an unusable address.

@@ -440,6 +440,12 @@ impl Poller {
         self.engine.cancel(now, destination.into(), tag);
     }
 
+    /// Sets whether later sends and calls fail as soon as their destination is known to be down,
+    /// starting or draining, so that the caller can try a replica. By default they wait for it.
+    pub fn set_fail_fast(&mut self, is_fail_fast: bool) {
+        self.engine.set_fail_fast(is_fail_fast);
+    }
+
     /// Opens a path to `address` ahead of the first send.
     pub fn connect(&mut self, address: SocketAddr) -> Result<(), SendError> {
         let now = self.get_send_time();

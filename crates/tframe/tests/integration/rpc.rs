@@ -208,3 +208,31 @@ fn calls_that_fill_the_send_budget_leave_room_for_replies() {
     server.reply(&request, b"pong").unwrap();
     assert_eq!(call.wait().unwrap(), "pong");
 }
+
+#[test]
+fn reply_to_a_dropped_call_is_not_confirmed() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let expected = Failure {
+        reason: FailureReason::Cancelled,
+        delivery: Delivery::No,
+    };
+    // The call is dropped before, while and after its reply arrives.
+    for delay_us in (0..200).chain([50_000]) {
+        for length in [5, 50_000] {
+            let call = client.call(address, b"request").unwrap();
+            let request = server.recv_timeout(TIMEOUT).unwrap();
+            let receipt = server.reply(&request, &create_payload(0, length)).unwrap();
+            std::thread::sleep(Duration::from_micros(delay_us));
+            drop(call);
+            assert_eq!(
+                receipt.wait(),
+                Err(expected),
+                "delay_us = {delay_us}, length = {length}"
+            );
+        }
+    }
+}
