@@ -55,6 +55,12 @@ impl Backlog {
         now < self.overloaded_until
     }
 
+    /// Keeps the queue overloaded for as long as it stands. An owner that refuses every message that is
+    /// not recent calls this, because the length then says nothing.
+    pub fn prolong_overload(&mut self) {
+        self.overloaded_until = Nanos::MAX;
+    }
+
     #[inline(always)]
     pub fn record_service(&mut self, amount: u64) {
         self.served_amount += amount;

@@ -10,7 +10,7 @@ use crate::wire::frame::Role;
 
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
-/// Added to the priority of a message that starts only if no other can.
+/// Above the priority of any message that is not deferred.
 const DEFERRED_PRIORITY: u64 = 1 << 62;
 
 /// The fields of an `Announce` frame.
@@ -29,7 +29,7 @@ pub struct CompleteMessage {
     pub data: Bytes,
 }
 
-/// Totals over announced messages that have no grant.
+/// Totals over announced messages that are not granted completely.
 #[derive(Default)]
 pub struct WaitingSummary {
     pub message_count: u64,
@@ -66,7 +66,7 @@ impl WaitingSummary {
 pub struct Incoming {
     /// When it was announced, and when it must be complete.
     pub(super) times: QueueTimes,
-    /// Whether it yields to recent messages. Only a message without a grant does.
+    /// Whether it yields to recent messages.
     pub(super) is_deferred: bool,
     pub(super) role: Role,
     pub(super) length: usize,
@@ -109,13 +109,13 @@ impl Incoming {
 
     /// Lower is better.
     pub fn get_priority(&self) -> u64 {
-        (self.length - self.granted_bytes) as u64
-            + self.age_priority
-            + if self.is_deferred {
-                DEFERRED_PRIORITY
-            } else {
-                0
-            }
+        // The newest of the deferred messages is the most likely to finish.
+        let age_priority = if self.is_deferred {
+            DEFERRED_PRIORITY - self.age_priority
+        } else {
+            self.age_priority
+        };
+        (self.length - self.granted_bytes) as u64 + age_priority
     }
 
     pub fn get_received_bytes(&self) -> usize {

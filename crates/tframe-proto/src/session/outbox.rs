@@ -11,6 +11,7 @@ use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
 use crate::driver::Output;
 use crate::event::Payload;
 use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
+use crate::timeouts::STANDING_QUEUE_NS;
 use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES};
 use crate::wire::record::{self, AckPolicy};
 
@@ -266,6 +267,16 @@ impl Outbox {
         (end > 0).then_some(Frame::Resolved(end))
     }
 
+    /// Returns whether unsent short messages that are not recent must be refused. They cannot wait for
+    /// spare capacity, because a sender does not know what the others have queued.
+    pub fn is_shedding(&self, now: Nanos) -> bool {
+        self.backlog.is_overloaded(now)
+            && self
+                .unsent
+                .back()
+                .is_some_and(|(_, newest)| newest.is_recent(now))
+    }
+
     /// Recomputes the expiry time after expired messages have been removed.
     pub fn schedule_expiry(&mut self, now: Nanos) {
         let earliest = self
@@ -318,6 +329,10 @@ impl Outbox {
                 == Choice::Newest;
         if is_newest_first {
             self.unsent.rotate_right(1);
+            if self.backlog.is_overloaded(now) {
+                self.backlog.prolong_overload();
+                self.expiry_at = self.expiry_at.min(now + STANDING_QUEUE_NS);
+            }
         }
         let first = self.unsent[0].0;
         append_frames(&mut records[first]);

@@ -149,7 +149,7 @@ impl Reassembly {
             .map(|(_, number)| number)
     }
 
-    /// Returns the messages without a grant that can no longer finish at `ns_per_byte`, and adds the
+    /// Returns the messages that can no longer finish at `ns_per_byte`, and adds the
     /// others to `summary`. If `is_deferring`, those that are not recent get the lowest priority.
     pub fn review_waiting(
         &mut self,
@@ -162,25 +162,31 @@ impl Reassembly {
         for (&number, message) in self
             .messages
             .iter_mut()
-            .filter(|(_, message)| message.granted_bytes == 0)
+            .filter(|(_, message)| message.granted_bytes < message.length)
         {
+            let remaining_bytes = message.length - message.granted_bytes;
             let refuse_at = message
                 .times
                 .refuse_at
-                .saturating_sub((message.length as f64 * ns_per_byte) as Nanos);
+                .saturating_sub((remaining_bytes as f64 * ns_per_byte) as Nanos);
             if now >= refuse_at {
-                late_numbers.push(number);
+                // A message that has started may use its margin, unless it yields to others.
+                if message.granted_bytes == 0 || message.is_deferred {
+                    late_numbers.push(number);
+                }
                 continue;
             }
             summary.add_message(
-                message.length,
+                remaining_bytes,
                 QueueTimes {
                     refuse_at,
                     ..message.times
                 },
             );
             let previous_priority = message.get_priority();
-            message.is_deferred = is_deferring && !message.times.is_recent(now);
+            message.is_deferred = is_deferring
+                && (message.granted_bytes == 0 || message.is_deferred)
+                && !message.times.is_recent(now);
             if message.get_priority() != previous_priority {
                 changes.push((number, previous_priority, message.get_priority()));
             }
@@ -305,7 +311,7 @@ impl Reassembly {
             self.waiting.remove(&key);
             self.waiting_replies.remove(&key);
             self.started.push(number);
-            message.is_deferred = false;
+
             self.reserved_bytes += reserve_memory(message, budget);
             if let Some(flow) = flow.filter(|_| is_tagged) {
                 message.slot = self.slots.bind_slot(number, flow.get_received_position());

@@ -213,9 +213,16 @@ impl Session {
         let Some(reassembly) = &mut self.reassembly else {
             return 0;
         };
-        let late_numbers = reassembly.review_waiting(now, ns_per_byte, is_deferring, summary);
+        let mut late_numbers = reassembly.review_waiting(now, ns_per_byte, is_deferring, summary);
+        late_numbers.retain(|&number| !self.inbox.is_duplicate(number));
         for &number in &late_numbers {
-            self.discard_incoming(number..number + 1, 0, budget);
+            // One that has a grant stays until the sender's `Cancel` says where its segments end.
+            if self
+                .get_reassembly()
+                .is_some_and(|reassembly| !reassembly.has_granted_messages(number..number + 1))
+            {
+                self.discard_incoming(number..number + 1, 0, budget);
+            }
             self.refuse_message(number, Refusal::Overloaded);
         }
         late_numbers.len() as u64

@@ -14,7 +14,7 @@ use crate::collections::RecordStore;
 use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
 use crate::path::{Class, PacketWriter};
-use crate::timeouts::{MAX_QUERY_INTERVAL_NS, STANDING_QUEUE_NS};
+use crate::timeouts::{MAX_QUERY_INTERVAL_NS, RECENT_MESSAGE_NS, STANDING_QUEUE_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 
@@ -310,7 +310,15 @@ impl Session {
             }
             Some(_) => FailureReason::Timeout,
         };
+        let is_shedding = self.outbox.is_shedding(now);
         let failures = self.fail_outgoing(records, |message, records| {
+            if is_shedding
+                && matches!(message.body, Body::Inline { .. })
+                && now >= message.submission.accepted_at + RECENT_MESSAGE_NS
+                && message.is_unsent(records)
+            {
+                return Some(FailureReason::Backpressure);
+            }
             (message.submission.deadline <= now).then(|| {
                 if message.is_unsent(records) {
                     unsent_reason
