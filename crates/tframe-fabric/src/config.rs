@@ -314,6 +314,10 @@ section! {
         reordering: f64 = 0.0,
         /// The extra delay is uniform from 0 to this value.
         reorder_delay_us: u64 = 20,
+        /// Extra delay of every tagged segment, as in a slower transmit queue.
+        tagged_delay_us: u64 = 0,
+        /// Extra delay of every other packet.
+        untagged_delay_us: u64 = 0,
         /// One inverted payload bit, under a valid checksum.
         corruption: f64 = 0.0,
         /// One inverted bit in seq, ack or the window, under a valid checksum.

@@ -48,7 +48,8 @@ impl Faults {
         } = config;
         Self {
             has_uplink_faults: loss + duplication + reordering + corruption + header_corruption
-                > 0.0,
+                > 0.0
+                || config.tagged_delay_us + config.untagged_delay_us > 0,
             cuts: cuts.collect(),
             config,
         }
@@ -99,11 +100,17 @@ impl Faults {
             }
         }
         let is_reordered = draw(rng, config.reordering);
-        let delay_ns = if is_reordered {
-            rng.u64(..=config.reorder_delay_us * 1000)
+        let queue_delay_us = if packet.is_tagged() {
+            config.tagged_delay_us
         } else {
-            0
+            config.untagged_delay_us
         };
+        let delay_ns = queue_delay_us * 1000
+            + if is_reordered {
+                rng.u64(..=config.reorder_delay_us * 1000)
+            } else {
+                0
+            };
         let duplicate = draw(rng, config.duplication)
             .then(|| (delay_ns + config.duplicate_delay_us * 1000, packet.clone()));
         [Some((delay_ns, packet)), duplicate]

@@ -146,6 +146,8 @@ impl NetworkConfig {
             duplicate_delay_us in 0..=DAY_MS * 1000,
             reordering in 0.0..=1.0,
             reorder_delay_us in 0..=DAY_MS * 1000,
+            tagged_delay_us in 0..=DAY_MS * 1000,
+            untagged_delay_us in 0..=DAY_MS * 1000,
             corruption in 0.0..=1.0,
             header_corruption in 0.0..=1.0,
         });

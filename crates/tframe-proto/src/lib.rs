@@ -19,6 +19,9 @@ mod connection;
 mod driver;
 mod engine;
 mod event;
+#[cfg(any(test, feature = "fuzzing"))]
+#[doc(hidden)]
+pub mod fuzzing;
 mod limits;
 mod path;
 mod session;

@@ -115,6 +115,11 @@ fn incast_completes_without_a_retransmission_storm() {
 }
 
 #[test]
+fn loss_and_reordering_leave_the_goodput() {
+    check_scenario(Scenario::Loss);
+}
+
+#[test]
 fn failures_leave_the_other_hosts_unharmed() {
     check_scenario(Scenario::Recovery);
 }

@@ -17,6 +17,8 @@ use control::ControlQueue;
 pub use delays::{compute_prompt_delay, pick_probe_allowance};
 pub use envelope::Envelope;
 pub use flow::Flow;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use flow::pair;
 pub use key::FlowKey;
 use smallvec::SmallVec;
 pub use stream::Stream;

@@ -7,6 +7,7 @@ use crate::Nanos;
 use crate::collections::RangeSet;
 use crate::wire::checksum::Digest;
 use crate::wire::frame::Role;
+use crate::wire::tag::OffsetResolver;
 
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
@@ -74,6 +75,7 @@ pub struct Incoming {
     /// Memory is reserved once this is not 0.
     pub(super) granted_bytes: usize,
     pub(super) slot: u8,
+    pub(super) offsets: OffsetResolver,
     /// The part of the priority that depends on the time of the announcement.
     age_priority: u64,
     received: RangeSet,
@@ -98,6 +100,7 @@ impl Incoming {
             is_unscheduled: announcement.is_unscheduled,
             granted_bytes: 0,
             slot: 0,
+            offsets: OffsetResolver::default(),
             age_priority,
             received: RangeSet::default(),
             received_bytes: 0,
@@ -122,8 +125,12 @@ impl Incoming {
         self.received_bytes
     }
 
-    pub fn get_first_missing_offset(&self) -> usize {
-        self.received.get_prefix_end() as usize
+    /// Returns the end of the highest bytes that have arrived.
+    pub fn get_received_end(&self) -> usize {
+        self.received
+            .get_ranges()
+            .last()
+            .map_or(self.received.get_prefix_end(), |range| range.end) as usize
     }
 
     pub fn set_buffer(&mut self, buffer: Vec<u8>) {
@@ -159,6 +166,15 @@ impl Incoming {
             digest.hash_prefix(&self.buffer[..self.received.get_prefix_end() as usize]);
         }
         true
+    }
+
+    /// Like `place_bytes`, for tagged segments that arrived at `position`.
+    pub fn place_segments(&mut self, position: u64, offset: usize, data: &[u8]) -> bool {
+        let is_placed = self.place_bytes(offset, data);
+        if is_placed {
+            self.offsets.add_arrival(position, offset, data.len());
+        }
+        is_placed
     }
 
     /// Returns the bytes of a complete message, unless they fail the checksum.

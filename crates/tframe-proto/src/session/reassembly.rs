@@ -14,7 +14,7 @@ use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::RESERVATION_TIMEOUT_NS;
 use crate::wire::frame::Frame;
-use crate::wire::tag::{self, MAX_GRANTED_SEGMENTS, SLOT_COUNT};
+use crate::wire::tag::{self, SLOT_COUNT};
 
 /// Announcements kept per peer. The sender repeats those that are dropped.
 const MAX_ANNOUNCEMENTS: usize = 4096;
@@ -278,9 +278,9 @@ impl Reassembly {
         let unit = flow.map_or(1, |flow| {
             flow.receive_segment_size - if is_tagged { 0 } else { CHUNK_OVERHEAD_BYTES }
         });
-        // A tag resolves only near the first missing segment.
+        // A tag resolves only near a segment that has arrived.
         let reach = if is_tagged {
-            (message.get_first_missing_offset() / unit + MAX_GRANTED_SEGMENTS) * unit
+            tag::compute_grant_limit(message.get_received_end(), unit)
         } else {
             usize::MAX
         };
@@ -357,16 +357,15 @@ impl Reassembly {
                 match slot {
                     Slot::Bound { number } => {
                         self.messages.get_mut(&number).is_some_and(|message| {
-                            let offset = tag::resolve_offset(
-                                window,
-                                position,
-                                message.get_first_missing_offset(),
-                                segment_size,
-                            );
+                            let offset =
+                                message
+                                    .offsets
+                                    .resolve_offset(window, position, segment_size);
                             let is_whole = start.is_multiple_of(segment_size)
                                 && (data.len().is_multiple_of(segment_size)
                                     || offset + data.len() == message.length);
-                            let is_placed = is_whole && message.place_bytes(offset, data);
+                            let is_placed =
+                                is_whole && message.place_segments(position, offset, data);
                             if is_placed {
                                 self.window.add_arrival(now, data.len());
                             }

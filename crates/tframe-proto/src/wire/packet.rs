@@ -46,7 +46,7 @@ pub fn get_header_length(ip: IpAddr) -> usize {
     TCP_HEADER_BYTES + if ip.is_ipv4() { 20 } else { 40 }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TcpHeader {
     pub source_port: u16,
     pub destination_port: u16,

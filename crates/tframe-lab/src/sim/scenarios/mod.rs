@@ -6,6 +6,7 @@ mod firewall;
 mod hashing;
 mod head_of_line;
 mod incast;
+mod loss;
 mod overload;
 
 use std::fmt;
@@ -30,6 +31,8 @@ pub enum Scenario {
     Firewall,
     /// 200 and 999 senders to one receiver, on large and small switch buffers
     Incast,
+    /// Random loss on short and long paths, and reordering between two transmit queues
+    Loss,
     /// A crash, a cut-off rack, and recovery from several overloads at once
     Recovery,
     /// 150% load, a receiver that stops reading and a dead peer, framed and in fallback
@@ -257,6 +260,7 @@ impl Scenario {
             Self::Firewall => firewall::create_cases(options),
             Self::Deadlines => deadlines::create_cases(options),
             Self::Incast => incast::create_cases(options),
+            Self::Loss => loss::create_cases(options),
             Self::Recovery => overload::create_recovery_cases(options),
             Self::Overload => overload::create_overload_cases(options),
             Self::HeadOfLine => head_of_line::create_cases(options),

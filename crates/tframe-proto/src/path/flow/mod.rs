@@ -2,6 +2,8 @@
 
 mod input;
 mod output;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod pair;
 mod syn;
 #[cfg(test)]
 mod tests;

@@ -238,12 +238,14 @@ impl Sender {
         self.rtt.lower_minimum(now, elapsed);
         // A delayed acknowledgment gives only a lower bound on the round trip.
         let sample = elapsed.saturating_sub(ack_policy.get_fixed_delay());
+        // Without a limit, a pause of either process would postpone the detection of the next stall.
+        let max_sample = 2 * self.timer.compute_base_timeout(&self.rtt);
         if ack_policy <= AckPolicy::Prompt || sample > self.rtt.get_smoothed() {
-            // A pause of either process would otherwise postpone the detection of the next stall.
-            self.rtt
-                .add_sample(sample.min(2 * self.timer.compute_base_timeout(&self.rtt)));
+            self.rtt.add_sample(sample.min(max_sample));
         }
-        self.timer.reset_backoff();
+        if sample <= max_sample {
+            self.timer.reset_backoff();
+        }
     }
 
     #[inline]

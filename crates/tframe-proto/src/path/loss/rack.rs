@@ -19,13 +19,22 @@ struct Reference {
     rtt_ns: Nanos,
     /// The part of the reordering window that needless repairs have added.
     reordering_ns: Nanos,
+    /// No span counts as lost before this time.
+    suspended_until: Nanos,
 }
 
 #[derive(Default)]
 pub struct Rack([Reference; 2]);
 
 impl Rack {
-    pub fn add_acknowledged(&mut self, now: Nanos, span: &Span, rtt: &RttEstimator) {
+    /// Records an arrival. If `is_behind_repair`, the span may have arrived long before.
+    pub fn add_acknowledged(
+        &mut self,
+        now: Nanos,
+        span: &Span,
+        is_behind_repair: bool,
+        rtt: &RttEstimator,
+    ) {
         let elapsed = now.saturating_sub(span.sent_at);
         if span.state == SpanState::Retransmitted(RepairCause::Overtaken)
             && elapsed < rtt.get_minimum()
@@ -34,12 +43,22 @@ impl Rack {
             return;
         }
         let own_class = &mut self.0[span.class as usize];
-        own_class.rtt_ns = own_class.rtt_ns.max(elapsed);
+        if !is_behind_repair {
+            own_class.rtt_ns = own_class.rtt_ns.max(elapsed);
+        }
         for reference in &mut self.0[..=span.class as usize] {
             if span.order > reference.order {
                 reference.order = span.order;
                 reference.rtt_ns = elapsed;
             }
+        }
+    }
+
+    /// Gives the spans sent before a probe until `time` to arrive. The acknowledgment that covered
+    /// the probe may have been for its first copy.
+    pub fn suspend_detection(&mut self, time: Nanos) {
+        for reference in &mut self.0 {
+            reference.suspended_until = time;
         }
     }
 
@@ -52,8 +71,8 @@ impl Rack {
     pub fn compute_loss_time(&self, span: &Span, rtt: &RttEstimator) -> Option<Nanos> {
         let reference = &self.0[span.class as usize];
         let round_trip = reference.rtt_ns.max(rtt.get_smoothed());
-        (span.order < reference.order)
-            .then(|| span.sent_at + round_trip * 5 / 4 + reference.reordering_ns)
+        let overdue_at = span.sent_at + round_trip * 5 / 4 + reference.reordering_ns;
+        (span.order < reference.order).then(|| overdue_at.max(reference.suspended_until))
     }
 
     /// Widens the window of `class` to cover a span that was taken for lost and arrived within `delay`.

@@ -59,8 +59,13 @@ impl Sender {
             let (mut last_span, mut has_repair) = (None, false);
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
                 self.release_span(&span, &mut *release_record);
-                (self.recovery.get_or_insert_default().rack)
-                    .add_acknowledged(now, &span, &self.rtt);
+                let rack = &mut self.recovery.get_or_insert_default().rack;
+                rack.add_acknowledged(now, &span, has_repair, &self.rtt);
+                if span.state == SpanState::Retransmitted(RepairCause::Probe)
+                    && span.position < position
+                {
+                    rack.suspend_detection(now + self.timer.compute_base_timeout(&self.rtt) / 2);
+                }
                 if span.is_waiting() {
                     self.undo_repair(now, &span.get_range(), false);
                 }
@@ -204,6 +209,11 @@ impl Sender {
     /// Responds to the peer's report of a congestion mark on a record.
     #[cold]
     pub fn handle_congestion_echo(&mut self, now: Nanos) {
+        if self.scoreboard.get_in_flight(Class::Short)
+            <= MIN_MARKED_WINDOW_SEGMENTS * self.segment_size
+        {
+            return;
+        }
         let sent_at = now.saturating_sub(self.rtt.get_smoothed());
         self.reduce_window(now, Class::Short, sent_at, MIN_MARKED_WINDOW_SEGMENTS);
         self.get_recovery().undo_windows[Class::Short as usize] = None;
@@ -238,11 +248,9 @@ impl Sender {
         };
         span.state = SpanState::Retransmitted(cause);
         span.order = self.get_transmitted_bytes();
-        if cause == RepairCause::Overtaken {
-            span.sent_at = now;
-            if index == 0 {
-                self.timer.record_attempt();
-            }
+        span.sent_at = now;
+        if cause == RepairCause::Overtaken && index == 0 {
+            self.timer.record_attempt();
         }
         self.scoreboard.replace_span(index, span);
         self.recovery_end = self.next_position;
@@ -286,7 +294,7 @@ impl Sender {
             if now >= due_times[class as usize]
                 && let Some(index) = self.select_probe(now, class, has_sack)
             {
-                let is_congestion = self.timer.get_timeout_count() >= CONGESTION_TIMEOUT_COUNT;
+                let is_congestion = self.timer.get_timeout_count() == CONGESTION_TIMEOUT_COUNT;
                 self.schedule_repair(now, index, RepairCause::Probe, is_congestion);
             }
         }

@@ -32,7 +32,6 @@ pub struct Span {
     pub position: u64,
     /// Bytes that the flow transmitted before the latest copy, retransmissions included.
     pub order: u64,
-    /// A probe leaves this time unchanged, because the earlier copy may still arrive.
     pub sent_at: Nanos,
     /// `None` for tagged segments.
     pub record: Option<RecordId>,

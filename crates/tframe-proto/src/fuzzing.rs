@@ -1,0 +1,235 @@
+//! The checks that the fuzz targets run. Each panics if its input breaks an invariant, and otherwise
+//! returns whether the input was accepted.
+
+use std::net::SocketAddr;
+
+use crate::path::pair::FlowPair;
+use crate::path::{FlowKey, Stream};
+use crate::wire::frame::{Frame, Reader};
+use crate::wire::packet::{self, IpHeader, Segment, Timestamps};
+use crate::wire::record::{self, AckPolicy};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, StreamId};
+
+/// Parses an IP packet. The same fields must result when it is written and parsed again.
+pub fn check_packet(input: &[u8]) -> bool {
+    let is_verified = Segment::parse(input, false).is_ok();
+    let hint = packet::peek_ipv4_flow(input);
+    let Ok(segment) = Segment::parse(input, true) else {
+        assert!(!is_verified);
+        return false;
+    };
+    let key = FlowKey::from_segment(&segment);
+    assert!(hint.is_none_or(|(ip, remote_port, local_port)| key
+        == FlowKey::new((ip.to_be_bytes(), remote_port).into(), local_port)));
+    let (timestamp, sack_option) = segment.read_flow_options();
+    let blocks: Vec<_> = packet::decode_sack_option(sack_option)
+        .take(packet::MAX_SACK_BLOCKS)
+        .collect();
+    let payload = &segment.payload[..segment.payload.len().min(60_000)];
+    let ip = IpHeader {
+        source: key.remote_ip,
+        destination: key.remote_ip,
+        traffic_class: 3 * u8::from(segment.is_ce()),
+        identification: 0,
+    };
+    let timestamps = timestamp.map(|local| Timestamps { local, remote: 0 });
+    let options = packet::encode_sack_option(blocks.iter().copied());
+    let bytes = [
+        packet::write_headers(
+            &mut [0; _],
+            &ip,
+            &segment.header,
+            timestamps,
+            &options,
+            payload.len(),
+        ),
+        payload,
+    ]
+    .concat();
+    let copy = Segment::parse(&bytes, true).expect("a written packet is well-formed");
+    assert_eq!(
+        (
+            FlowKey::from_segment(&copy),
+            copy.header,
+            copy.is_ce(),
+            copy.payload
+        ),
+        (key, segment.header, segment.is_ce(), payload)
+    );
+    assert_eq!(
+        copy.read_flow_options(),
+        (timestamp, &sack_option[..8 * blocks.len()])
+    );
+    assert!(copy.has_destination(&key.get_remote()));
+    true
+}
+
+/// Verifies `input` as a record. Then seals it as frames, which must verify only while unchanged.
+pub fn check_record(input: &[u8]) -> bool {
+    assert!(
+        record::verify(input, 0, 0)
+            .is_none_or(|record| record.frames.len() + record::OVERHEAD_BYTES == input.len())
+    );
+    let Some((&[high, low, mask], frames)) =
+        input.split_first_chunk().filter(|_| input.len() < 60_000)
+    else {
+        return false;
+    };
+    let index = usize::from(u16::from_be_bytes([high, low]));
+    let mut bytes = Vec::new();
+    record::begin(&mut bytes);
+    bytes.extend_from_slice(frames);
+    record::seal(&mut bytes, 0, AckPolicy::Delayed, 7, index as u64);
+    assert_eq!(record::read_length(&bytes), Some(bytes.len()));
+    assert_eq!(
+        record::verify(&bytes, 7, index as u64).map(|record| record.frames),
+        Some(frames)
+    );
+    assert!(record::verify(&bytes, 7, index as u64 + 1).is_none());
+    let length = bytes.len();
+    bytes[index % length] ^= mask;
+    assert_eq!(record::verify(&bytes, 7, index as u64).is_some(), mask == 0);
+    true
+}
+
+/// Decodes frames, those of the handshake included. Each must survive encoding and decoding.
+pub fn check_frames(input: &[u8]) -> bool {
+    let mut reader = Reader(input);
+    while !reader.is_empty() {
+        let Some(frame) = reader.read_frame() else {
+            return false;
+        };
+        let mut bytes = Vec::new();
+        Frame::encode(&frame, &mut bytes);
+        let mut copy = Reader(&bytes);
+        assert_eq!((copy.read_frame(), copy.is_empty()), (Some(frame), true));
+    }
+    true
+}
+
+/// Splits a stream into records. The result must not depend on the lengths of the reads.
+pub fn check_stream(input: &[u8]) -> bool {
+    let Some((read_lengths, bytes)) = input.split_first_chunk::<4>() else {
+        return false;
+    };
+    let create_stream = || {
+        Stream::new(
+            StreamId(0),
+            FlowKey::new(SocketAddr::from(([192, 0, 2, 1], 7000)), 7000),
+        )
+    };
+    let (_, expected) = create_stream().split_records(bytes);
+    let (mut stream, mut rest, mut joined) = (create_stream(), bytes, Vec::new());
+    let mut read_lengths = read_lengths.iter().cycle();
+    while let Some(&length) = read_lengths.next().filter(|_| !rest.is_empty()) {
+        let (read, tail) = rest.split_at(rest.len().min(1 + usize::from(length)));
+        let (completed, records) = stream.split_records(read);
+        for part in [&completed, records] {
+            assert_eq!(create_stream().split_records(part).1, part);
+            joined.extend_from_slice(part);
+        }
+        rest = tail;
+    }
+    assert_eq!(joined, expected);
+    !joined.is_empty()
+}
+
+/// Runs a flow over a network that drops, delays, marks and corrupts segments as `input` says.
+/// Without corruption every segment must be delivered once. With it, the flow may end instead.
+pub fn check_flow(input: &[u8]) -> bool {
+    let Some((&[short_count, long_count, options], actions)) = input.split_first_chunk() else {
+        return false;
+    };
+    let counts = [short_count % 64, long_count % 64].map(usize::from);
+    let mut pair = FlowPair::new(50 * MICROSECOND, options & 1 == 0);
+    let (mut actions, mut is_corrupted) = (actions.iter().copied(), false);
+    pair.unsent_counts = counts;
+    let outcome = pair.run_until(100 * MILLISECOND, |_, _, segment| {
+        match actions.next().unwrap_or(0) {
+            0..128 => {}
+            128..192 => return None,
+            action @ 192..240 => {
+                return Some(Nanos::from(action - 192).pow(2 + segment.class as u32) * MICROSECOND);
+            }
+            240..248 => segment.bytes[1] |= 3,
+            action @ 248.. => {
+                let index = usize::from(actions.next()?) % segment.bytes.len().min(80);
+                segment.bytes[index] ^= 1 << (action - 248);
+                is_corrupted = true;
+            }
+        }
+        Some(25 * MICROSECOND)
+    });
+    let outcome =
+        outcome.and_then(|()| pair.run_until(60 * SECOND, |_, _, _| Some(25 * MICROSECOND)));
+    assert!(
+        pair.now < 60 * SECOND,
+        "the flow neither finished nor stalled"
+    );
+    assert!(is_corrupted || (outcome, pair.delivered_counts) == (Ok(()), counts));
+    outcome.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `check` on seeded mutations of `valid_input`, and requires that some are accepted.
+    fn run_mutations(check: fn(&[u8]) -> bool, valid_input: &[u8], run_count: usize) {
+        let mut random = fastrand::Rng::with_seed(1);
+        assert!(check(valid_input));
+        let accepted = (0..run_count).filter(|_| {
+            let mut input = valid_input.to_vec();
+            for _ in 0..1 << random.u8(..7) {
+                input[random.usize(..valid_input.len())] =
+                    random.u8(..) >> (random.u8(..2) * random.u8(..8));
+            }
+            input.truncate(random.usize(..4 * input.len()));
+            check(&input)
+        });
+        assert!((run_count / 20..run_count).contains(&accepted.count()));
+    }
+
+    #[test]
+    fn mutated_packets_keep_the_invariants() {
+        for address in ["192.0.2.1", "2001:db8::1"] {
+            let address = address.parse().unwrap();
+            let ip = IpHeader {
+                source: address,
+                destination: address,
+                traffic_class: 0,
+                identification: 0,
+            };
+            let tcp = packet::TcpHeader {
+                source_port: 1,
+                destination_port: 2,
+                sequence: 3,
+                acknowledgment: 4,
+                flags: packet::ACK,
+                window: 5,
+            };
+            let options = packet::encode_sack_option([(6, 7)].into_iter());
+            let timestamps = Some(Timestamps {
+                local: 8,
+                remote: 9,
+            });
+            run_mutations(
+                check_packet,
+                packet::write_headers(&mut [0; _], &ip, &tcp, timestamps, &options, 0),
+                100_000,
+            );
+        }
+    }
+
+    #[test]
+    fn mutated_records_frames_and_streams_keep_the_invariants() {
+        for check in [check_record, check_frames, check_stream] {
+            run_mutations(check, &[0; 200], 100_000);
+        }
+    }
+
+    #[test]
+    fn flows_survive_any_network() {
+        run_mutations(check_flow, &[20; 120], 3000);
+    }
+}
