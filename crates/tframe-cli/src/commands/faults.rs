@@ -11,6 +11,8 @@ use tframe_lab::sim::faults::{FaultOptions, Promise, SeedResult, run_seed};
 
 /// Failing seeds shown for each promise. Those with the fewest faults come first.
 const EXAMPLE_COUNT: usize = 4;
+/// Further failing seeds of each promise that are listed by number.
+const LISTED_SEED_COUNT: usize = 40;
 
 /// Run seeded fault schedules in virtual time and check every promise
 #[derive(clap::Args)]
@@ -113,6 +115,11 @@ pub fn run(args: Args) -> Result<()> {
                 "  {command}  # {:?}\n    {}",
                 result.kinds, result.violations[0].detail
             )?;
+        }
+        let others = seeds.iter().skip(EXAMPLE_COUNT).take(LISTED_SEED_COUNT);
+        let others: Vec<_> = others.map(|(seed, _)| seed.to_string()).collect();
+        if !others.is_empty() {
+            writeln!(output, "  further seeds: {}", others.join(" "))?;
         }
     }
     writeln!(

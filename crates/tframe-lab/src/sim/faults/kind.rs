@@ -64,6 +64,8 @@ pub enum FaultKind {
     NameCollision,
     /// A process stops or exits, and its name starts at another address and may stay there
     Failover,
+    /// The two hosts that share a name have fencing tokens, in either order
+    FencingTokens,
     /// A process exits, and one with another name takes its address
     Replacement,
     /// An endpoint advertises the address of another
@@ -136,7 +138,9 @@ pub(super) fn draw_kinds(rng: &mut Rng, has_identity_faults: bool) -> Vec<FaultK
             (DefaultNames, Containers),
             (NameCollision, Containers),
             (NameCollision, SmallTables),
+            (FencingTokens, Failover),
             (Failover, SmallTables),
+            (Failover, Restart),
             (SmallTables, Replacement),
             (LongOutage, DialBlocking),
             (HandshakeLoss, Blocking),

@@ -109,6 +109,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
             setup.config.address.set_ip(nat.private.into());
         }
         setup.config.advertised_address = endpoint.advertised_address.map(Into::into);
+        setup.config.fencing_token = endpoint.fencing_token;
         setup.config.engine_count = endpoint.engine_count;
         setup.config.limits = endpoint.limits.clone();
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;

@@ -47,6 +47,7 @@ pub(super) struct EndpointPlan {
     pub limits: Limits,
     pub defers_receipts: bool,
     pub advertised_address: Option<SocketAddrV4>,
+    pub fencing_token: Option<u64>,
     pub filter: HostFilter,
     /// Whether a process runs here once the faults have ended.
     pub runs_at_end: bool,
@@ -199,6 +200,9 @@ impl Plan {
             if has_false_address {
                 endpoint.advertised_address = Some(get_public_address(other));
             }
+            let fencing_token = draw_choice(rng, [None, Some(1), Some(2), Some(3)]);
+            endpoint.fencing_token =
+                fencing_token.filter(|_| self.kinds.contains(&FaultKind::FencingTokens));
             if has_small_tables {
                 endpoint.limits.max_peers = peer_count.max(2) + draw_choice(rng, [0, 0, 1]);
                 endpoint.limits.flow_budget = draw_choice(rng, [1, 2, 2, 100]);
@@ -251,8 +255,10 @@ impl Plan {
         ];
         lines.extend(self.endpoints.iter().enumerate().map(|(index, endpoint)| {
             format!(
-                "host {index}: advertises {:?}, {:?}, {} engines, {:?}, steering {}, bursts of {}, deferred receipts {}, {:?}",
-                endpoint.advertised_address, endpoint.filter,
+                "host {index}: advertises {:?}, fencing token {:?}, {:?}, {} engines, {:?}, steering {}, bursts of {}, deferred receipts {}, {:?}",
+                endpoint.advertised_address,
+                endpoint.fencing_token,
+                endpoint.filter,
                 endpoint.engine_count,
                 endpoint.device,
                 endpoint.can_steer,
@@ -305,6 +311,7 @@ fn draw_episodes(
         FaultKind::Containers
         | FaultKind::DefaultNames
         | FaultKind::FalseAddress
+        | FaultKind::FencingTokens
         | FaultKind::SmallTables => 0,
         _ if kind.uses_spare() => 1,
         _ => draw_choice(rng, [1, 1, 1, 2, 3, 8]),
@@ -357,6 +364,7 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
             Limits::default()
         },
         advertised_address: None,
+        fencing_token: None,
         filter: HostFilter::default(),
         runs_at_end: false,
         controls: Vec::new(),

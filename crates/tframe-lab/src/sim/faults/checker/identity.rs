@@ -3,18 +3,25 @@
 
 use tframe_proto::Nanos;
 
-use super::{Checker, Lifetime, Promise};
+use super::{Checker, Lifetime, Promise, Violation};
 use crate::sim::SECOND;
 use crate::sim::faults::kind::FaultKind;
 use crate::sim::faults::program::Record;
 use crate::sim::faults::workload::Route;
 use crate::workload::Role;
 
-/// The first time at which one incarnation's application saw a connection or a message of another.
-pub(super) struct Acceptance {
+/// The first time at which an application saw something of another incarnation.
+pub(super) struct Contact {
     receiver: u64,
     sender: u64,
     time: Nanos,
+}
+
+impl Lifetime<'_> {
+    fn supersedes(&self, other: &Lifetime) -> bool {
+        self.name == other.name
+            && (self.fencing_token, self.start) > (other.fencing_token, other.start)
+    }
 }
 
 impl Checker<'_> {
@@ -25,7 +32,7 @@ impl Checker<'_> {
             .iter()
             .any(|other| (other.receiver, other.sender) == (receiver, sender))
         {
-            self.acceptances.push(Acceptance {
+            self.acceptances.push(Contact {
                 receiver,
                 sender,
                 time,
@@ -54,11 +61,11 @@ impl Checker<'_> {
             (Promise::Incarnation, "the sender's successor is ready")
         } else if accepted_with_name
             .clone()
-            .any(|(other, _)| other.start > sender.start)
+            .any(|(other, _)| other.supersedes(sender))
         {
             (
                 Promise::Incarnation,
-                "the receiver has accepted a later start of the name",
+                "the receiver has accepted a successor of the sender",
             )
         } else if accepted_with_name
             .any(|(other, time)| time < sender.ready && other.exit > delivered.time)
@@ -67,6 +74,11 @@ impl Checker<'_> {
             (
                 Promise::LiveName,
                 "the receiver knows a running process of the name",
+            )
+        } else if self.is_fence_reported(sent.incarnation, delivered.incarnation) {
+            (
+                Promise::Fence,
+                "the sender knows that it is superseded at this endpoint",
             )
         } else {
             return;
@@ -109,24 +121,79 @@ impl Checker<'_> {
         })
     }
 
-    /// Returns whether the last process of either host has been superseded at the other: a later
-    /// start of its name was accepted there, or by a predecessor of the process there.
-    pub(super) fn is_pair_fenced(&self, first_host: usize, second_host: usize) -> bool {
-        let [first, second] = [first_host, second_host].map(|host| {
-            self.lifetimes
-                .iter()
-                .rfind(|lifetime| lifetime.endpoint == host)
-                .expect("a probed host has started")
+    /// Records that `receiver` has told the process of `record` that it is superseded.
+    pub(super) fn add_fence(&mut self, record: &Record, receiver: u64) {
+        let (sender, time) = (record.incarnation, record.time);
+        self.fences.push(Contact {
+            receiver,
+            sender,
+            time,
         });
-        let is_superseded = |process: &Lifetime, peer: &Lifetime| {
-            self.acceptances.iter().any(|acceptance| {
-                let successor = self.get_lifetime(acceptance.sender);
-                successor.name == process.name
-                    && successor.start > process.start
-                    && self.get_lifetime(acceptance.receiver).name == peer.name
+        let process = self.get_lifetime(sender);
+        if !self.lifetimes.iter().any(|other| other.supersedes(process)) {
+            self.report_record(Promise::Fence, record, "the process has no successor");
+        }
+    }
+
+    /// Returns whether `later` is `earlier` or a successor: a process with the same name, or with
+    /// default names one at the same address.
+    fn continues_endpoint(&self, earlier: u64, later: u64) -> bool {
+        let [earlier, later] = [earlier, later].map(|incarnation| self.get_lifetime(incarnation));
+        match [earlier, later].map(|process| &self.plan.names[&process.incarnation]) {
+            [None, None] => earlier.endpoint == later.endpoint,
+            [first, second] => first == second,
+        }
+    }
+
+    fn get_last_lifetime(&self, host: usize) -> &Lifetime<'_> {
+        (self
+            .lifetimes
+            .iter()
+            .rfind(|lifetime| lifetime.endpoint == host))
+        .expect("a probed host has started")
+    }
+
+    /// Returns the incarnations that have accepted a successor of `process`.
+    fn list_superseding_receivers(&self, process: &Lifetime) -> impl Iterator<Item = u64> {
+        (self.acceptances.iter())
+            .filter(|acceptance| self.get_lifetime(acceptance.sender).supersedes(process))
+            .map(|acceptance| acceptance.receiver)
+    }
+
+    /// Returns whether the last process of either host has been superseded at the other's endpoint.
+    pub(super) fn is_pair_fenced(&self, first_host: usize, second_host: usize) -> bool {
+        let [first, second] = [first_host, second_host].map(|host| self.get_last_lifetime(host));
+        [(first, second), (second, first)]
+            .into_iter()
+            .any(|(process, peer)| {
+                self.list_superseding_receivers(process)
+                    .any(|receiver| self.continues_endpoint(receiver, peer.incarnation))
             })
-        };
-        is_superseded(first, second) || is_superseded(second, first)
+    }
+
+    /// A process that probes a receiver which has superseded it must have been told so.
+    pub(super) fn check_fence_reports(&mut self) {
+        for (source, destination) in self.plan.list_final_pairs() {
+            let [process, peer] = [source, destination].map(|host| self.get_last_lifetime(host));
+            if self
+                .list_superseding_receivers(process)
+                .any(|receiver| receiver == peer.incarnation)
+                && !self.is_fence_reported(process.incarnation, peer.incarnation)
+            {
+                let detail =
+                    format!("host {source} was not told that host {destination} has superseded it");
+                self.violations.push(Violation {
+                    promise: Promise::Fence,
+                    detail,
+                });
+            }
+        }
+    }
+
+    fn is_fence_reported(&self, sender: u64, receiver: u64) -> bool {
+        (self.fences.iter()).any(|fence| {
+            fence.sender == sender && self.continues_endpoint(fence.receiver, receiver)
+        })
     }
 
     /// Every pair must deliver a message in the second after the recovery time. In the first half
@@ -143,7 +210,7 @@ impl Checker<'_> {
             }
         }
         pairs.retain(|&(source, destination)| !self.is_pair_fenced(source, destination));
-        self.violations.extend(pairs.into_iter().map(|(source, destination)| super::Violation {
+        self.violations.extend(pairs.into_iter().map(|(source, destination)| Violation {
             promise: Promise::ReconnectInTime,
             detail: format!("host {destination} received nothing from host {source} in the second after {:.4} ms", start as f64 / 1e6),
         }));

@@ -41,6 +41,8 @@ pub enum Promise {
     OneOutcome,
     /// Nothing from a previous incarnation is delivered.
     Incarnation,
+    /// A superseded process, and no other, is told so. It then avoids that receiver's successors.
+    Fence,
     /// A process that answers keeps its name against a newer one.
     LiveName,
     /// Only a name that two hosts have used is rejected.
@@ -77,6 +79,8 @@ struct Lifetime<'a> {
     name: &'a str,
     endpoint: usize,
     incarnation: u64,
+    /// 0 without a token.
+    fencing_token: u64,
     start: Nanos,
     ready: Nanos,
     exit: Nanos,
@@ -98,7 +102,9 @@ struct Checker<'a> {
     lifetimes: Vec<Lifetime<'a>>,
     /// Times at which an endpoint was paused or not reading, in order of their start.
     absences: Vec<(usize, Range<Nanos>)>,
-    acceptances: Vec<identity::Acceptance>,
+    acceptances: Vec<identity::Contact>,
+    /// Each report of a receiver that it has superseded the sender.
+    fences: Vec<identity::Contact>,
     violations: Vec<Violation>,
 }
 
@@ -110,6 +116,7 @@ pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
         lifetimes: Vec::new(),
         absences: Vec::new(),
         acceptances: Vec::new(),
+        fences: Vec::new(),
         violations: Vec::new(),
     };
     for record in history {
@@ -170,6 +177,7 @@ impl<'a> Checker<'a> {
                 name,
                 endpoint,
                 incarnation,
+                fencing_token: self.plan.endpoints[endpoint].fencing_token.unwrap_or(0),
                 start: time,
                 ready,
                 exit: Nanos::MAX,
@@ -230,6 +238,11 @@ impl<'a> Checker<'a> {
                 event: PeerEvent::Connected(_) | PeerEvent::Restarted,
                 ..
             } => self.add_acceptance(record, incarnation),
+            Observation::PeerChanged {
+                incarnation,
+                event: PeerEvent::Superseded,
+                ..
+            } => self.add_fence(record, incarnation),
             Observation::Ended { .. }
             | Observation::Operated(_)
             | Observation::PeerChanged { .. } => {}
