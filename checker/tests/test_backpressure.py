@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.measurements import ResourceMonitor, get_link_bytes, get_percentile, select_sent_between
@@ -168,3 +169,26 @@ def test_refusal_precedes_the_next_line(lab: Lab, path: str) -> None:
     pair.server.resume()
     cluster.check_promises(allow_failures=True)
     cluster.check_confirmed(accepted)
+
+
+@PATHS
+@pytest.mark.parametrize("application", ["pipe", "endpoint", "handler"])
+@pytest.mark.parametrize("pause_s", [0.15, 0.6], ids=["within_lease", "beyond_lease"])
+def test_message_that_expires_at_a_paused_receiver_is_not_delivered(
+    lab: Lab, path: str, application: str, pause_s: float
+) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    expected = lab.select_path(network, path)
+    pair = lab.start_pair(network, APPLICATIONS[application])
+    lab.connect_pair(pair, expected)
+    pair.server.stop()
+    expired, valid = (
+        [cluster.send(pair.client, pair.to_server, length, timeout_ms) for length in (100, 1000, 3000) * 4]
+        for timeout_ms in (50, 5000)
+    )
+    for index in expired:
+        cluster.wait_for_outcome(index)
+    cluster.run_for(pause_s - 0.05)
+    pair.server.resume()
+    lab.check_undelivered(expired)
+    cluster.check_confirmed(valid)

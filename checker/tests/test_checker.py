@@ -11,6 +11,8 @@ from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.promises import find_violations
 from tframe_checker.record import CONFIRMED_FRAMED, REFUSED, Incarnation, Outcome, Ownership, Pause, Record
 
+TIMED_OUT = Outcome("failed", "timeout", "unknown")
+
 
 class History:
     """A record of one 100-byte message, sent at time 1 with a timeout of one second."""
@@ -43,13 +45,15 @@ def test_payload_is_canonical_base64_of_the_length(length: int) -> None:
     [
         (History().deliver().resolve(), []),
         (History().resolve(REFUSED), []),
-        (History().deliver().resolve(Outcome("failed", "timeout", "unknown")), []),
+        (History().deliver().resolve(TIMED_OUT, now=2.0), []),
+        (History().deliver(now=2.1).resolve(TIMED_OUT, now=2.0), ["no expired message"]),
+        (History().resolve(TIMED_OUT, now=1.999), ["no early timeout"]),
         (History().deliver().deliver().resolve(), ["exactly once"]),
         (History().deliver(encode_payload(0, 99)).resolve(), ["integrity"]),
         (History().deliver(encode_payload(1, 100)).resolve(REFUSED), ["integrity"]),
         (History().deliver(name="c").resolve(), ["identity"]),
         (History().resolve(), ["confirmed means received"]),
-        (History().resolve(Outcome("failed", "timeout", "yes")), ["confirmed means received"]),
+        (History().resolve(Outcome("failed", "timeout", "yes"), now=2.0), ["confirmed means received"]),
         (History().deliver().resolve(REFUSED), ["failure with delivery no means not received"]),
         (History().deliver().resolve().resolve(), ["one outcome"]),
         (History().deliver().resolve(now=3.1), ["outcome by timeout"]),

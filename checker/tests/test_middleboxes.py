@@ -40,7 +40,7 @@ def exchange_messages(lab: Lab, pair: Pair) -> None:
 def test_framing_survives_header_rewriting(lab: Lab, rewrite: str) -> None:
     network = lab.create_network()
     network.set_rules("rewrite", REWRITES[rewrite], hook="prerouting priority -300")
-    exchange_messages(lab, lab.start_pair(network))
+    exchange_messages(lab, lab.start_pair(network, "short_dscp = 46" if rewrite == "clear_dscp" else ""))
     lab.check_all_framed()
     lab.figures["invalid"] = network.get_hit_count("invalid")
     assert network.get_hit_count("rewrite") > 0

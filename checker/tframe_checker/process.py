@@ -131,7 +131,7 @@ class PipeProcess:
     def stop_reading(self) -> None:
         """Leaves the output unread, as an application that hangs would."""
         self.is_reading = False
-        self.incarnation.pauses.append(Pause(time.monotonic()))
+        self.incarnation.pauses.append(Pause(time.monotonic(), is_output_blocked=True))
 
     def resume_reading(self) -> None:
         self.incarnation.pauses[-1].end = time.monotonic()

@@ -8,6 +8,7 @@ from .record import PENDING, Incarnation, Record, Violation
 
 # Allowance for the time that a line spends in pipes. Time without a core is measured and added.
 OUTCOME_ALLOWANCE_S = 0.25
+DELIVERY_ALLOWANCE_S = 0.05
 
 
 def find_violations(record: Record, end_time: float) -> list[Violation]:
@@ -48,12 +49,32 @@ def _check_message(
         ):
             yield "no previous incarnation"
 
+    if outcome.detail == "timeout":
+        if record.outcome_times[index] < submit_time + record.timeouts_ms[index] / 1000:
+            yield "no early timeout"
+        if receiver and _was_delivered_after_timeout(record, index, receiver):
+            yield "no expired message"
+
     waited_until = min(sender.kill_time, end_time) if outcome is PENDING else record.outcome_times[index]
     overdue = waited_until - submit_time - record.timeouts_ms[index] / 1000 - OUTCOME_ALLOWANCE_S
     if overdue > 0 and overdue > record.get_unscheduled_seconds(index, waited_until):
         yield "outcome by timeout"
     elif outcome is PENDING and sender.kill_time > end_time:
         yield "one outcome"
+
+
+def _was_delivered_after_timeout(record: Record, index: int, receiver: Incarnation) -> bool:
+    """Returns whether the receiver's line is too late for a dequeue before the sender's `timeout` line."""
+    timeout_time, delivery_time = record.outcome_times[index], record.delivery_times[index]
+    latest_time = timeout_time + DELIVERY_ALLOWANCE_S
+    for log in (receiver.scheduling_delays, record.checker_delays):
+        latest_time += log.get_delay_seconds(timeout_time, max(timeout_time, delivery_time))
+    return delivery_time > latest_time and not any(
+        (pause.is_output_blocked or record.submit_times[index] < pause.start)
+        and pause.start < latest_time
+        and timeout_time < pause.end
+        for pause in receiver.pauses
+    )
 
 
 def _was_stopped_after_dequeue(receiver: Incarnation, submit_time: float, fence_time: float) -> bool:

@@ -30,6 +30,8 @@ REFUSED = Outcome("failed", "backpressure", "no")
 class Pause:
     start: float
     end: float = math.inf
+    # The process ran, and the checker did not read its output.
+    is_output_blocked: bool = False
 
 
 class DelayLog:
