@@ -65,6 +65,24 @@ def test_translated_address_moves_to_another_server(
 
 @PATHS
 @APPLICATION_NAMES
+def test_former_backend_that_redials_gets_no_later_message(lab: Lab, path: str, application: str) -> None:
+    """The client transmits on the dead connection, and then the former backend resumes the session."""
+    network, cluster = lab.create_network(3), lab.cluster
+    lab.select_path(network, path)
+    client, old_server, new_server = cluster.start_processes(network.hosts, APPLICATIONS[application])
+    service = VirtualAddress(network, old_server.host)
+    lab.check_delivery(client, service.destination, old_server)
+    new_server.stop()
+    service.set_backends(new_server.host)
+    cluster.add_load(Load(client, [service.destination], 200, timeouts_ms=(3000,)))
+    lab.wait_for_confirmation(old_server, by_name(client))
+    new_server.resume()
+    lab.wait_for_confirmation(client, service.destination)
+    cluster.check_promises(allow_failures=True)
+
+
+@PATHS
+@APPLICATION_NAMES
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_process_that_moves_gets_no_message_for_its_old_address(
     lab: Lab, path: str, fault: str, application: str
@@ -101,7 +119,7 @@ def test_floating_address_moves_to_another_host(lab: Lab, path: str) -> None:
         destination = Destination(f"{address}:{PORT}", Ownership(server.address))
         recovery_times_s.append(lab.wait_for_confirmation(client, destination))
         recovery_times_s.append(lab.wait_for_confirmation(server, by_address(client)))
-        cluster.wait_until(lambda: not client.outstanding_count, 5, "drain")
+        cluster.wait_for_drain(client)
     cluster.check_promises(allow_failures=True)
     lab.figures["recovery_s"] = recovery_times_s
     assert max(recovery_times_s) < 1
@@ -146,7 +164,7 @@ def test_live_client_keeps_its_name_at_the_flow_budget(lab: Lab, path: str, is_b
     replies = cluster.add_load(Load(server, [by_name(client)], 50, timeouts_ms=(1000,)))
     cluster.run_for(1.5)
     cluster.stop_loads()
-    cluster.wait_until(lambda: not (claimant.outstanding_count or server.outstanding_count), 5, "drain")
+    cluster.wait_for_drain(claimant, server)
     receivers = cluster.record.receivers
     assert not sum(receivers[index] is claimant.incarnation for index in replies.indices)
     assert not sum(receivers[index] is not None for index in claims.indices)

@@ -121,6 +121,9 @@ class Cluster:
     def wait_for_ready(self, *processes: PipeProcess) -> None:
         self.wait_until(lambda: all(process.is_ready for process in processes), 10, "ready line")
 
+    def wait_for_drain(self, *processes: PipeProcess) -> None:
+        self.wait_until(lambda: not any(process.outstanding_count for process in processes), 10, "drain")
+
     def add_load(self, load: Load) -> Load:
         with self._lock:
             self._loads.append(load)

@@ -171,6 +171,7 @@ class Lab:
         self.cluster.wait_for_ready(*clients)
         for client in clients:
             self.wait_for_confirmation(client, by_address(server))
+            self.cluster.wait_for_drain(client)
             assert self.cluster.terminate_process(client) == 0
 
     def start_haproxy(self, namespace: Namespace, address: str, backend: Host) -> None:

@@ -112,8 +112,15 @@ class Ownership:
             each == location and first <= end and start <= last for each, first, last in self._intervals
         )
 
-    def __str__(self) -> str:
-        return "|".join(sorted({location for location, _, _ in self._intervals}))
+    def format_owners(self, start: float, end: float) -> str:
+        """Lists the owners between start and end, with their intervals relative to start."""
+        return " or ".join(
+            location
+            if (first, last) == (-math.inf, math.inf)
+            else f"{location} ({first - start:.3f} to {last - start:.3f} s)"
+            for location, first, last in self._intervals
+            if first <= end and start <= last
+        )
 
 
 # The name that must receive a message, or the owners of the address that it was sent to.
@@ -228,9 +235,14 @@ class Record:
 
     def describe_message(self, index: int) -> str:
         receiver, start = self.receivers[index], self.submit_times[index]
+        expected = self.expected_receivers[index]
+        if isinstance(expected, Ownership):
+            expected = expected.format_owners(
+                start, min(self.delivery_times[index], self.outcome_times[index])
+            )
         return (
             f"message {index} ({self.lengths[index]} bytes, {self.senders[index]} -> "
-            f"{self.expected_receivers[index]}, timeout {self.timeouts_ms[index]} ms, "
+            f"{expected}, timeout {self.timeouts_ms[index]} ms, "
             f"sent at {start - self.submit_times[0]:.3f} s; {'/'.join(filter(None, self.outcomes[index]))} "
             f"after {self.outcome_times[index] - start:.3f} s; delivered to {receiver} "
             f"after {self.delivery_times[index] - start:.3f} s)"
