@@ -20,6 +20,14 @@ impl RangeSet {
         &self.ranges
     }
 
+    /// Returns the end of the highest range.
+    #[inline(always)]
+    pub fn get_end(&self) -> u64 {
+        self.ranges
+            .last()
+            .map_or(self.get_prefix_end(), |range| range.end)
+    }
+
     #[inline(always)]
     pub fn contains(&self, value: u64) -> bool {
         value < self.prefix_end || (!self.ranges.is_empty() && self.find_range(value).is_some())

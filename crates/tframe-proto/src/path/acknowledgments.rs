@@ -46,6 +46,11 @@ impl Receiver {
     }
 
     #[inline(always)]
+    pub fn get_received_end(&self) -> u64 {
+        self.received.get_end()
+    }
+
+    #[inline(always)]
     pub fn get_ack_deadline(&self) -> Nanos {
         self.ack_deadline
     }

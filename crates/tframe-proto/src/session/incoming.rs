@@ -127,10 +127,7 @@ impl Incoming {
 
     /// Returns the end of the highest bytes that have arrived.
     pub fn get_received_end(&self) -> usize {
-        self.received
-            .get_ranges()
-            .last()
-            .map_or(self.received.get_prefix_end(), |range| range.end) as usize
+        self.received.get_end() as usize
     }
 
     pub fn set_buffer(&mut self, buffer: Vec<u8>) {

@@ -208,7 +208,13 @@ impl Flow {
                 return;
             }
             rest.start = gap.end;
-            self.receiver.add_arrival(gap, ack_deadline, ack_deadline);
+            // Long data overtakes nothing by design, so a hole that it opens is probably a loss.
+            let sack_deadline = if gap.start > self.receiver.get_received_end() {
+                0
+            } else {
+                ack_deadline
+            };
+            self.receiver.add_arrival(gap, ack_deadline, sack_deadline);
         }
     }
 }

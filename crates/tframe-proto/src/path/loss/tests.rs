@@ -68,6 +68,18 @@ fn an_overtaken_segment_is_repaired_without_a_timeout() {
 }
 
 #[test]
+fn a_hole_among_tagged_segments_is_reported_at_once() {
+    let [short_time, long_time] = [[20, 0], [0, 20]].map(|counts| {
+        transfer_segments(
+            &mut FlowPair::new(RTT_NS, true),
+            counts,
+            drop_segments(1..2),
+        )
+    });
+    assert!(long_time < short_time);
+}
+
+#[test]
 fn one_probe_reveals_a_lost_tail() {
     for (counts, sack_permitted) in [([30, 0], true), ([0, 30], true), ([0, 30], false)] {
         let mut pair = FlowPair::new(RTT_NS, sack_permitted);
