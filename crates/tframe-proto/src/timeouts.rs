@@ -43,6 +43,9 @@ pub const REACHED_LIFETIME_NS: Nanos = SECOND;
 /// Messages whose address has lost its connection wait this long for that report before a dial.
 pub const CLAIM_WAIT_NS: Nanos = 50 * MILLISECOND;
 
+/// However short their timeout, bytes may queue in the network for this long.
+pub const MIN_DRAIN_TIME_NS: Nanos = 4 * MILLISECOND;
+
 // Liveness of a path.
 
 /// Time without cumulative progress after which a flow is replaced. A shorter pause of the peer

@@ -403,6 +403,8 @@ impl Engine {
                 self.verify_claim(now, id);
                 return Ok(());
             }
+            Some(Frame::Ping) => session.get_stream_mut()?.handle_ping(),
+            Some(Frame::Pong) => session.get_stream_mut()?.handle_pong(now),
             Some(Frame::Drained) => session.handle_drained(),
             Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
             Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),

@@ -3,6 +3,7 @@
 mod acknowledgments;
 mod control;
 mod delays;
+mod drain_rate;
 mod envelope;
 mod flow;
 mod key;
@@ -190,6 +191,17 @@ impl Path {
         }
     }
 
+    /// Returns how many bytes with `timeout_ns` may be sent without a grant.
+    #[inline(always)]
+    pub fn admit_unscheduled(&mut self, now: Nanos, timeout_ns: Nanos) -> usize {
+        match &mut self.carrier {
+            Carrier::Flow(flow) => flow.admit_unscheduled(now, timeout_ns),
+            Carrier::Stream(stream) => stream
+                .admit_unscheduled(now, timeout_ns)
+                .min(stream.get_room()),
+        }
+    }
+
     /// Returns whether everything queued on the path has been acknowledged or written.
     pub fn is_flushed(&self) -> bool {
         self.control.is_empty()
@@ -324,6 +336,7 @@ impl Path {
                     stream.append_record(self.send_key, writer, |buffer| {
                         buffer.extend_from_slice(&record.bytes)
                     });
+                    stream.add_unscheduled(record.bytes.len());
                     record.first_sent_at = Some(now);
                     record.last_sent_at = now;
                     records.release(id);
@@ -337,7 +350,7 @@ impl Path {
     pub fn flush(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
         match &mut self.carrier {
             Carrier::Flow(flow) => flow.send_due_acks(now, writer),
-            Carrier::Stream(stream) => stream.flush(writer),
+            Carrier::Stream(stream) => stream.flush(self.send_key, writer),
         }
     }
 

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 
+use super::drain_rate::DrainRate;
 use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use super::{Cursor, FlowKey, PathLoss};
 use crate::stats::Counters;
+use crate::wire::frame::Frame;
 use crate::wire::record::{self, AckPolicy, Record};
 use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
 
@@ -24,6 +26,12 @@ pub struct Stream {
     /// The start of a record whose end has not arrived.
     partial_record: Vec<u8>,
     unwritten: Vec<u8>,
+    /// Measured from a `Ping` to its `Pong`, because the kernel's buffers hide the backlog.
+    drain_rate: DrainRate,
+    /// Bytes sent without a grant since the last `Ping` that was answered.
+    unscheduled_bytes: u32,
+    is_ping_due: bool,
+    is_pong_due: bool,
     /// Set after a partial write, until the driver reports that the socket is writable.
     pub is_blocked: bool,
     /// Whether the path leads from the endpoint to itself, with no socket.
@@ -42,6 +50,10 @@ impl Stream {
             write_position: 0,
             partial_record: Vec::new(),
             unwritten: Vec::new(),
+            drain_rate: DrainRate::new(),
+            unscheduled_bytes: 0,
+            is_ping_due: false,
+            is_pong_due: false,
             is_blocked: false,
             is_loopback: false,
             missing_at: None,
@@ -54,6 +66,27 @@ impl Stream {
         } else {
             MAX_BUFFERED_BYTES.saturating_sub(self.unwritten.len())
         }
+    }
+
+    /// Returns how many more bytes with `timeout_ns` would be delivered in time.
+    pub fn admit_unscheduled(&mut self, now: Nanos, timeout_ns: Nanos) -> usize {
+        let (room, is_measuring) =
+            self.drain_rate
+                .admit_bytes(now, self.unscheduled_bytes, timeout_ns, self.rtt_ns);
+        self.is_ping_due |= is_measuring;
+        room
+    }
+
+    pub fn add_unscheduled(&mut self, length: usize) {
+        self.unscheduled_bytes = self.unscheduled_bytes.saturating_add(length as u32);
+    }
+
+    pub fn handle_ping(&mut self) {
+        self.is_pong_due = true;
+    }
+
+    pub fn handle_pong(&mut self, now: Nanos) {
+        self.unscheduled_bytes -= self.drain_rate.finish_measurement(now);
     }
 
     /// Returns how long a message waits for its receipt before a query. A stream loses messages only
@@ -89,7 +122,17 @@ impl Stream {
         self.write_position += (self.unwritten.len() - start) as u64;
     }
 
-    pub fn flush(&mut self, writer: &mut PacketWriter<'_, impl Output>) {
+    pub fn flush(&mut self, key: u64, writer: &mut PacketWriter<'_, impl Output>) {
+        if (self.is_ping_due || self.is_pong_due) && !self.is_blocked {
+            let ping = std::mem::take(&mut self.is_ping_due).then_some(Frame::Ping);
+            let pong = std::mem::take(&mut self.is_pong_due).then_some(Frame::Pong);
+            self.append_record(key, writer, |buffer| {
+                record::begin(buffer);
+                ping.iter()
+                    .chain(&pong)
+                    .for_each(|frame| frame.encode(buffer));
+            });
+        }
         if self.is_blocked || self.unwritten.is_empty() {
             return;
         }

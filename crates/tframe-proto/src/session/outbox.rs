@@ -313,7 +313,7 @@ impl Outbox {
         let Some(&(_, oldest)) = self.unsent.front() else {
             return false;
         };
-        let room = path.get_room(Class::Short);
+        let room = path.admit_unscheduled(now, oldest.refuse_at.saturating_sub(oldest.queued_at));
         if room < self.record_capacity {
             return false;
         }

@@ -13,7 +13,7 @@ use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
-use crate::path::{Class, PacketWriter};
+use crate::path::{Class, PacketWriter, Path, PathLoss, Stream};
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, RECENT_MESSAGE_NS, STANDING_QUEUE_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
@@ -73,13 +73,18 @@ impl Session {
             return;
         };
         *is_announced = true;
-        let unscheduled_bytes = match path.get_flow() {
+        let unscheduled_bytes = match path.get_stream_mut() {
             _ if has_backlog => 0,
-            Some(_) => self.settings.unscheduled_bytes,
-            None => MAX_UNSCHEDULED_BYTES,
+            None => self.settings.unscheduled_bytes,
+            Some(stream) => stream
+                .admit_unscheduled(now, submission.deadline.saturating_sub(now))
+                .min(MAX_UNSCHEDULED_BYTES),
         };
         message.start(path, unscheduled_bytes);
         if message.has_granted_bytes() {
+            if let Some(stream) = path.get_stream_mut() {
+                stream.add_unscheduled(message.get_remaining_bytes());
+            }
             // The records of an unscheduled message carry neither a token nor an echo.
             if self.lease.is_renewal_due(now) {
                 path.push_control_with(Frame::Padding, AckPolicy::Background);
@@ -88,6 +93,14 @@ impl Session {
                 + self.settings.compute_age_priority(submission.accepted_at);
             self.sendable.push(Reverse((priority, number)));
         }
+    }
+
+    /// Returns the path for a frame that is valid only on a stream.
+    pub fn get_stream_mut(&mut self) -> Result<&mut Stream, PathLoss> {
+        self.path
+            .as_mut()
+            .and_then(Path::get_stream_mut)
+            .ok_or(PathLoss::ProtocolError)
     }
 
     /// `slot` is 0 if the bytes must go as chunks.

@@ -24,6 +24,8 @@ const REFUSE: u8 = 16;
 const RESOLVED: u8 = 17;
 const TOKEN: u8 = 18;
 const ECHO: u8 = 19;
+const PING: u8 = 34;
+const PONG: u8 = 35;
 const CLOSING: u8 = 20;
 const DRAINED: u8 = 21;
 const GOODBYE: u8 = 22;
@@ -128,6 +130,9 @@ pub enum Frame<'a> {
         value: u64,
         clock: u64,
     },
+    /// On a stream, asks for a `Pong`.
+    Ping,
+    Pong,
     Closing,
     Drained,
     Goodbye,
@@ -248,6 +253,8 @@ impl Frame<'_> {
             Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
             Self::Echo { value, clock } => write_fields(buffer, ECHO, [value, clock]),
+            Self::Ping => buffer.push(PING),
+            Self::Pong => buffer.push(PONG),
             Self::Closing => buffer.push(CLOSING),
             Self::Drained => buffer.push(DRAINED),
             Self::Goodbye => buffer.push(GOODBYE),
@@ -382,6 +389,8 @@ impl<'a> Reader<'a> {
                 value: self.read_integer()?,
                 clock: self.read_integer()?,
             },
+            PING => Frame::Ping,
+            PONG => Frame::Pong,
             CLOSING => Frame::Closing,
             DRAINED => Frame::Drained,
             GOODBYE => Frame::Goodbye,

@@ -96,6 +96,11 @@ impl Flow {
         self.identification = self.identification.wrapping_add(segment_count as u16);
     }
 
+    #[inline(always)]
+    pub(in crate::path) fn admit_unscheduled(&mut self, now: Nanos, timeout_ns: Nanos) -> usize {
+        self.sender.admit_unscheduled(now, timeout_ns)
+    }
+
     /// Seals a record at the next position, and returns its bytes.
     #[inline(always)]
     fn seal_record<'a>(

@@ -22,6 +22,7 @@ use scoreboard::{Scoreboard, SpanState};
 use timer::ProbeTimer;
 use window::LossWindow;
 
+use super::drain_rate::DrainRate;
 use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
@@ -41,6 +42,9 @@ pub struct Sender {
     recovery: Option<Box<Recovery>>,
     rtt: RttEstimator,
     windows: [LossWindow; 2],
+    drain_rate: DrainRate,
+    /// Short bytes acknowledged during the current measurement of `drain_rate`.
+    drained_bytes: u32,
     /// The peer's advertised window.
     peer_window_bytes: u32,
     segment_size: u32,
@@ -60,6 +64,8 @@ impl Sender {
             recovery: None,
             rtt: RttEstimator::new(rtt_ns),
             windows: [Class::Short, Class::Long].map(LossWindow::new),
+            drain_rate: DrainRate::new(),
+            drained_bytes: 0,
             peer_window_bytes: 4 * segment_size as u32,
             segment_size: segment_size as u32,
             transmission_count: 0,
@@ -140,6 +146,16 @@ impl Sender {
             .min(self.get_window_room(class))
     }
 
+    /// Returns how many bytes of short messages with `timeout_ns` may be sent.
+    #[inline(always)]
+    pub fn admit_unscheduled(&mut self, now: Nanos, timeout_ns: Nanos) -> usize {
+        let in_flight = self.scoreboard.get_in_flight(Class::Short);
+        let (room, _) =
+            self.drain_rate
+                .admit_bytes(now, in_flight, timeout_ns, self.rtt.get_minimum());
+        room.min(self.get_room(Class::Short))
+    }
+
     /// Returns whether a delayed acknowledgment would soon block `class`.
     #[inline(always)]
     pub fn is_window_low(&self, class: Class) -> bool {
@@ -201,7 +217,7 @@ impl Sender {
         } else if has_advanced {
             let mut last_transmission = None;
             while let Some(span) = self.scoreboard.remove_below(position, self.segment_size) {
-                self.release_span(&span, &mut release_record);
+                self.release_span(now, &span, &mut release_record);
                 last_transmission = Some((span.sent_at, span.ack_policy));
             }
             if let Some((sent_at, ack_policy)) = last_transmission {
@@ -218,7 +234,7 @@ impl Sender {
     }
 
     #[inline(always)]
-    fn release_span(&mut self, span: &Span, mut release_record: impl FnMut(RecordId)) {
+    fn release_span(&mut self, now: Nanos, span: &Span, mut release_record: impl FnMut(RecordId)) {
         let in_flight = self.scoreboard.get_in_flight(span.class) + span.length;
         self.windows[span.class as usize].add_acknowledged(
             span.length,
@@ -226,6 +242,13 @@ impl Sender {
             self.segment_size,
             &self.rtt,
         );
+        if self.drain_rate.get_measured_bytes() > 0 && span.class == Class::Short {
+            self.drained_bytes += span.length;
+            if self.drained_bytes >= self.drain_rate.get_measured_bytes() {
+                self.drained_bytes = 0;
+                self.drain_rate.finish_measurement(now);
+            }
+        }
         if let Some(id) = span.record {
             release_record(id);
         }

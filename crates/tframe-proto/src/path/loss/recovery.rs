@@ -58,7 +58,7 @@ impl Sender {
             self.recovery_end = self.recovery_end.max(range.end);
             let (mut last_span, mut has_repair) = (None, false);
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
-                self.release_span(&span, &mut *release_record);
+                self.release_span(now, &span, &mut *release_record);
                 let rack = &mut self.recovery.get_or_insert_default().rack;
                 rack.add_acknowledged(now, &span, has_repair, &self.rtt);
                 if span.state == SpanState::Retransmitted(RepairCause::Probe)

@@ -1,0 +1,116 @@
+//! The rate at which a path delivers bytes that need no grant.
+//!
+//! Many senders can fill a switch's or a kernel's buffers with more such bytes than drain within
+//! their timeouts, and nothing is lost until then. So each keeps no more in flight than it delivers
+//! in a part of the timeout. The rest waits in the session, which can still refuse it.
+
+use crate::Nanos;
+use crate::timeouts::MIN_DRAIN_TIME_NS;
+
+/// This much may always be in flight. Less than half of it is never measured.
+const MIN_LIMIT_BYTES: u32 = 4 << 10;
+/// Bytes in flight must drain within one part in this many of their timeout.
+const TIMEOUT_DIVISOR: u64 = 3;
+/// While the limit is far, there are at most this many measurements per timeout.
+const MEASUREMENTS_PER_TIMEOUT: u64 = 32;
+
+pub struct DrainRate {
+    /// The start of the current or last measurement.
+    started_at: Nanos,
+    /// The bytes that were in flight then, or 0 if that measurement has ended.
+    measured_bytes: u32,
+    bytes_per_ns: f32,
+}
+
+impl DrainRate {
+    pub fn new() -> Self {
+        Self {
+            started_at: 0,
+            measured_bytes: 0,
+            bytes_per_ns: f32::INFINITY,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_measured_bytes(&self) -> u32 {
+        self.measured_bytes
+    }
+
+    /// Returns the most bytes with `timeout_ns` to have in flight. The limit covers two round trips
+    /// of `min_rtt_ns`, so it shrinks only in a queue.
+    fn compute_limit(&self, timeout_ns: Nanos, min_rtt_ns: Nanos) -> u32 {
+        let drain_ns = (timeout_ns / TIMEOUT_DIVISOR).max(MIN_DRAIN_TIME_NS) + 2 * min_rtt_ns;
+        ((self.bytes_per_ns * drain_ns as f32) as u32).max(MIN_LIMIT_BYTES)
+    }
+
+    /// Returns how many bytes with `timeout_ns` may be added to `in_flight`, and whether a
+    /// measurement of those in flight has just started.
+    #[inline(always)]
+    pub fn admit_bytes(
+        &mut self,
+        now: Nanos,
+        in_flight: u32,
+        timeout_ns: Nanos,
+        min_rtt_ns: Nanos,
+    ) -> (usize, bool) {
+        let limit = self.compute_limit(timeout_ns, min_rtt_ns);
+        let is_starting = in_flight >= MIN_LIMIT_BYTES / 2
+            && self.measured_bytes == 0
+            && (in_flight >= limit / 2
+                || now >= self.started_at + timeout_ns / MEASUREMENTS_PER_TIMEOUT);
+        if is_starting {
+            (self.started_at, self.measured_bytes) = (now, in_flight);
+        }
+        (limit.saturating_sub(in_flight) as usize, is_starting)
+    }
+
+    /// Ends the measurement, if any, once its bytes have arrived. Returns their number.
+    pub fn finish_measurement(&mut self, now: Nanos) -> u32 {
+        if self.measured_bytes > 0 {
+            self.bytes_per_ns =
+                self.measured_bytes as f32 / now.saturating_sub(self.started_at) as f32;
+        }
+        std::mem::take(&mut self.measured_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    /// Returns the rate after `bytes` took `duration` to drain.
+    fn measure_rate(bytes: u32, duration: Nanos) -> DrainRate {
+        let mut rate = DrainRate::new();
+        assert!(rate.admit_bytes(SECOND, bytes, SECOND, 0).1);
+        assert!(!rate.admit_bytes(SECOND, bytes, SECOND, 0).1);
+        assert_eq!(rate.finish_measurement(SECOND + duration), bytes);
+        rate
+    }
+
+    #[test]
+    fn a_queue_limits_only_messages_that_would_expire_in_it() {
+        let mut rate = measure_rate(100_000, 100 * MILLISECOND);
+        assert_eq!(
+            rate.admit_bytes(2 * SECOND, 0, 60 * MILLISECOND, 0).0,
+            20_000
+        );
+        assert!(rate.admit_bytes(2 * SECOND, 0, 5 * SECOND, 0).0 > 1 << 20);
+    }
+
+    #[test]
+    fn distance_is_no_queue() {
+        let mut rate = measure_rate(100_000, 20 * MILLISECOND);
+        assert!(
+            rate.admit_bytes(2 * SECOND, 0, 30 * MILLISECOND, 20 * MILLISECOND)
+                .0
+                > 200_000
+        );
+    }
+
+    #[test]
+    fn a_path_at_its_limit_is_always_being_measured() {
+        let mut rate = measure_rate(3000, SECOND);
+        assert_eq!(rate.admit_bytes(SECOND, 3000, SECOND, 0), (1096, true));
+    }
+}
