@@ -4,14 +4,17 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use libc::{
-    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JA, BPF_JEQ, BPF_JGT, BPF_JMP,
-    BPF_JSET, BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGT,
+    BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
 };
 use socket2::SockFilter;
-use tframe_proto::wire::SYN_WINDOW;
+use tframe_proto::wire::OFFER_PREFIX;
 
 use crate::headers::{self, ETHERNET_HEADER_BYTES, tcp};
-use crate::interface::{Interface, LinkLayer};
+use crate::interface::Interface;
+
+/// The packets of further ports reach the engine twice, which discards the copies.
+const MAX_IGNORED_INTERFACES: usize = 32;
 
 /// The incoming TCP packets that belong to a group of devices.
 pub(crate) struct Selector {
@@ -19,8 +22,10 @@ pub(crate) struct Selector {
     pub(crate) subnet: IpNet,
     /// Destination ports. Empty selects all.
     pub(crate) ports: Vec<u16>,
-    /// Where the packets arrive.
+    /// Where the packets are expected. They are accepted on other interfaces too.
     pub(crate) interfaces: Vec<Interface>,
+    /// The ports of bonds and bridges, whose packets appear again on the upper interface.
+    pub(crate) ignored_interfaces: Vec<u32>,
 }
 
 impl Selector {
@@ -80,12 +85,28 @@ impl Program {
         self.jump(BPF_JEQ, operand, NEXT, Reject)
     }
 
-    /// Jumps to `target` if the TCP header at `offset` has Linux's timestamp option.
-    fn jump_if_timestamped(&mut self, offset: usize, target: Target) -> &mut Self {
+    /// Tests whether the TCP header at `offset` has Linux's layout of the timestamp option.
+    fn jump_on_kernel_timestamps(
+        &mut self,
+        offset: usize,
+        if_true: Target,
+        if_false: Target,
+    ) -> &mut Self {
+        let if_short = match if_false {
+            Skip(count) => Skip(count + 2),
+            target => target,
+        };
         self.load(BPF_B, offset + tcp::DATA_OFFSET)
-            .jump(BPF_JGT, 0x7f_u8, NEXT, Skip(2))
+            .jump(BPF_JGT, 0x7f_u8, NEXT, if_short)
             .load(BPF_W, offset + tcp::OPTIONS)
-            .jump(BPF_JEQ, tcp::TIMESTAMP_PREFIX, target, NEXT)
+            .jump(BPF_JEQ, tcp::TIMESTAMP_PREFIX, if_true, if_false)
+    }
+
+    /// Loads the length of the TCP header at `offset`.
+    fn load_header_length(&mut self, offset: usize) -> &mut Self {
+        self.load(BPF_B, offset + tcp::DATA_OFFSET)
+            .emit(BPF_ALU | BPF_AND, 0xf0)
+            .emit(BPF_ALU | BPF_RSH, 2)
     }
 
     fn assemble(&self) -> Vec<SockFilter> {
@@ -125,17 +146,12 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
 pub(crate) fn build_listener_filter() -> Vec<SockFilter> {
     Program::default()
         .load(BPF_B, tcp::FLAGS)
-        .jump(BPF_JSET, tcp::SYN, NEXT, Skip(3))
-        .jump(BPF_JSET, tcp::PSH | tcp::ACK, Reject, NEXT)
-        .load(BPF_H, tcp::WINDOW)
-        .jump(BPF_JEQ, SYN_WINDOW, Reject, Accept)
-        .jump_if_timestamped(0, Accept)
+        .jump(BPF_JSET, tcp::SYN, Accept, NEXT)
+        .jump_on_kernel_timestamps(0, Accept, NEXT)
         .load(BPF_B, tcp::FLAGS)
         .jump(BPF_JSET, tcp::PSH, Reject, NEXT)
         // The header length equals the segment length if there is no payload.
-        .load(BPF_B, tcp::DATA_OFFSET)
-        .emit(BPF_ALU | BPF_AND, 0xf0)
-        .emit(BPF_ALU | BPF_RSH, 2)
+        .load_header_length(0)
         .emit(BPF_LDX | BPF_W | BPF_LEN, 0)
         .jump(BPF_JEQ | BPF_X, 0_u8, Accept, Reject)
         .assemble()
@@ -153,34 +169,24 @@ pub(crate) fn build_address_sum(address: IpAddr) -> Vec<SockFilter> {
         .assemble()
 }
 
-/// Returns the filter of a packet socket. It skips packets with timestamps, which are kernel TCP.
+/// Returns the filter of a packet socket. Of the packets with Linux's timestamps, which are kernel
+/// TCP, it passes only those that start with an offer.
 pub(crate) fn build_device_filter(selector: &Selector) -> Vec<SockFilter> {
-    let interfaces = &selector.interfaces;
-    // Loads at fixed offsets are compiled inline, so each link layer has its own copy of the tests.
+    // Loads at fixed offsets are compiled inline, so Ethernet has its own copy of the tests.
     let ethernet_tests = build_packet_tests(ETHERNET_HEADER_BYTES, selector);
-    let ip_tests = build_packet_tests(0, selector);
-    let mut dispatch = Program::default();
-    dispatch.load_metadata(libc::SKF_AD_IFINDEX);
-    for (index, interface) in interfaces.iter().enumerate() {
-        // The remaining tests of the dispatch, and its two return instructions.
-        let mut distance = 2 * (interfaces.len() - index);
-        if interface.link_layer == LinkLayer::Ip {
-            distance += ethernet_tests.len();
-        }
-        let mismatch = if index + 1 == interfaces.len() {
-            Reject
-        } else {
-            Skip(1)
-        };
-        dispatch
-            .jump(BPF_JEQ, interface.index, NEXT, mismatch)
-            .emit(BPF_JMP | BPF_JA, distance as u32);
-    }
+    let other_tests = build_packet_tests(libc::SKF_NET_OFF as u32 as usize, selector);
+    let dispatch = Program::default()
+        .load_metadata(libc::SKF_AD_HATYPE)
+        .jump(BPF_JEQ, libc::ARPHRD_ETHER, Skip(1), NEXT)
+        .jump(BPF_JEQ, libc::ARPHRD_LOOPBACK, NEXT, Skip(1))
+        // Both jumps skip the two return instructions of the dispatch.
+        .emit(BPF_JMP | BPF_JA, 3)
+        .emit(BPF_JMP | BPF_JA, 2 + ethernet_tests.len() as u32)
+        .assemble();
     dispatch
-        .assemble()
         .into_iter()
         .chain(ethernet_tests)
-        .chain(ip_tests)
+        .chain(other_tests)
         .collect()
 }
 
@@ -219,6 +225,14 @@ fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> 
         program.load(BPF_H, ip_offset + headers::IPV4_FRAGMENT);
         program.jump(BPF_JSET, headers::IPV4_FRAGMENT_MASK, Reject, NEXT);
     }
+    program.load_metadata(libc::SKF_AD_IFINDEX);
+    for &index in selector
+        .ignored_interfaces
+        .iter()
+        .take(MAX_IGNORED_INTERFACES)
+    {
+        program.jump(BPF_JEQ, index, Reject, NEXT);
+    }
     program
         .load_metadata(libc::SKF_AD_PKTTYPE)
         .require_equal(libc::PACKET_HOST)
@@ -227,6 +241,11 @@ fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> 
         .jump(BPF_JEQ, 0_u8, Skip(2), NEXT)
         .load_metadata(libc::SKF_AD_VLAN_TAG)
         .jump(BPF_JSET, 0xfff_u16, Reject, NEXT)
-        .jump_if_timestamped(tcp_offset, Reject)
+        .jump_on_kernel_timestamps(tcp_offset, NEXT, Accept)
+        .load_header_length(tcp_offset)
+        .emit(BPF_MISC | BPF_TAX, 0)
+        // A load past the end of the packet rejects it.
+        .emit(BPF_LD | BPF_W | BPF_IND, tcp_offset as u32)
+        .require_equal(u32::from_be_bytes(OFFER_PREFIX))
         .assemble()
 }

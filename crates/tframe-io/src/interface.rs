@@ -6,10 +6,11 @@ use std::net::IpAddr;
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
 use crate::error::{Context, Error};
 use crate::ethtool::{self, Offloads};
-use crate::netlink::Netlink;
+use crate::netlink::{self, Netlink};
 
 pub(crate) const LOOPBACK_INDEX: u32 = 1;
 /// The kernel segments in software a frame that is not shorter than the interface's limit.
@@ -46,8 +47,8 @@ pub struct Interface {
     pub(crate) link_layer: LinkLayer,
     pub(crate) flags: LinkFlags,
     kind: Option<InfoKind>,
-    /// Whether a bond or bridge takes the packets that arrive here.
-    is_port: bool,
+    /// The bond or bridge that takes the packets that arrive here.
+    controller_index: Option<u32>,
     pub(crate) is_on_pci_bus: bool,
     pub(crate) has_queue_discipline: bool,
     /// The interface below a VLAN or MACVLAN, if it is in the same namespace.
@@ -55,7 +56,8 @@ pub struct Interface {
 }
 
 impl Interface {
-    /// Returns the interface that has `address`.
+    /// Returns the interface that has `address`. That is the loopback interface for an address
+    /// that is local only through a route, as with direct server return.
     pub fn find_by_address(address: IpAddr) -> Result<Self, Error> {
         let replies = Netlink::open()
             .and_then(|netlink| {
@@ -70,7 +72,7 @@ impl Interface {
             }
             _ => None,
         });
-        let index = owner.or(address.is_loopback().then_some(LOOPBACK_INDEX));
+        let index = owner.or_else(|| has_local_route(address).then_some(LOOPBACK_INDEX));
         Self::find(|interface| Some(interface.index) == index)?
             .ok_or(Error::AddressNotLocal(address))
     }
@@ -96,19 +98,27 @@ impl Interface {
         ethtool::get_driver_name(&self.name)
     }
 
+    /// Returns whether this is a GRE tunnel. A device receives from it, and sends to it through
+    /// the kernel's IP layer.
+    pub(crate) fn is_gre(&self) -> bool {
+        matches!(self.kind, Some(InfoKind::GreTun | InfoKind::GreTun6))
+    }
+
     pub(crate) fn is_veth(&self) -> bool {
         self.kind == Some(InfoKind::Veth)
     }
 
     /// Returns the interfaces on which packets to `address`, an address of this interface, are
-    /// accepted. The loopback interface comes last.
+    /// expected. The loopback interface comes last.
     pub(crate) fn list_ingress_interfaces(&self, address: IpAddr) -> Result<Vec<Self>, Error> {
-        // An address on a loopback or dummy interface is routed to the machine over its uplinks.
+        // An address on a loopback, dummy or GRE interface is routed to the machine over its uplinks.
         let is_routed = !address.is_loopback()
-            && (self.index == LOOPBACK_INDEX || self.kind == Some(InfoKind::Dummy));
+            && (self.index == LOOPBACK_INDEX
+                || self.kind == Some(InfoKind::Dummy)
+                || self.is_gre());
         let mut interfaces = Self::list_all()?;
         interfaces.retain(|other| {
-            let is_uplink = !other.is_port && other.flags.contains(LinkFlags::Up);
+            let is_uplink = other.controller_index.is_none() && other.flags.contains(LinkFlags::Up);
             other.link_layer != LinkLayer::Unsupported
                 && (other.index == self.index
                     || other.index == LOOPBACK_INDEX
@@ -118,6 +128,14 @@ impl Interface {
         Ok(interfaces)
     }
 
+    /// Returns the indices of the ports of bonds and bridges.
+    pub(crate) fn list_port_indices() -> Result<Vec<u32>, Error> {
+        let ports = Self::list_all()?
+            .into_iter()
+            .filter(|interface| interface.controller_index.is_some());
+        Ok(ports.map(|interface| interface.index).collect())
+    }
+
     /// Lists the interfaces without querying their drivers.
     pub(crate) fn dump(netlink: &Netlink) -> io::Result<Vec<Self>> {
         let replies = netlink.dump(RouteNetlinkMessage::GetLink(LinkMessage::default()))?;
@@ -125,7 +143,20 @@ impl Interface {
             RouteNetlinkMessage::NewLink(message) => Some(Self::parse(message)),
             _ => None,
         });
-        Ok(links.collect())
+        let mut interfaces: Vec<_> = links.collect();
+        // A VRF is a controller too, but packet sockets must receive on its members.
+        let is_vrf = |interface: &&Self| interface.kind == Some(InfoKind::Vrf);
+        let vrf_indices: Vec<_> = interfaces
+            .iter()
+            .filter(is_vrf)
+            .map(|vrf| vrf.index)
+            .collect();
+        for interface in &mut interfaces {
+            interface
+                .controller_index
+                .take_if(|index| vrf_indices.contains(index));
+        }
+        Ok(interfaces)
     }
 
     fn list_all() -> Result<Vec<Self>, Error> {
@@ -166,7 +197,7 @@ impl Interface {
         let is_ethernet = matches!(hardware_type, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         let is_ip = matches!(
             hardware_type,
-            libc::ARPHRD_NONE | libc::ARPHRD_TUNNEL | libc::ARPHRD_SIT
+            libc::ARPHRD_NONE | libc::ARPHRD_TUNNEL | libc::ARPHRD_TUNNEL6 | libc::ARPHRD_SIT
         );
         let mut interface = Self {
             name: String::new(),
@@ -182,7 +213,7 @@ impl Interface {
             },
             flags: message.header.flags,
             kind: None,
-            is_port: false,
+            controller_index: None,
             is_on_pci_bus: false,
             has_queue_discipline: false,
             lower_index: None,
@@ -202,7 +233,7 @@ impl Interface {
                     interface.max_burst_bytes = interface.max_burst_bytes.min(limit);
                 }
                 LinkAttribute::Qdisc(name) => interface.has_queue_discipline = name != "noqueue",
-                LinkAttribute::Controller(_) => interface.is_port = true,
+                LinkAttribute::Controller(index) => interface.controller_index = Some(index),
                 LinkAttribute::ParentDevBusName(bus) => interface.is_on_pci_bus = bus == "pci",
                 LinkAttribute::Link(index) => interface.lower_index = Some(index),
                 LinkAttribute::LinkNetNsId(_) => is_lower_foreign = true,
@@ -218,6 +249,16 @@ impl Interface {
         interface.lower_index.take_if(|_| is_lower_foreign);
         interface
     }
+}
+
+fn has_local_route(address: IpAddr) -> bool {
+    let mut query = RouteMessage::default();
+    query.header.address_family = netlink::get_family(address);
+    query.header.destination_prefix_length = if address.is_ipv4() { 32 } else { 128 };
+    query.attributes = vec![RouteAttribute::Destination(address.into())];
+    let replies = Netlink::open()
+        .and_then(|netlink| netlink.request(RouteNetlinkMessage::GetRoute(query), 0));
+    matches!(replies.as_deref(), Ok([RouteNetlinkMessage::NewRoute(route)]) if route.header.kind == RouteType::Local)
 }
 
 /// On a point-to-point link `IFA_ADDRESS` is the peer's address, so `IFA_LOCAL` has precedence.

@@ -1,38 +1,46 @@
-//! The kernel sockets that hold an endpoint's ports, and fallback streams.
+//! The kernel sockets that hold an endpoint's ports, and connections to and from them.
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket};
+use tframe_proto::TcpParameters;
 
 use crate::error::{Context, Error};
-use crate::{filter, sys};
+use crate::ipsec::IpsecPolicies;
+use crate::{filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
 /// A killed process holds its port until the kernel has closed its packet sockets, which takes
 /// about 0.1 s per engine.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_BACKLOG: i32 = 4096;
-/// Unsent bytes in a stream's socket, behind which a later short message waits.
-const MAX_UNSENT_BYTES: u32 = 128 << 10;
-/// The largest window field that does not look like a tag.
-const MAX_RAW_WINDOW: usize = 32_767;
-const MAX_RECEIVE_BUFFER_BYTES: usize = 8 << 20;
-const SO_BUF_LOCK: libc::c_int = 72;
 
 /// An endpoint's exclusive hold on its port and its dial ports.
 ///
 /// A kernel listener holds each port. Socket filters hide framed packets from the listeners, so
 /// the kernel sends no RST for them. The descriptor is readable when a connection is waiting.
-#[derive(Debug)]
 pub struct Ports {
     address: SocketAddr,
     listener: Socket,
     dial_listeners: Vec<(u16, Socket)>,
     /// Whether the kernel accepted the filters, for which recent versions require `CAP_NET_ADMIN`.
     pub(crate) is_filtered: bool,
+    /// A raw IP socket for `abandon_connect`, if the process has `CAP_NET_RAW`.
+    reset_socket: Option<Socket>,
+    /// Absent if the endpoint cannot frame, or the kernel has no IPsec.
+    ipsec_policies: Option<IpsecPolicies>,
+}
+
+impl std::fmt::Debug for Ports {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("Ports"))
+            .field("address", &self.address)
+            .field("dial_ports", &self.get_dial_ports())
+            .finish_non_exhaustive()
+    }
 }
 
 impl Ports {
@@ -49,6 +57,15 @@ impl Ports {
                 "dial_port_count is {dial_port_count}; use at most {MAX_DIAL_PORTS}"
             )));
         }
+        Self::open_listeners(address, dial_port_count)
+    }
+
+    /// Listens on `port` of every local IPv4 address, for a load generator that plays many hosts.
+    pub fn reserve_wildcard(port: u16) -> Result<Self, Error> {
+        Self::open_listeners((std::net::Ipv4Addr::UNSPECIFIED, port).into(), 0)
+    }
+
+    fn open_listeners(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
         let (port, listener) = bind_socket(address)?;
         let is_filtered = match listener.attach_filter(&filter::build_listener_filter()) {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
@@ -71,7 +88,15 @@ impl Ports {
                 Ok((port, listener))
             })
             .collect::<Result<_, Error>>()?;
+        let can_frame = is_filtered && dial_port_count > 0;
+        let ipsec_policies = if can_frame {
+            IpsecPolicies::open().context("read the IPsec policies")?
+        } else {
+            None
+        };
         Ok(Self {
+            reset_socket: can_frame.then(|| open_reset_socket(address)).flatten(),
+            ipsec_policies,
             address: replace_port(address, port),
             listener,
             dial_listeners,
@@ -94,7 +119,7 @@ impl Ports {
         [vec![self.address.port()], self.get_dial_ports()].concat()
     }
 
-    /// Returns a waiting connection as a configured, non-blocking stream.
+    /// Returns a waiting connection as a non-blocking stream.
     pub fn accept_stream(&self) -> io::Result<Option<(TcpStream, SocketAddr)>> {
         let (socket, remote) = loop {
             match self
@@ -109,17 +134,14 @@ impl Ports {
         if self.is_filtered {
             socket.detach_filter()?;
         }
-        let stream = socket.into();
-        limit_stream_window(&stream)?;
         Ok(Some((
-            stream,
+            socket.into(),
             remote.as_socket().ok_or(ErrorKind::InvalidData)?,
         )))
     }
 
     /// Starts a non-blocking connection from the dial port `local_port`, or from any port if that
     /// one cannot be used. A later failure is the error of the stream's first read.
-    /// Call [`limit_stream_window`] when the first bytes arrive.
     pub fn connect_stream(
         &self,
         remote: SocketAddr,
@@ -134,7 +156,7 @@ impl Ports {
     }
 
     fn connect_from(&self, port: u16, remote: SocketAddr) -> io::Result<TcpStream> {
-        let socket = open_stream_socket(self.address)?;
+        let socket = stream::open_socket(self.address)?;
         socket.set_reuse_port(port != 0)?;
         sys::set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         socket.bind(&replace_port(self.address, port).into())?;
@@ -142,9 +164,46 @@ impl Ports {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}
         }
-        let stream = socket.into();
-        limit_stream_window(&stream)?;
-        Ok(stream)
+        Ok(socket.into())
+    }
+
+    /// Configures an accepted or connected stream to `remote`, and returns what the engine must
+    /// know about it.
+    pub fn prepare_stream(
+        &self,
+        stream: &TcpStream,
+        remote: SocketAddr,
+    ) -> io::Result<TcpParameters> {
+        let mut parameters = stream::configure_connection(stream)?;
+        parameters.has_ipsec_policy = self.has_ipsec_policy(parameters.local_port, remote);
+        Ok(parameters)
+    }
+
+    /// Closes a stream whose SYN to `remote` got no answer, and frees its firewall entries. The
+    /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
+    pub fn abandon_connect(&self, stream: TcpStream, remote: SocketAddr) {
+        let local = stream
+            .local_addr()
+            .ok()
+            .filter(|_| stream.peer_addr().is_err());
+        stream::close_stream(stream, tframe_proto::CloseMode::Reset);
+        if let (Some(socket), Some(local)) = (&self.reset_socket, local) {
+            // The packet passes the host's firewall and routing rules, which may refuse it.
+            let packet = stream::build_syn_reset(local, remote);
+            let _ = socket.send_to(&packet, &replace_port(remote, 0).into());
+        }
+    }
+
+    /// Returns the IPsec policies, if they can affect this endpoint's flows.
+    pub fn get_ipsec_policies(&self) -> Option<&IpsecPolicies> {
+        self.ipsec_policies.as_ref()
+    }
+
+    /// Returns whether an IPsec policy covers the connection between `local_port` and `remote`.
+    pub fn has_ipsec_policy(&self, local_port: u16, remote: SocketAddr) -> bool {
+        let local = replace_port(self.address, local_port);
+        self.get_ipsec_policies()
+            .is_some_and(|policies| policies.covers_connection(local, remote))
     }
 }
 
@@ -154,35 +213,10 @@ impl AsFd for Ports {
     }
 }
 
-/// Keeps the window field of a stream below 32768, so that a middlebox that drops tagged
-/// segments passes the stream.
-///
-/// [`Ports::connect_stream`] assumes that the peer accepts the offered window scale. Calling this
-/// after the handshake corrects the limit if it did not.
-pub fn limit_stream_window(stream: &TcpStream) -> io::Result<()> {
-    // SAFETY: Every bit pattern is a valid byte array.
-    let info: [u8; 8] = unsafe { sys::get_option(stream, libc::IPPROTO_TCP, libc::TCP_INFO)? };
-    // The bit field `tcpi_rcv_wscale`.
-    let scale = if cfg!(target_endian = "little") {
-        info[6] >> 4
-    } else {
-        info[6] & 0xf
-    };
-    let window = (MAX_RAW_WINDOW << scale).min(MAX_RECEIVE_BUFFER_BYTES);
-    // Buffer autotuning would overwrite the clamp. A fixed buffer turns it off.
-    sys::set_receive_buffer(stream, window)?;
-    sys::set_option(
-        stream,
-        libc::IPPROTO_TCP,
-        libc::TCP_WINDOW_CLAMP,
-        window as libc::c_int,
-    )
-}
-
-/// Closes a stream with RST and discards its unsent bytes.
-pub fn reset_stream(stream: TcpStream) {
-    // This cannot fail on a TCP socket.
-    let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+fn open_reset_socket(address: SocketAddr) -> Option<Socket> {
+    let socket = sys::open_raw_socket(Domain::for_address(address), libc::IPPROTO_RAW).ok()?;
+    socket.bind(&replace_port(address, 0).into()).ok()?;
+    Some(socket)
 }
 
 fn replace_port(mut address: SocketAddr, port: u16) -> SocketAddr {
@@ -190,25 +224,9 @@ fn replace_port(mut address: SocketAddr, port: u16) -> SocketAddr {
     address
 }
 
-/// Opens a socket with the options of a fallback stream. Accepted sockets inherit them.
-fn open_stream_socket(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(
-        Domain::for_address(address),
-        Type::STREAM.nonblocking(),
-        None,
-    )?;
-    socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    // The first window is small in case the scale is refused. Unlocking the buffer makes the
-    // kernel offer its usual scale regardless.
-    sys::set_receive_buffer(&socket, MAX_RAW_WINDOW)?;
-    sys::set_option(&socket, libc::SOL_SOCKET, SO_BUF_LOCK, 0)?;
-    Ok(socket)
-}
-
 fn bind_socket(address: SocketAddr) -> Result<(u16, Socket), Error> {
     let bind = || {
-        let socket = open_stream_socket(address)?;
+        let socket = stream::open_socket(address)?;
         // Connections of a previous process must not delay a restart. A listener still conflicts.
         // An ephemeral port must not be one that such connections use.
         socket.set_reuse_address(address.port() != 0)?;

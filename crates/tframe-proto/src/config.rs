@@ -30,6 +30,8 @@ pub struct Config {
     pub trust_address_claims: bool,
     /// Source ports for outgoing flows, reserved by the driver. Empty makes the endpoint TCP-only.
     pub dial_ports: Vec<u16>,
+    /// Whether the device reaches its peers over a link that kernel TCP does not use.
+    pub has_separate_link: bool,
     /// Largest IP packet on the wire.
     pub mtu: usize,
     /// Largest IP packet that the device segments. At most `mtu` disables segmentation offload.
@@ -69,6 +71,7 @@ impl Config {
             advertised_address: None,
             trust_address_claims: true,
             dial_ports: Vec::new(),
+            has_separate_link: false,
             mtu: 1500,
             max_burst_bytes: 65_535,
             link: Link::new(None),

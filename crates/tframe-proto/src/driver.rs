@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 
-/// A kernel TCP connection used for fallback. Unique within the endpoint and never reused.
+/// A kernel TCP connection, for a handshake or for fallback. Unique within the endpoint and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);
 
@@ -68,26 +68,71 @@ pub trait Output {
     fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize;
 }
 
+/// What the kernel has negotiated for an established connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TcpParameters {
+    /// The socket's own port.
+    pub local_port: u16,
+    /// Payload bytes of a full outgoing segment.
+    pub segment_size: usize,
+    /// The scale of the peer's window field.
+    pub send_window_scale: u8,
+    /// The scale of this side's window field.
+    pub receive_window_scale: u8,
+    /// Whether SACK is permitted.
+    pub has_sack: bool,
+    /// Whether segments carry timestamps.
+    pub has_timestamps: bool,
+    /// Whether an IPsec policy covers the connection, which then stays in the kernel.
+    pub has_ipsec_policy: bool,
+}
+
+impl TcpParameters {
+    /// Returns the parameters of a connection that limits nothing, for a driver without a kernel.
+    pub fn new_unrestricted(local_port: u16) -> Self {
+        Self {
+            local_port,
+            segment_size: usize::MAX,
+            send_window_scale: 14,
+            receive_window_scale: 14,
+            has_sack: true,
+            has_timestamps: false,
+            has_ipsec_policy: false,
+        }
+    }
+}
+
+/// How to close a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseMode {
+    /// With FIN, after the unsent bytes.
+    Orderly,
+    /// With RST, which frees firewall entries sooner and discards unsent bytes.
+    Reset,
+    /// Without a packet to the peer, because a flow continues the connection.
+    Silent,
+}
+
 /// A socket operation for the driver to carry out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Start a kernel TCP connection. Report failure with `handle_stream_closed`. Success needs no
-    /// report, because the accepting side sends first.
+    /// Start a kernel TCP connection. Report the result with `handle_stream_connected` or
+    /// `handle_stream_closed`.
     Connect {
         /// The new stream.
         stream: StreamId,
         /// The address to connect to.
         remote: SocketAddr,
-        /// A dial port to connect from, so that the connection replaces the firewall entry of a
-        /// reset flow. If it cannot be used, any port will do.
+        /// A dial port to connect from, which a flow needs. Without one, or if it cannot be used,
+        /// the kernel chooses a port.
         local_port: Option<u16>,
     },
     /// Close a stream. The engine has already forgotten it.
     Close {
         /// The stream to close.
         stream: StreamId,
-        /// Close with RST, which frees firewall entries sooner and discards unsent bytes.
-        reset: bool,
+        /// How to close it.
+        mode: CloseMode,
     },
     /// Stop reading a stream and give it to another engine's driver, which then calls
     /// `handle_stream_writable`.

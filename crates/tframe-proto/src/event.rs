@@ -192,8 +192,13 @@ pub enum FailureReason {
     Cancelled,
     /// This endpoint shut down.
     Closed,
-    /// The peer knows another incarnation by this endpoint's name, or shares no protocol version.
+    /// The peer knows another incarnation by this endpoint's name.
     Rejected,
+    /// The peer shares no protocol version with this endpoint. JSON and metrics call it `rejected`.
+    VersionMismatch {
+        /// The peer's highest version.
+        peer_version: u8,
+    },
 }
 
 impl FailureReason {
@@ -207,7 +212,20 @@ impl FailureReason {
             Self::PeerRestarted => "peer_restarted",
             Self::Cancelled => "cancelled",
             Self::Closed => "closed",
-            Self::Rejected => "rejected",
+            Self::Rejected | Self::VersionMismatch { .. } => "rejected",
+        }
+    }
+}
+
+impl std::fmt::Display for FailureReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::VersionMismatch { peer_version } => write!(
+                formatter,
+                "the peer speaks protocol version {peer_version} and this endpoint version {}; upgrade the older one",
+                crate::wire::VERSION
+            ),
+            _ => formatter.pad(self.as_str()),
         }
     }
 }

@@ -33,7 +33,10 @@ pub use collections::{BufferPool, Ipv4Key, Ipv4Map};
 pub use config::Config;
 pub use congestion::{CongestionControl, Link, Tuning};
 pub use connection::format_default_name;
-pub use driver::{Action, Class, Output, Packet, PacketPayload, ReceivedPacket, StreamId};
+pub use driver::{
+    Action, Class, CloseMode, Output, Packet, PacketPayload, ReceivedPacket, StreamId,
+    TcpParameters,
+};
 pub use engine::{Engine, Handler, MessageView};
 pub use event::{
     Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,

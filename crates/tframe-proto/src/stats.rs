@@ -70,7 +70,7 @@ define_counters! {
     packets_forwarded,
     /// Peers moved to another engine.
     peers_moved,
-    /// SYN packets sent.
+    /// Connections dialled.
     syns_sent,
     /// Paths bound to a session.
     paths_opened,
@@ -112,6 +112,8 @@ define_counters! {
     dropped_too_large,
     /// Handshakes refused: outside the allowed subnets, past a limit, or a name conflict.
     dropped_handshake,
+    /// Handshakes with a peer that shares no protocol version.
+    dropped_version_mismatch,
 }
 
 /// Distribution of the time from send to receipt.

@@ -97,3 +97,57 @@ pub const MAX_LENDING_NS: Nanos = MILLISECOND / 10;
 pub const REPLY_REPLACEMENT_NS: Nanos = 20 * MILLISECOND;
 // At 80% load, a backlog that is too short to be passed drains within a second.
 const _: () = assert!(5 * RECENT_MESSAGE_NS < SECOND);
+// Handshakes.
+
+/// The first wait for a SYN-ACK from a peer that has answered before. Linux would wait a second.
+pub const CONNECT_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+/// The same for a new peer, whose round trip is unknown.
+pub const FIRST_CONNECT_TIMEOUT_NS: Nanos = 300 * MILLISECOND;
+/// Both double up to these values.
+pub const MAX_CONNECT_TIMEOUT_NS: Nanos = 400 * MILLISECOND;
+pub const MAX_FIRST_CONNECT_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
+/// The wait for the responder's offer once its kernel has answered.
+pub const OFFER_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
+/// After this part of that wait the initiator sends padding, which a SYN proxy needs.
+pub const OFFER_PROMPT_NS: Nanos = 20 * MILLISECOND;
+/// The shortest wait for the first framed records.
+pub const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+/// A responder waits this long for each step of the initiator.
+pub const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
+/// The shortest wait for the answer to a FIN or a last frame.
+pub const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
+/// Linux retransmits a lost segment of a new connection within this time on a LAN.
+const KERNEL_RETRANSMISSION_NS: Nanos = 220 * MILLISECOND;
+const _: () = assert!(KERNEL_RETRANSMISSION_NS < LEASE_NS && LEASE_NS < OFFER_TIMEOUT_NS);
+
+// Dialling.
+
+/// A responder that has lost its path waits this long for the initiator, which can reuse the
+/// firewall entry.
+pub const RESPONDER_DELAY_NS: Nanos = 300 * MILLISECOND;
+/// The range of the delay between dials that the peer's host has answered.
+pub const MIN_DIAL_BACKOFF_NS: Nanos = 20 * MILLISECOND;
+pub const MAX_DIAL_BACKOFF_NS: Nanos = 250 * MILLISECOND;
+/// After many refused dials, new messages fail without a dial for this long.
+pub const MAX_REFUSAL_LIFETIME_NS: Nanos = 10 * MILLISECOND;
+/// A dial counts against the limit of concurrent dials for at most this long.
+pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
+/// A flow that receives for less than this time before it fails counts against framing.
+pub const MIN_FLOW_LIFETIME_NS: Nanos = 20 * MILLISECOND;
+/// The range of the interval at which a session in fallback tries framing.
+pub const MIN_PROBE_INTERVAL_NS: Nanos = 100 * MILLISECOND;
+pub const MAX_PROBE_INTERVAL_NS: Nanos = 2 * SECOND;
+/// Long messages use chunks for this long after tagged segments have failed.
+pub const TAG_PENALTY_NS: Nanos = 60 * SECOND;
+/// A path that carries no message for this long gives its entry to a full firewall table.
+pub const UNUSED_PATH_NS: Nanos = 15 * SECOND;
+/// State about a peer without a path is dropped after this long, or sooner if it never connected.
+pub const FORGET_NS: Nanos = 600 * SECOND;
+pub const FORGET_ANONYMOUS_NS: Nanos = 5 * SECOND;
+// Fallback takes under a second: with three segment sizes and a lost handshake packet, and if only
+// the responder notices the block and its RST is lost.
+const _: () = assert!(STALL_NS + 3 * VERIFICATION_TIMEOUT_NS + KERNEL_RETRANSMISSION_NS < SECOND);
+const _: () = assert!(STALL_NS + RESPONDER_DELAY_NS + 2 * VERIFICATION_TIMEOUT_NS < SECOND);
+// A dial starts well within a second of the end of any fault.
+const _: () = assert!(MAX_FIRST_CONNECT_TIMEOUT_NS + 2 * VERIFICATION_TIMEOUT_NS < SECOND);
+const _: () = assert!(OFFER_TIMEOUT_NS <= MAX_FIRST_CONNECT_TIMEOUT_NS);

@@ -1,17 +1,20 @@
 //! Measures how evenly 1,000 peers load four engine threads, on packet sockets over veth:
 //! `cargo bench -p tframe --bench engine_balance`.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use rustix::process::Resource;
 use tframe::{
     Config, EndpointStatus, EngineStatus, Event, LEASE_NS, Monitor, Poller, SendOptions, read_clock,
 };
-use tframe_io::{Device, DeviceChoice};
+use tframe_io::{Device, DeviceChoice, Ports};
 use tframe_lab::namespace::{self, Namespace};
-use tframe_proto::{Engine, Output, Packet, StreamId};
+use tframe_lab::rate::PeerStreams;
+use tframe_proto::Engine;
 
 const ENGINE_COUNT: usize = 4;
 const PEER_COUNT: usize = 1000;
@@ -20,47 +23,39 @@ const PHASE_NS: u64 = 2_000_000_000;
 const SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 7000);
 const GATEWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2));
 const PEER_SUBNET: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
-/// Peer `i` dials from this port plus `i`.
-const FIRST_DIAL_PORT: usize = 30_000;
 const PAYLOAD: [u8; 700] = [7; 700];
-
-struct DeviceOutput(Box<dyn Device>);
-
-impl Output for DeviceOutput {
-    fn has_capacity(&mut self) -> bool {
-        self.0.has_capacity()
-    }
-
-    fn send_packet(&mut self, packet: Packet<'_>) {
-        self.0.send_packet(packet);
-    }
-
-    fn write_stream(&mut self, _: StreamId, _: &[u8]) -> usize {
-        0
-    }
-}
 
 /// Whole engines that share one device.
 struct Peers {
-    output: DeviceOutput,
+    device: Box<dyn Device>,
+    streams: Vec<PeerStreams>,
+    /// The peer that has each dial address.
+    indices: HashMap<SocketAddr, usize>,
     engines: Vec<Engine>,
 }
 
 impl Peers {
     fn new(device: Box<dyn Device>, address_count: usize) -> Self {
+        let (mut streams, mut indices) = (Vec::new(), HashMap::new());
         let create_engine = |index: usize| {
             let ip =
                 Ipv4Addr::from_bits(PEER_SUBNET.to_bits() + 1 + (index % address_count) as u32);
             let address = SocketAddr::from((ip, 20_000 + index as u16));
+            let ports = Ports::reserve(address, 1).expect("the namespace is new");
+            let dial_ports = ports.get_dial_ports();
+            indices.insert((ip, dial_ports[0]).into(), index);
+            streams.push(PeerStreams::with_ports(ports));
             let config = tframe_proto::Config {
-                dial_ports: vec![(FIRST_DIAL_PORT + index) as u16],
+                dial_ports,
                 ..tframe_proto::Config::new(index.to_string(), address, 1, index as u64)
             };
             Engine::create_group(config, read_clock() - 2 * LEASE_NS).remove(0)
         };
         Self {
-            output: DeviceOutput(device),
+            device,
             engines: (0..PEER_COUNT).map(create_engine).collect(),
+            streams,
+            indices,
         }
     }
 
@@ -75,9 +70,14 @@ impl Peers {
             if now >= end_time && outstanding_count == 0 {
                 return Ok(());
             }
-            self.output.0.receive(|packet, is_verified| {
-                let index =
-                    usize::from(u16::from_be_bytes([packet[22], packet[23]])) - FIRST_DIAL_PORT;
+            self.device.receive(|packet, is_verified| {
+                let ip = [packet[16], packet[17], packet[18], packet[19]];
+                let Some(&index) = self
+                    .indices
+                    .get(&(ip, u16::from_be_bytes([packet[22], packet[23]])).into())
+                else {
+                    return;
+                };
                 self.engines[index].handle_packet(now, packet, is_verified);
                 active.push(index);
             });
@@ -96,14 +96,12 @@ impl Peers {
                 active.push(index);
             }
             outstanding_count += call_count;
-            active.extend(
-                timer_order
-                    .by_ref()
-                    .take(100)
-                    .filter(|&index| self.engines[index].get_next_deadline() <= now),
-            );
+            active.extend(timer_order.by_ref().take(100).filter(|&index| {
+                self.engines[index].get_next_deadline() <= now || !self.streams[index].is_empty()
+            }));
             for index in active.drain(..) {
                 let engine = &mut self.engines[index];
+                self.streams[index].read_streams(now, engine);
                 engine.handle_timers(now);
                 while let Some(event) = engine.poll_event(now) {
                     match event {
@@ -117,10 +115,9 @@ impl Peers {
                         _ => {}
                     }
                 }
-                engine.transmit(now, &mut self.output);
-                while engine.poll_action().is_some() {}
+                self.streams[index].transmit(now, engine, &mut *self.device);
             }
-            self.output.0.flush();
+            self.device.flush();
         }
     }
 
@@ -191,6 +188,7 @@ fn run_scenario(name: &str, address_count: usize) -> Result<()> {
     )?;
     let monitor = pollers[0].get_monitor();
     peer_host.enter()?;
+    namespace::add_local_route(PEER_SUBNET.into(), 16)?;
     let subnet = tframe::IpNet::new(PEER_SUBNET.into(), 16)?;
     let (mut devices, _) =
         tframe_io::open_subnet_devices(GATEWAY, subnet, &DeviceChoice::Packet, 1)?;
@@ -219,6 +217,9 @@ fn run_scenario(name: &str, address_count: usize) -> Result<()> {
 
 fn main() -> Result<()> {
     namespace::acquire_privileges()?;
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    rustix::process::setrlimit(Resource::Nofile, limit)?;
     run_scenario("one address per peer", PEER_COUNT)?;
     run_scenario("all peers on one address", 1)
 }

@@ -16,7 +16,7 @@ use crate::poller::signal::Signal;
 use crate::poller::streams::{Mailbox, Streams};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
-pub(crate) const DIAL_PORT_COUNT: usize = 4;
+pub(crate) const DIAL_PORT_COUNT: usize = 8;
 
 /// The reassembly buffers of all the process's endpoints.
 static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);
@@ -97,6 +97,7 @@ pub(crate) struct Resources {
 pub(crate) struct Attachment {
     pub(crate) address: SocketAddr,
     pub(crate) dial_ports: Vec<u16>,
+    pub(crate) has_separate_link: bool,
     pub(crate) mtu: usize,
     pub(crate) max_burst_bytes: usize,
     pub(crate) link: Arc<Link>,
@@ -191,6 +192,14 @@ fn attach_to_host(
     let tcp_only = Attachment {
         address: ports.get_address(),
         dial_ports: ports.get_dial_ports(),
+        // The host's side of a ring may face an emulator, which also carries kernel TCP.
+        has_separate_link: matches!(
+            choice,
+            tframe_io::DeviceChoice::Ring {
+                side: Side::Network,
+                ..
+            }
+        ),
         mtu: 1500,
         max_burst_bytes: 0,
         link: Arc::new(Link::new(config.get_link_rate())),
@@ -282,6 +291,7 @@ pub(crate) fn create_pollers(
         advertised_address: config.advertised_address,
         trust_address_claims: config.trust_address_claims,
         dial_ports: attachment.dial_ports,
+        has_separate_link: attachment.has_separate_link,
         mtu: attachment.mtu,
         max_burst_bytes: attachment.max_burst_bytes,
         link: Link::clone(&attachment.link),

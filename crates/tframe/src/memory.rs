@@ -1,13 +1,16 @@
 //! An in-process network for applications' tests.
 
+mod streams;
+
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tframe_proto::{Link, Packet};
+use tframe_proto::{Link, Packet, StreamId};
 
+use self::streams::MemoryStream;
 use crate::bind::{Attachment, check_arguments, create_pollers};
 use crate::poller::backend::PacketDevice;
 use crate::{BindError, Config, ConfigError, Endpoint, Poller};
@@ -26,7 +29,20 @@ struct PacketList {
 #[derive(Default)]
 struct Queue {
     packets: PacketList,
+    /// New connections, and with an identifier those that another engine has transferred.
+    streams: Vec<(Option<StreamId>, MemoryStream)>,
     waker: Option<Waker>,
+}
+
+impl Queue {
+    fn wake_engine(&self) {
+        self.waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    fn push_stream(&mut self, id: Option<StreamId>, stream: MemoryStream) {
+        self.streams.push((id, stream));
+        self.wake_engine();
+    }
 }
 
 type SharedQueue = Arc<Mutex<Queue>>;
@@ -38,6 +54,10 @@ struct Routes {
 }
 
 impl Routes {
+    fn are_connected(&self, first: IpAddr, second: IpAddr) -> bool {
+        !self.disconnected.contains(&first) && !self.disconnected.contains(&second)
+    }
+
     /// Routes `address` to `queue`, after replacing port 0 with a free port.
     fn reserve(
         &mut self,
@@ -59,7 +79,7 @@ impl Routes {
 }
 
 /// A network inside the process. It runs the real protocol with no sockets and no privileges, and
-/// any unicast address can be bound. It has no kernel TCP, and so no fallback.
+/// any unicast address can be bound. It does not support `tcp_only`.
 ///
 /// ```
 /// use std::time::Duration;
@@ -98,23 +118,29 @@ impl MemoryNetwork {
             return Err(ConfigError::Value(message.into()).into());
         }
         // Engine 0 receives all packets, and forwards those of the other engines.
-        let devices: Vec<_> = (0..config.engines)
-            .map(|_| MemoryDevice {
-                network: self.clone(),
-                source: address.ip(),
-                queue: SharedQueue::default(),
-                received: PacketList::default(),
-            })
+        let queues: Vec<_> = (0..config.engines)
+            .map(|_| SharedQueue::default())
             .collect();
-        let queue = devices[0].queue.clone();
-        let address = self.routes.write().reserve(address, &queue)?;
+        let queue = &queues[0];
+        let address = self.routes.write().reserve(address, queue)?;
+        let create_device = |queue: &SharedQueue| MemoryDevice {
+            network: self.clone(),
+            source: address.ip(),
+            port: address.port(),
+            queue: queue.clone(),
+            engine_queues: queues.clone(),
+            received: PacketList::default(),
+            streams: FxHashMap::default(),
+        };
+        let devices: Vec<_> = queues.iter().map(create_device).collect();
         let dial_address = self
             .routes
             .write()
-            .reserve(SocketAddr::new(address.ip(), 0), &queue)?;
+            .reserve(SocketAddr::new(address.ip(), 0), queue)?;
         let attachment = Attachment {
             address,
             dial_ports: vec![dial_address.port()],
+            has_separate_link: true,
             mtu: MTU,
             max_burst_bytes: MTU,
             link: Arc::new(Link::new(config.get_link_rate())),
@@ -124,7 +150,9 @@ impl MemoryNetwork {
             ports: None,
         };
         let pollers = create_pollers(attachment, config)?;
-        queue.lock().waker = Some(pollers[0].get_waker());
+        for (queue, poller) in queues.iter().zip(&pollers) {
+            queue.lock().waker = Some(poller.get_waker());
+        }
         Ok(pollers)
     }
 
@@ -152,8 +180,12 @@ impl MemoryNetwork {
 pub(crate) struct MemoryDevice {
     network: MemoryNetwork,
     source: IpAddr,
+    port: u16,
     queue: SharedQueue,
+    /// The queues of all engines of the endpoint.
+    engine_queues: Vec<SharedQueue>,
     received: PacketList,
+    streams: FxHashMap<StreamId, MemoryStream>,
 }
 
 impl MemoryDevice {
@@ -174,10 +206,7 @@ impl MemoryDevice {
         let port =
             u16::from_be_bytes([packet.headers[port_offset], packet.headers[port_offset + 1]]);
         let routes = self.network.routes.read();
-        if [self.source, packet.destination]
-            .iter()
-            .any(|host| routes.disconnected.contains(host))
-        {
+        if !routes.are_connected(self.source, packet.destination) {
             return;
         }
         let Some(queue) = routes
@@ -186,7 +215,7 @@ impl MemoryDevice {
         else {
             return;
         };
-        let Queue { packets, waker } = &mut *queue.lock();
+        let Queue { packets, waker, .. } = &mut *queue.lock();
         if packets.bytes.len() < QUEUE_BYTES {
             let payload = packet.payload.as_slice();
             packets.bytes.extend_from_slice(packet.headers);
@@ -204,5 +233,8 @@ impl Drop for MemoryDevice {
             .write()
             .queues
             .retain(|_, queue| !Arc::ptr_eq(queue, &self.queue));
+        // A stream refers to its queue, and locks the peer's when it is dropped.
+        let unaccepted = std::mem::take(&mut self.queue.lock().streams);
+        drop(unaccepted);
     }
 }

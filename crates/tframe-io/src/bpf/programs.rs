@@ -200,7 +200,7 @@ fn exclude_kernel_connections(
     other: &mut Label,
 ) {
     let tcp_offset = ip_offset + layout.header_bytes;
-    let (mut pushed, mut unconnected) = (Label::default(), Label::default());
+    let mut pushed = Label::default();
     // The last ACK of a handshake with SYN cookies has no socket yet, and neither PSH nor payload.
     code.load(BPF_B, R0, PACKET, tcp_offset + tcp::FLAGS)
         .jump(BPF_JSET, R0, tcp::PSH, &mut pushed)
@@ -224,10 +224,10 @@ fn exclude_kernel_connections(
         .compute(MOVE, R4, CURRENT_NAMESPACE)
         .compute(MOVE, R5, 0)
         .call(HELPER_SOCKET_LOOKUP)
-        .jump_on_pointer(BPF_JEQ, R0, 0, &mut unconnected)
+        // Without a listener the process is exiting, and the kernel answers with RST.
+        .jump_on_pointer(BPF_JEQ, R0, 0, other)
         .load(BPF_W, SAVED, R0, SOCKET_STATE)
         .compute(MOVE, R1, R0)
         .call(HELPER_SOCKET_RELEASE)
-        .jump(JUMP_IF_NOT_EQUAL, SAVED, STATE_LISTEN, other)
-        .define_label(unconnected);
+        .jump(JUMP_IF_NOT_EQUAL, SAVED, STATE_LISTEN, other);
 }

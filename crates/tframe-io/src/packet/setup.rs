@@ -42,13 +42,14 @@ pub(crate) fn open_group(
     engine_count: usize,
 ) -> Result<(Vec<PacketDevice>, DeviceInfo), Error> {
     let interface = Interface::find_by_address(address.ip())?;
-    if interface.link_layer == LinkLayer::Unsupported {
+    if interface.link_layer == LinkLayer::Unsupported && !interface.is_gre() {
         return Err(Error::UnsupportedInterface(interface.name));
     }
     let selector = Selector {
         subnet,
         ports,
         interfaces: interface.list_ingress_interfaces(address.ip())?,
+        ignored_interfaces: Interface::list_port_indices()?,
     };
     let mut setup = Setup {
         interface,

@@ -4,14 +4,15 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use tframe_io::TunQueue;
-use tframe_io::{Error, Ports, limit_stream_window, reset_stream};
+use tframe_io::{Error, Ports, close_stream};
 use tframe_lab::namespace;
-use tframe_proto::wire::SYN_WINDOW;
+use tframe_proto::CloseMode;
 
 use crate::support::*;
 
 fn accept_blocking(ports: &Ports) -> (TcpStream, SocketAddr) {
     let (stream, remote) = wait_until(|| ports.accept_stream().unwrap());
+    ports.prepare_stream(&stream, remote).unwrap();
     stream.set_nonblocking(false).unwrap();
     (stream, remote)
 }
@@ -38,9 +39,6 @@ fn kernel_does_not_answer_framed_packets() {
             })
         };
         for segment in [
-            create(0, SYN_WINDOW, [1, 0, 0, 0, 0]),
-            create(0, 1000, [1, 0, 1, 0, 0]),
-            create(0, SYN_WINDOW, [1, 1, 1, 0, 0]),
             create(0, 0x8000, [0, 1, 1, 0, 0]),
             create(0, 0x8000, [0, 1, 1, 1, 0]),
             create(1, 0x8000, [0, 1, 0, 0, 0]),
@@ -89,7 +87,10 @@ fn transfer_over_fallback(disabled_options: &[&str]) -> u16 {
     outgoing.set_nonblocking(false).unwrap();
     incoming.write_all(b"a").unwrap();
     outgoing.read_exact(&mut [0]).unwrap();
-    limit_stream_window(&outgoing).unwrap();
+    client
+        .ports
+        .prepare_stream(&outgoing, server.address)
+        .unwrap();
 
     let payload = generate_payload(200_000);
     let (mut buffer, mut largest_window) = (vec![0; 200_000], 0);
@@ -116,7 +117,7 @@ fn transfer_over_fallback(disabled_options: &[&str]) -> u16 {
     }
     // The 4-tuple is in use, so another connection takes another port.
     assert_ne!(connect().local_addr().unwrap().port(), dial_port);
-    reset_stream(outgoing);
+    close_stream(outgoing, CloseMode::Reset);
     assert_eq!(
         incoming.read(&mut [0]).unwrap_err().kind(),
         ErrorKind::ConnectionReset

@@ -1,18 +1,15 @@
 //! One shard's end of a host's shared-memory rings.
 
-use std::net::SocketAddrV4;
-
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tframe_fabric::{
     Burst, Coalescer, Delivery, DropReason, Header, MAX_HEADER_LEN, Protocol, ReceiveOffload,
-    SERVICE_PORT, Stats, flags,
+    SERVICE_PORT, Stats,
 };
 use tframe_io::ring::RingQueue;
+use tframe_proto::wire::starts_with_offer;
 
 use super::staging::LocalPayload;
-
-/// Kernel TCP sends this option unless a middlebox strips it. Framed packets never have it.
-const TIMESTAMP_OPTION: u8 = 8;
+use crate::device_filter::{is_framed, reaches_device};
 
 /// Which of a host's receivers gets a packet.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,11 +41,8 @@ impl Ring {
 
 pub(super) struct RingPort {
     pub rings: Vec<Ring>,
-    /// The ring of each listening port, and of each port from which a ring has sent a SYN.
+    /// The ring of each listening port, and of each port from which a ring has started a flow.
     port_rings: FxHashMap<u16, usize>,
-    /// The local port and the remote address of the flows on which the kernel has sent since
-    /// the ring's last SYN.
-    kernel_flows: FxHashSet<(u16, SocketAddrV4)>,
 }
 
 impl RingPort {
@@ -64,46 +58,56 @@ impl RingPort {
         Self {
             port_rings: (SERVICE_PORT..).zip(0..queues.len()).collect(),
             rings: queues.into_iter().map(create_ring).collect(),
-            kernel_flows: FxHashSet::default(),
         }
     }
 
-    /// Records a packet from the kernel or a SYN from `ring`. Fallback reuses a framed flow's addresses.
-    pub fn assign_flow(&mut self, header: &Header, ring: Option<usize>) {
-        let flow = (header.source.port(), header.destination);
-        if let Some(ring) = ring {
-            self.kernel_flows.remove(&flow);
-            self.port_rings.insert(header.source.port(), ring);
-        } else {
-            self.kernel_flows.insert(flow);
-        }
+    /// Records that `ring` has sent `header`.
+    pub fn assign_port(&mut self, header: &Header, ring: usize) {
+        self.port_rings.insert(header.source.port(), ring);
     }
 
-    /// Divides packets as a packet socket does, but spares the kernel the flows that it has no part in.
+    /// Divides packets as a packet socket and the tcx program do.
     #[inline]
-    pub fn select_receiver(&self, header: &Header) -> Receiver {
-        let has_timestamps = header
-            .options
-            .iter()
-            .any(|(kind, _)| kind == TIMESTAMP_OPTION);
-        if has_timestamps || header.protocol != Protocol::Tcp {
+    pub fn select_receiver(&self, header: &Header, payload: &[u8]) -> Receiver {
+        if header.protocol != Protocol::Tcp || !reaches_device(header, payload) {
             Receiver::Kernel
-        } else if header.has_flag(flags::SYN)
-            || (self.kernel_flows).contains(&(header.destination.port(), header.source))
-        {
-            Receiver::Both
-        } else {
+        } else if is_framed(header) && !starts_with_offer(payload) {
             Receiver::Ring
+        } else {
+            Receiver::Both
         }
     }
 
     /// Gives a packet to GRO, which may hold it until [`flush`](Self::flush).
     #[inline]
     pub fn deliver(&mut self, delivery: Delivery<LocalPayload>, stats: &mut Stats) {
-        let ring_index = self
+        match self
             .port_rings
-            .get(&delivery.packet.header.destination.port());
-        let ring = &mut self.rings[ring_index.copied().unwrap_or(0)];
+            .get(&delivery.packet.header.destination.port())
+        {
+            Some(&ring_index) => self.deliver_to_ring(ring_index, delivery, stats),
+            // The owner of a dial port is unknown until its first flow starts.
+            None => (0..self.rings.len()).for_each(|index| {
+                self.deliver_to_ring(
+                    index,
+                    Delivery {
+                        packet: delivery.packet.clone(),
+                        ..delivery
+                    },
+                    stats,
+                )
+            }),
+        }
+    }
+
+    #[inline]
+    fn deliver_to_ring(
+        &mut self,
+        ring_index: usize,
+        delivery: Delivery<LocalPayload>,
+        stats: &mut Stats,
+    ) {
+        let ring = &mut self.rings[ring_index];
         let index = match ring.coalescers.len() {
             1 => 0,
             queue_count => delivery.queue % queue_count,

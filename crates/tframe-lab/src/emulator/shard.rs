@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use tframe_fabric::{
     Checksum, Delivery, DropReason, Header, Layout, Output, Packet, Partition, Stats, Transit,
-    flags,
 };
 use tframe_io::ring::RingQueue;
+use tframe_proto::wire::FIRST_RECORD_BYTES;
 
 use super::channel::{Message, Senders};
 use super::ingress::{PayloadArena, Transmission};
@@ -80,10 +80,10 @@ impl Shard {
 
     /// Takes a packet that another thread has read. It is from a ring only until its flow is steered.
     pub fn transmit(&mut self, time_ns: u64, host: usize, sent: Transmission, ring: Option<usize>) {
-        if (ring.is_none() || sent.packet.header.has_flag(flags::SYN))
+        if let Some(ring) = ring
             && let Some(port) = self.ports.get_mut(host)
         {
-            port.assign_flow(&sent.packet.header, ring);
+            port.assign_port(&sent.packet.header, ring);
         }
         self.staging
             .push(sent.packet.header, &sent.packet.payload, sent.segment_size);
@@ -114,7 +114,7 @@ impl Shard {
             .for_each(|ring| ring.queue.prefetch_positions());
         self.iter_rings_mut()
             .for_each(|ring| ring.queue.prefetch_packets());
-        // SYNs, and the packets of flows that are not yet steered to their shard.
+        // The first packet of each flow, and those of flows that are not yet steered to their shard.
         let mut forwarded = VecDeque::new();
         let ring_count = self.shared.layout.endpoint_count;
         let list_rings = |host| (0..ring_count).map(move |index| (host, index));
@@ -126,7 +126,7 @@ impl Shard {
                 };
                 let shard = shared.layout.get_shard(&shared.network, host, &header);
                 let (payload, segment_size) = (&entry.bytes[range], entry.segment_size);
-                if shard == self.index && !header.has_flag(flags::SYN) {
+                if shard == self.index && payload.len() != FIRST_RECORD_BYTES {
                     return self.staging.push(header, payload, segment_size);
                 }
                 let packet = self.arena.create_packet(header, payload);
@@ -195,8 +195,9 @@ impl Shard {
             while let Some(delivery) = queue.pop_front_if(|next| next.time_ns <= now_ns) {
                 capture_packet(shared, delivery.time_ns, host, &delivery.packet);
                 let header = &delivery.packet.header;
-                let receiver =
-                    (ring.as_ref()).map_or(Receiver::Kernel, |ring| ring.select_receiver(header));
+                let receiver = (ring.as_ref()).map_or(Receiver::Kernel, |ring| {
+                    ring.select_receiver(header, delivery.packet.payload.as_ref())
+                });
                 if receiver != Receiver::Ring {
                     let Delivery {
                         time_ns,

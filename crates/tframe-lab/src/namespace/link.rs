@@ -169,6 +169,27 @@ pub fn add_route(
     )
 }
 
+/// Makes every address of a subnet local, without assigning one to an interface.
+pub fn add_local_route(destination: IpAddr, prefix_length: u8) -> anyhow::Result<()> {
+    let mut message = RouteMessage::default();
+    message.header.address_family = netlink::get_family(destination);
+    message.header.destination_prefix_length = prefix_length;
+    message.header.table = RouteHeader::RT_TABLE_MAIN;
+    message.header.protocol = RouteProtocol::Static;
+    message.header.scope = RouteScope::Host;
+    message.header.kind = RouteType::Local;
+    message.attributes = vec![
+        RouteAttribute::Destination(destination.into()),
+        RouteAttribute::Oif(get_interface_index("lo")?),
+    ];
+    let operation = format!("add a local route to {destination}/{prefix_length}");
+    apply_change(
+        RouteNetlinkMessage::NewRoute(message),
+        NLM_F_CREATE | NLM_F_REPLACE,
+        operation,
+    )
+}
+
 /// Limits an interface's transmit rate with a token bucket in front of `pfifo_fast`, so that
 /// sockets feel backpressure as they do from a NIC. Each packet counts `overhead_bytes` extra.
 /// The kernel segments bursts that are larger than `burst_bytes`.

@@ -18,8 +18,8 @@ use rustix::process::{self, Signal};
 use rustix::thread::{self, CapabilitySet, LinkNameSpaceType, UnshareFlags};
 
 pub use link::{
-    add_address, add_route, create_veth, disable_arp, set_hardware_address, set_link_up,
-    set_offloads, set_queue_length, set_rate_limit,
+    add_address, add_local_route, add_route, create_veth, disable_arp, set_hardware_address,
+    set_link_up, set_offloads, set_queue_length, set_rate_limit,
 };
 
 const ISOLATED_TEST_VARIABLE: &str = "TFRAME_ISOLATED_TEST";

@@ -9,10 +9,10 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use tframe_io::{Device, get_time};
 use tframe_proto::{
-    Config, Engine, Event, Handler, LEASE_NS, MessageView, Nanos, Output, Packet, SendError,
-    SendOptions, StreamId,
+    Config, Engine, Event, Handler, LEASE_NS, MessageView, Nanos, SendError, SendOptions,
 };
 
+use super::peer_streams::{Acceptor, PeerStreams};
 use super::peers::PeerGroup;
 use super::trial::{CALL_TIMEOUT, Trial};
 
@@ -26,24 +26,6 @@ const BACKLOG_DELAY_NS: Nanos = 20_000_000;
 const TRANSMIT_INTERVAL: u64 = 192;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
-
-struct DeviceOutput(Box<dyn Device>);
-
-impl Output for DeviceOutput {
-    #[inline]
-    fn has_capacity(&mut self) -> bool {
-        self.0.has_capacity()
-    }
-
-    #[inline]
-    fn send_packet(&mut self, packet: Packet<'_>) {
-        self.0.send_packet(packet);
-    }
-
-    fn write_stream(&mut self, _: StreamId, _: &[u8]) -> usize {
-        0
-    }
-}
 
 /// Answers each request with its own bytes.
 #[derive(Default)]
@@ -72,13 +54,16 @@ impl Handler for Echo {
 
 struct Peer {
     engine: Box<Engine>,
+    streams: PeerStreams,
     is_active: bool,
 }
 
 pub(super) struct EnginePeers {
-    output: DeviceOutput,
+    device: Box<dyn Device>,
+    acceptor: Acceptor,
+    has_separate_link: bool,
     addresses: Vec<SocketAddr>,
-    /// By peer index. An engine is created when the device delivers its first packet.
+    /// By peer index. An engine is created when the host connects to it.
     peers: Vec<Option<Peer>>,
     /// The peer index and deadline of each engine, and each peer's index in this list.
     deadlines: Vec<(usize, Nanos)>,
@@ -88,10 +73,12 @@ pub(super) struct EnginePeers {
 }
 
 impl EnginePeers {
-    pub(super) fn new(device: Box<dyn Device>, trial: &Trial) -> Self {
+    pub(super) fn new(device: Box<dyn Device>, acceptor: Acceptor, trial: &Trial) -> Self {
         let indexes = 0..trial.options.peers;
         Self {
-            output: DeviceOutput(device),
+            device,
+            acceptor,
+            has_separate_link: trial.ring.is_some(),
             addresses: indexes
                 .clone()
                 .map(|index| trial.get_peer_address(index))
@@ -106,7 +93,7 @@ impl EnginePeers {
 
     /// Returns the number of packets.
     fn receive_packets(&mut self, now: Nanos, echo: &mut Echo) -> usize {
-        self.output.0.receive_batches(&mut |batch| {
+        self.device.receive_batches(&mut |batch| {
             for lent in batch {
                 let (packet, is_verified) = (lent.bytes, lent.is_checksum_verified);
                 // The peer index is the low half of the IPv4 destination address.
@@ -114,14 +101,9 @@ impl EnginePeers {
                     continue;
                 };
                 let index = usize::from(u16::from_be_bytes([high, low]));
-                let Some(entry) = self.peers.get_mut(index) else {
+                let Some(Some(peer)) = self.peers.get_mut(index) else {
                     continue;
                 };
-                let peer = entry.get_or_insert_with(|| {
-                    self.deadline_indexes[index] = self.deadlines.len();
-                    self.deadlines.push((index, Nanos::MAX));
-                    create_peer(index, self.addresses[index], now)
-                });
                 let packets = std::iter::once((packet, is_verified));
                 peer.engine
                     .handle_packets(now, packets, Some(&mut *echo), || now);
@@ -133,6 +115,23 @@ impl EnginePeers {
                 }
             }
         })
+    }
+
+    fn accept_connections(&mut self, now: Nanos) -> Result<()> {
+        while let Some(connection) = self.acceptor.accept_connection()? {
+            let Ok(index) = self.addresses.binary_search(&connection.local) else {
+                continue;
+            };
+            let peer = self.peers[index].get_or_insert_with(|| {
+                self.deadline_indexes[index] = self.deadlines.len();
+                self.deadlines.push((index, Nanos::MAX));
+                create_peer(index, connection.local, self.has_separate_link, now)
+            });
+            peer.streams
+                .add_connection(now, &mut peer.engine, connection);
+            self.deadlines[self.deadline_indexes[index]].1 = now;
+        }
+        Ok(())
     }
 
     fn activate_due_engines(&mut self, now: Nanos) {
@@ -151,8 +150,9 @@ impl EnginePeers {
     }
 }
 
-fn create_peer(index: usize, address: SocketAddr, now: Nanos) -> Peer {
+fn create_peer(index: usize, address: SocketAddr, has_separate_link: bool, now: Nanos) -> Peer {
     let config = Config {
+        has_separate_link,
         dial_ports: vec![address.port() + 1],
         ..Config::new(
             index.to_string(),
@@ -165,6 +165,7 @@ fn create_peer(index: usize, address: SocketAddr, now: Nanos) -> Peer {
     let engine = Engine::create_group(config, now - 2 * LEASE_NS).remove(0);
     Peer {
         engine: Box::new(engine),
+        streams: PeerStreams::default(),
         is_active: false,
     }
 }
@@ -175,23 +176,28 @@ impl PeerGroup for EnginePeers {
         let mut echo = Echo::default();
         let is_backlogged = self.receive_packets(now, &mut echo) >= BACKLOG_PACKETS;
         if now >= self.next_scan_time + if is_backlogged { BACKLOG_DELAY_NS } else { 0 } {
+            self.accept_connections(now)?;
             self.activate_due_engines(now);
         }
         self.active.retain(|&index| {
-            let Some(Peer { engine, is_active }) = &mut self.peers[index] else {
+            let Some(Peer {
+                engine,
+                streams,
+                is_active,
+            }) = &mut self.peers[index]
+            else {
                 return false;
             };
+            streams.read_streams(now, engine);
             engine.handle_timers(now);
             while engine.dispatch_event(now, &mut echo) {}
-            engine.transmit(now, &mut self.output);
-            // These peers have no kernel sockets, so a session that falls back fails the trial.
-            while engine.poll_action().is_some() {}
+            streams.transmit(now, engine, &mut *self.device);
             let deadline = engine.get_next_deadline();
             self.deadlines[self.deadline_indexes[index]].1 = deadline;
-            *is_active = deadline < now + NEAR_DEADLINE_NS;
+            *is_active = deadline < now + NEAR_DEADLINE_NS || !streams.is_empty();
             *is_active
         });
-        self.output.0.flush();
+        self.device.flush();
         echo.error
             .map_or(Ok(echo.request_count), |error| Err(error.into()))
     }

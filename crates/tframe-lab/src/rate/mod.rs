@@ -8,6 +8,7 @@ mod callers;
 mod engine_peers;
 mod host;
 mod options;
+mod peer_streams;
 mod peers;
 mod raw;
 mod report;
@@ -18,6 +19,7 @@ use std::process::Stdio;
 use anyhow::{Context, Result, bail};
 
 pub use self::options::{Device, Interface, RateOptions, SizeRange, Subject};
+pub use self::peer_streams::PeerStreams;
 pub use self::report::{Measurement, RateReport, SkippedBaseline};
 use self::trial::{Role, Trial};
 

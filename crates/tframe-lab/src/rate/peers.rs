@@ -9,6 +9,7 @@ use tframe_io::ring::{RingQueue, Side};
 use tframe_io::{Device, DeviceChoice};
 
 use super::engine_peers::EnginePeers;
+use super::peer_streams::Acceptor;
 use super::raw;
 use super::trial::{CALL_TIMEOUT, GATEWAY, PEER_PREFIX_LENGTH, PEER_SUBNET, Trial, run_pinned};
 use crate::transport::framed::{FramedTransport, bind_silent_pollers};
@@ -69,10 +70,15 @@ fn open_groups(trial: &Trial) -> Result<Vec<Box<dyn PeerGroup>>> {
             .into_iter()
             .map(|device| Box::new(raw::Reflector::new(device)) as _)
             .collect(),
-        Some(_) if trial.uses_device() => devices()?
-            .into_iter()
-            .map(|device| Box::new(EnginePeers::new(device, trial)) as _)
-            .collect(),
+        Some(_) if trial.uses_device() => {
+            crate::namespace::add_local_route(PEER_SUBNET.into(), PEER_PREFIX_LENGTH)?;
+            let acceptors = Acceptor::create_group(trial.get_peer_address(0).port(), thread_count)?;
+            devices()?
+                .into_iter()
+                .zip(acceptors)
+                .map(|(device, acceptor)| Box::new(EnginePeers::new(device, acceptor, trial)) as _)
+                .collect()
+        }
         Some(kind) => {
             let mut groups: Vec<_> = (0..thread_count).map(|_| SocketPeers::default()).collect();
             for index in 0..trial.options.peers {

@@ -16,10 +16,10 @@ use super::cost::CostTable;
 use super::host::Nic;
 use super::kernel::{Kernel, StreamEvent};
 use super::queueing::Queueing;
-use super::tcp::{TIMESTAMP, find_option};
+use crate::device_filter::reaches_device;
 
 pub(super) const MAX_ENGINES: usize = 24;
-const DIAL_PORT_COUNT: usize = 4;
+const DIAL_PORT_COUNT: usize = 8;
 const EPHEMERAL_PORTS: Range<u16> = 32768..60992;
 
 /// The application of a simulated endpoint. It outlives the endpoint's incarnations.
@@ -234,7 +234,7 @@ impl<P: Program> Endpoint<P> {
             self.wake_cores(self.kernel.get_ready_engines(), now);
             self.update_timer(now);
         }
-        if find_option(header, TIMESTAMP).is_some() || !self.kernel.is_bound(local_port) {
+        if !reaches_device(header, payload) || !self.kernel.is_bound(local_port) {
             return;
         }
         let flow = self
@@ -390,11 +390,16 @@ impl<P: Program> Endpoint<P> {
         let core = &mut self.cores[index];
         core.now += core.costs.stream_call_ns;
         match event {
-            StreamEvent::Accepted { local_port, remote } => {
-                let stream = core.engine.accept_stream(core.now, remote.into());
+            StreamEvent::Accepted { parameters, remote } => {
+                let stream = core
+                    .engine
+                    .accept_stream(core.now, remote.into(), parameters);
                 self.kernel
-                    .finish_accept(core.now, local_port, remote, stream, nic);
+                    .finish_accept(core.now, parameters.local_port, remote, stream, nic);
             }
+            StreamEvent::Connected(stream, parameters) => core
+                .engine
+                .handle_stream_connected(core.now, stream, parameters),
             StreamEvent::Data(stream, bytes) => {
                 core.now += core.costs.get_byte_cost(bytes.len());
                 core.engine.handle_stream_data(core.now, stream, &bytes);
@@ -422,7 +427,7 @@ impl<P: Program> Endpoint<P> {
                     self.kernel
                         .connect(core.now, (stream, index), remote, ports, nic);
                 }
-                Action::Close { stream, reset } => self.kernel.close(core.now, stream, reset, nic),
+                Action::Close { stream, mode } => self.kernel.close(core.now, stream, mode, nic),
                 Action::Transfer { stream, engine } => self.kernel.transfer(stream, engine),
                 Action::Steer {
                     remote,

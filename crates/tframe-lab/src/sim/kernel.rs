@@ -1,5 +1,5 @@
 //! The sockets of one endpoint in its host's kernel: the listener with its filter, the dial
-//! ports, and the fallback connections.
+//! ports, and the connections.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
@@ -9,12 +9,12 @@ use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tframe_fabric::Header;
 use tframe_fabric::flags::{ACK, PSH, RST, SYN};
-use tframe_proto::wire::SYN_WINDOW;
-use tframe_proto::{Nanos, StreamId};
+use tframe_proto::{CloseMode, Nanos, StreamId, TcpParameters};
 
 use super::endpoint::MAX_ENGINES;
 use super::host::Nic;
 use super::tcp::{Connection, State, send_reset};
+use crate::device_filter::has_kernel_timestamps;
 
 /// Local port and remote address.
 type Key = (u16, SocketAddrV4);
@@ -23,9 +23,10 @@ type Key = (u16, SocketAddrV4);
 pub(super) enum StreamEvent {
     /// To be answered with [`Kernel::finish_accept`].
     Accepted {
-        local_port: u16,
+        parameters: TcpParameters,
         remote: SocketAddrV4,
     },
+    Connected(StreamId, TcpParameters),
     Data(StreamId, Vec<u8>),
     Writable(StreamId),
     Closed {
@@ -48,6 +49,8 @@ struct Socket {
     engine: usize,
     /// A write was partial, so the engine waits for `Writable`.
     is_blocked: bool,
+    /// The engine waits for `Connected`.
+    is_connecting: bool,
     /// Whether the socket is in its engine's ready queue.
     is_ready: bool,
     /// The time under which the socket is in `Kernel::timers`.
@@ -60,7 +63,8 @@ impl Socket {
         match self.owner {
             Owner::Listener => connection.state == State::Established,
             Owner::Stream(_) => {
-                connection.has_data()
+                self.is_connecting && connection.state == State::Established
+                    || connection.has_data()
                     || connection.has_ended()
                     || self.is_blocked && connection.is_writable()
             }
@@ -168,6 +172,7 @@ impl Kernel {
             owner,
             engine,
             is_blocked: false,
+            is_connecting: owner != Owner::Listener,
             is_ready: false,
             timer: Nanos::MAX,
         };
@@ -198,12 +203,9 @@ impl Kernel {
         let is_syn = segment.flags & SYN != 0;
         if self.is_bound(segment.destination.port()) {
             let passes_filter = segment.destination.port() == self.bound_ports[0]
-                && segment.flags & PSH == 0
-                && if is_syn {
-                    segment.window != SYN_WINDOW
-                } else {
-                    payload.is_empty()
-                };
+                && (is_syn
+                    || has_kernel_timestamps(segment)
+                    || (segment.flags & PSH == 0 && payload.is_empty()));
             if !passes_filter {
                 return false;
             }
@@ -270,14 +272,16 @@ impl Kernel {
         length.expect("a stream has a socket")
     }
 
-    pub fn close(&mut self, now: Nanos, stream: StreamId, reset: bool, nic: &mut Nic) {
+    pub fn close(&mut self, now: Nanos, stream: StreamId, mode: CloseMode, nic: &mut Nic) {
         if let Some(key) = self.streams.remove(&stream) {
             self.update_socket(key, |socket| {
                 socket.owner = Owner::Orphan;
-                if reset {
-                    socket.connection.reset(now, nic);
-                } else {
-                    socket.connection.close(now, nic);
+                let connection = &mut socket.connection;
+                connection.withdraw_syn(now, nic);
+                match mode {
+                    CloseMode::Orderly => connection.close(now, nic),
+                    CloseMode::Reset => connection.reset(now, nic),
+                    CloseMode::Silent => connection.state = State::Closed,
                 }
             });
         }
@@ -308,22 +312,30 @@ impl Kernel {
                 let connection = &mut socket.connection;
                 let Owner::Stream(stream) = socket.owner else {
                     socket.owner = Owner::Orphan;
-                    let (local_port, remote) = key;
-                    return Some(StreamEvent::Accepted { local_port, remote });
+                    return Some(StreamEvent::Accepted {
+                        parameters: connection.get_parameters(),
+                        remote: key.1,
+                    });
                 };
-                Some(if socket.is_blocked && connection.is_writable() {
-                    socket.is_blocked = false;
-                    StreamEvent::Writable(stream)
-                } else if connection.has_data() {
-                    StreamEvent::Data(stream, connection.read(now, nic))
-                } else {
-                    let refused = connection.state == State::Refused;
-                    StreamEvent::Closed { stream, refused }
-                })
+                Some(
+                    if std::mem::take(&mut socket.is_connecting)
+                        && connection.state == State::Established
+                    {
+                        StreamEvent::Connected(stream, connection.get_parameters())
+                    } else if socket.is_blocked && connection.is_writable() {
+                        socket.is_blocked = false;
+                        StreamEvent::Writable(stream)
+                    } else if connection.has_data() {
+                        StreamEvent::Data(stream, connection.read(now, nic))
+                    } else {
+                        let refused = connection.state == State::Refused;
+                        StreamEvent::Closed { stream, refused }
+                    },
+                )
             });
             if let Some(event) = event.flatten() {
                 if let StreamEvent::Closed { stream, .. } = event {
-                    self.close(now, stream, false, nic);
+                    self.close(now, stream, CloseMode::Orderly, nic);
                 }
                 return Some(event);
             }

@@ -1,8 +1,8 @@
 //! A small model of a kernel TCP connection, whose packets cross the simulated network.
 //!
 //! It has the handshake, the close, flow control, delayed acknowledgments, a loss probe, Linux's
-//! timeouts, and NewReno with a bounded window. It has no SACK or
-//! TIME-WAIT. It carries fallback sessions, and is not a baseline for kernel TCP's speed.
+//! timeouts, and NewReno with a bounded window. It offers SACK, and has no SACK blocks or
+//! TIME-WAIT. It carries handshakes and fallback sessions, and is not a baseline for kernel TCP's speed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddrV4;
@@ -10,7 +10,7 @@ use std::net::SocketAddrV4;
 use bytes::{Buf, Bytes};
 use tframe_fabric::flags::{ACK, FIN, PSH, RST, SYN};
 use tframe_fabric::{Header, TcpOptions};
-use tframe_proto::Nanos;
+use tframe_proto::{Nanos, TcpParameters};
 
 use super::host::Nic;
 use super::{MILLISECOND, SECOND};
@@ -19,9 +19,10 @@ use super::{MILLISECOND, SECOND};
 const NOP: u8 = 1;
 const MSS: u8 = 2;
 const SCALE: u8 = 3;
-pub(super) const TIMESTAMP: u8 = 8;
+const SACK_PERMITTED: u8 = 4;
+const TIMESTAMP: u8 = 8;
 
-const WINDOW_SCALE: u8 = 5;
+const WINDOW_SCALE: u8 = 7;
 /// The driver clamps the window field, so that fallback packets do not look framed.
 const MAX_WINDOW_FIELD: usize = 32767;
 const MAX_UNSENT_BYTES: u64 = 128 << 10;
@@ -55,6 +56,7 @@ pub(super) struct Connection {
     /// The peer's window scale, if both sides use scaling.
     peer_scale: Option<u8>,
     uses_timestamps: bool,
+    permits_sack: bool,
     timer: Nanos,
     timeout_count: u32,
     /// A core runs ahead of the kernel, which must not send bytes before they are written.
@@ -101,6 +103,7 @@ impl Connection {
             segment_size,
             peer_scale: Some(0),
             uses_timestamps: true,
+            permits_sack: true,
             timer: Nanos::MAX,
             timeout_count: 0,
             written_at: 0,
@@ -124,6 +127,31 @@ impl Connection {
             unread: Vec::new(),
             out_of_order: BTreeMap::new(),
             has_peer_closed: false,
+        }
+    }
+
+    pub fn get_parameters(&self) -> TcpParameters {
+        TcpParameters {
+            local_port: self.local.port(),
+            segment_size: self.segment_size
+                - TIMESTAMP_OPTION.len() * usize::from(self.uses_timestamps),
+            send_window_scale: self.peer_scale.unwrap_or(0),
+            receive_window_scale: self.peer_scale.map_or(0, |_| WINDOW_SCALE),
+            has_sack: self.permits_sack,
+            has_timestamps: self.uses_timestamps,
+            has_ipsec_policy: false,
+        }
+    }
+
+    /// Sends the RST with which the driver withdraws an unanswered SYN.
+    pub fn withdraw_syn(&self, now: Nanos, nic: &mut Nic) {
+        if self.state == State::SynSent {
+            nic.send_packet(
+                now,
+                Header::new_tcp(self.local, self.remote, RST),
+                Bytes::new(),
+                None,
+            );
         }
     }
 
@@ -183,8 +211,9 @@ impl Connection {
         header.window = self.get_window_field();
         let [high, low] = (self.segment_size as u16).to_be_bytes();
         let is_syn = flags & SYN != 0;
-        let options: [(bool, &[u8]); 3] = [
+        let options: [(bool, &[u8]); 4] = [
             (self.uses_timestamps, &TIMESTAMP_OPTION),
+            (is_syn && self.permits_sack, &[NOP, NOP, SACK_PERMITTED, 2]),
             (is_syn, &[MSS, 4, high, low]),
             (
                 is_syn && self.peer_scale.is_some(),
@@ -267,6 +296,7 @@ impl Connection {
     fn read_syn(&mut self, syn: &Header) {
         self.peer_initial_sequence = syn.seq;
         self.uses_timestamps = find_option(syn, TIMESTAMP).is_some();
+        self.permits_sack = find_option(syn, SACK_PERMITTED).is_some();
         self.peer_scale = find_option(syn, SCALE).map(|value| value[0]);
         self.window_end = 1 + u64::from(syn.window);
         let peer_size = find_option(syn, MSS).map_or(536, |mut value| value.get_u16());
@@ -465,7 +495,7 @@ fn extend_position(sequence: u32, initial_sequence: u32, reference: u64) -> i64 
 }
 
 /// Returns the value of the option of this kind.
-pub(super) fn find_option(header: &Header, kind: u8) -> Option<&[u8]> {
+fn find_option(header: &Header, kind: u8) -> Option<&[u8]> {
     header
         .options
         .iter()

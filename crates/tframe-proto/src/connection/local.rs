@@ -135,7 +135,6 @@ impl LocalIdentity {
     /// Returns a hello with neither `request` nor `credentials`.
     pub fn build_hello(&self, recipient_address: SocketAddr, key: u64) -> Hello {
         Hello {
-            path: Default::default(),
             features: 0,
             key,
             incarnation: self.incarnation,

@@ -1,17 +1,32 @@
 //! Handshake, identity, address binding, dial policy and fallback.
 
 mod binding;
+mod closing;
 mod dialer;
+mod failure;
+mod fallback;
+mod handshake;
 mod incarnation;
+mod limiter;
 mod local;
 mod registry;
 mod secret;
 mod succession;
+mod table_check;
+mod takeover;
 
 pub use binding::Binding;
-pub use dialer::{DialFailure, DialResult, DialState, DialStep, Dialer, add_jitter};
+pub use closing::ClosingPath;
+pub use dialer::{
+    DialPlan, DialPurpose, DialResult, DialState, Dialer, MessageFailure, add_jitter,
+};
+pub use failure::DialFailure;
+pub use handshake::{Handshake, Step};
 pub use incarnation::format_default_name;
+pub use limiter::DialLimiter;
 pub use registry::{
     Acceptance, Admission, AdmissionError, Completion, Notice, Notices, Registry, Verdict,
 };
 pub use secret::SecretGenerator;
+pub use table_check::{PathUsage, TableCheck};
+pub use takeover::FramingSettings;

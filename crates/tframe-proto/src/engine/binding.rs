@@ -178,7 +178,7 @@ impl Engine {
         if self.subflows.activate(id).is_none() {
             return Verdict::Reject(Rejection::Retry);
         }
-        if kind == PathKind::Framed && self.is_subflow_forced_tcp(id) {
+        if binding.path.get_flow().is_some() && self.is_subflow_forced_tcp(id) {
             return Verdict::Reject(Rejection::UseTcp);
         }
         let completion = Completion {

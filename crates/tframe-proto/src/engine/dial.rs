@@ -1,24 +1,26 @@
 //! Opening paths to a peer's address.
 
-use std::net::SocketAddr;
-
 use super::Engine;
 use super::group::Handoff;
-use crate::connection::{DialFailure, DialResult, DialState, DialStep};
+use crate::connection::{DialFailure, DialResult, DialState, MessageFailure, add_jitter};
 use crate::event::SubflowId;
-use crate::path::{Carrier, Flow, FlowKey, Path, PathLoss, Stream};
-use crate::wire::frame::Rejection;
-use crate::{Action, FailureReason, MILLISECOND, Nanos, PathKind};
+use crate::path::{FlowKey, PathLoss};
+use crate::{FailureReason, MILLISECOND, Nanos, PathKind};
 
-/// How long a dial waits when the flow budget or the dial ports are exhausted.
+/// How long a dial waits when the flow budget is exhausted.
 const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
 
 impl Engine {
     pub(super) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
+        let due_failure = self
+            .subflows
+            .get_mut(index)
+            .and_then(|peer| peer.dialer.take_due_failure());
+        self.apply_message_failure(index, due_failure);
         let Some(peer) = self
             .subflows
             .get_mut(index)
-            .filter(|peer| now >= peer.dialer.get_deadline())
+            .filter(|peer| peer.dialer.is_dial_due(now))
         else {
             return;
         };
@@ -35,8 +37,7 @@ impl Engine {
                     || (peer.dialer.is_required(now) && self.shutdown_deadline.is_none())
             }
         };
-
-        let Some(address) = peer.dialer.address.filter(|_| is_needed) else {
+        if !is_needed || peer.dialer.address.is_none() {
             let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
                 && !has_path
                 && !peer.session.has_unresolved_messages();
@@ -46,7 +47,7 @@ impl Engine {
                 peer.dialer.set_idle(now, has_path);
             }
             return;
-        };
+        }
         if now < self.ready_at {
             peer.dialer.state = DialState::Scheduled(self.ready_at);
             return;
@@ -55,91 +56,86 @@ impl Engine {
         if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
+        peer.dialer.state = DialState::Queued;
+        self.handshakes.dial_limiter.request_slot(id);
+    }
+
+    #[inline]
+    pub(super) fn start_queued_dials(&mut self, now: Nanos) {
+        if now >= self.handshakes.table_check.get_deadline() {
+            self.start_test_dial(now);
+        }
+        while let Some(id) = self.handshakes.dial_limiter.assign_slot(now) {
+            if self.start_dial(now, id).is_none() {
+                self.handshakes.dial_limiter.release_slot(id);
+            }
+        }
+    }
+
+    /// Returns the index of the handshake, if one has started.
+    fn start_dial(&mut self, now: Nanos, id: SubflowId) -> Option<u32> {
+        let peer = self
+            .subflows
+            .activate(id)
+            .filter(|peer| peer.dialer.state == DialState::Queued)?;
+        peer.dialer.state =
+            DialState::Scheduled(now + add_jitter(&mut self.random, RESOURCE_RETRY_NS));
+        let (address, is_probe) = (peer.dialer.address?, peer.session.get_path().is_some());
+        if self.is_own_address(address) {
+            self.bind_loopback(now, id, address);
+            return None;
+        }
+        // A probe replaces the path that it probes for, and does not evict another.
+        if !is_probe && !self.make_room_for_path(now) {
+            return None;
+        }
+        let dialer = &mut self.subflows.find(id)?.dialer;
+        let directory = self.group.lock_directory();
+        let mut plan = dialer.plan_dial(is_probe, &self.config.dial_ports, |port| {
+            let key = FlowKey::new(address, port);
+            !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
+        });
+        drop(directory);
+        let is_forced = dialer.is_forced_tcp || self.is_forced_tcp;
         if is_forced || self.config.dial_ports.is_empty() {
-            peer.dialer.step = DialStep::Tcp;
-            peer.dialer.degradation = Some(if is_forced {
+            plan.segment_limit = None;
+            dialer.fallback.set_degradation(if is_forced {
                 "the operator has forced kernel TCP"
             } else {
                 "this endpoint is TCP-only"
             });
         }
-        peer.dialer.state = DialState::Scheduled(
-            now + crate::connection::add_jitter(&mut self.random, RESOURCE_RETRY_NS),
-        );
-        if self.is_own_address(address) {
-            return self.bind_loopback(now, id, address);
-        }
+        let index = self.begin_dial(now, id, address, plan);
+        self.subflows.find(id)?.dialer.state = DialState::Active(index);
+        Some(index)
+    }
+
+    /// Returns whether the flow budget allows another path, after closing an idle one if necessary.
+    fn make_room_for_path(&mut self, now: Nanos) -> bool {
         let is_within_budget =
             self.group.lock_directory().path_count < self.config.limits.flow_budget;
-        // A probe replaces the path that it probes for, and does not evict another.
-        if is_within_budget || has_path || self.evict_path(now) {
-            self.start_dial(now, id, address);
-        } else {
+        let has_room = is_within_budget || self.evict_path(now);
+        if !has_room {
             // The budget is the endpoint's, so the idle paths may all be on other engines.
             let engine = self.random.usize(..self.group.get_engine_count());
             self.group.post_handoff(engine, Handoff::Evict);
         }
+        has_room
     }
 
-    fn start_dial(&mut self, now: Nanos, id: SubflowId, address: SocketAddr) {
-        let max_segment_size = self.get_max_segment_size();
-        let Some(peer) = self.subflows.activate(id) else {
-            return;
-        };
-        let mut directory = self.group.lock_directory();
-        let ports = &self.config.dial_ports;
-        let first_index = peer.dialer.port_index + usize::from(peer.dialer.was_unanswered);
-        let free_port = (0..ports.len())
-            .map(|offset| {
-                (
-                    offset,
-                    FlowKey::new(address, ports[(first_index + offset) % ports.len()]),
-                )
-            })
-            .find(|(_, key)| {
-                !directory.flows.contains_key(key) && !directory.streams.contains_key(key)
-            });
-        // Otherwise a rotation from an occupied port would select the same free port again.
-        peer.dialer.port_index += free_port.map_or(0, |(offset, _)| offset);
-        let carrier = match (peer.dialer.step, free_port) {
-            (DialStep::Framed, None) => return,
-            (DialStep::Framed, Some((_, key))) => {
-                directory.flows.insert(key, self.index);
-                directory.path_count += 1;
-                drop(directory);
-                Carrier::Flow(Flow::new_unconnected(
-                    key,
-                    max_segment_size.min(peer.dialer.get_segment_limit()),
-                    self.index,
-                    &mut self.random,
-                    self.config.ecn,
-                ))
+    pub(super) fn apply_message_failure(&mut self, index: u32, failure: Option<MessageFailure>) {
+        match (failure, self.subflows.get_mut(index)) {
+            (Some(MessageFailure::All(reason)), _) => self.fail_all_messages(index, reason),
+            (Some(MessageFailure::FailFast), Some(peer)) => {
+                let failures = peer.session.fail_messages(
+                    FailureReason::Unreachable,
+                    &mut self.records,
+                    |submission| submission.is_fail_fast,
+                );
+                self.events.report_failures(failures, &mut self.counters);
             }
-            (DialStep::Tcp, _) => {
-                let key = free_port.map_or(FlowKey::new(address, 0), |(_, key)| key);
-                let stream = directory.allocate_stream();
-                *directory.streams.entry(key).or_default() += 1;
-                directory.path_count += 1;
-                drop(directory);
-                self.actions.push_back(Action::Connect {
-                    stream,
-                    remote: address,
-                    local_port: free_port.map(|_| key.local_port),
-                });
-                Carrier::Stream(Stream::new(stream, key))
-            }
-        };
-        self.begin_dial_handshake(
-            now,
-            Path::new(
-                now,
-                carrier,
-                true,
-                crate::path::compute_prompt_delay(self.config.link.get_rate()),
-            ),
-            id,
-            address,
-        );
+            _ => {}
+        }
     }
 
     /// Abandons a peer's handshake, if it has one.
@@ -147,11 +143,12 @@ impl Engine {
         let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
-        if let DialState::Active(handshake) = peer.dialer.state {
+        let state = peer.dialer.state;
+        if let DialState::Queued | DialState::Active(_) = state {
             peer.dialer.set_idle(now, peer.session.get_path().is_some());
-            if let Some(handshake) = self.remove_handshake(handshake) {
-                self.close_path(handshake.path, PathLoss::Replaced);
-            }
+        }
+        if let DialState::Active(handshake) = state {
+            self.abandon_handshake(handshake, PathLoss::Replaced);
         }
     }
 
@@ -167,31 +164,24 @@ impl Engine {
         let failure = match result {
             DialResult::Failed(failure) => failure,
             // The peer itself answered and kept another path, or a load balancer chose another backend.
-            DialResult::Reached(answering) if answering == id || has_path => {
-                DialFailure::Lost(PathLoss::Rejected(Rejection::Retry))
-            }
+            DialResult::Reached(answering) if answering == id || has_path => DialFailure::Redundant,
             DialResult::Reached(_) => return self.abandon_address(now, id),
         };
         if matches!(
             failure,
-            DialFailure::Lost(PathLoss::KernelAnswered | PathLoss::Rejected(_))
+            DialFailure::FramingDeclined
+                | DialFailure::Redundant
+                | DialFailure::Lost(PathLoss::Rejected(_))
         ) {
             self.group.lock_directory().end_probe(now, id);
         }
         self.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
-        if !has_path && failure == DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) {
-            let failures = peer.session.fail_messages(
-                FailureReason::Unreachable,
-                &mut self.records,
-                |submission| submission.is_fail_fast,
-            );
-            self.events.report_failures(failures, &mut self.counters);
-        }
-        let fatal_reason = peer
+        let message_failure = peer
             .dialer
             .handle_failure(now, failure, has_path, &mut self.random);
-        if let Some(reason) = fatal_reason {
-            self.fail_all_messages(index, reason);
+        self.apply_message_failure(index, message_failure);
+        if failure == DialFailure::Unanswered {
+            self.begin_table_check(now);
         }
     }
 }

@@ -350,7 +350,7 @@ impl Engine {
                 slot,
                 limit,
             }) => {
-                let slot = if self.config.tags && subflow.dialer.allows_tags(now) {
+                let slot = if self.config.tags && subflow.dialer.fallback.allows_tags(now) {
                     slot
                 } else {
                     0

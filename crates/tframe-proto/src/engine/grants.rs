@@ -230,7 +230,7 @@ impl Engine {
                 peer.session.issue_grant(
                     now,
                     room,
-                    peer.dialer.allows_tags(now),
+                    peer.dialer.fallback.allows_tags(now),
                     &self.link_state,
                     &mut self.receive_budget,
                 )

@@ -1,7 +1,5 @@
 //! Dispatching packets and stream bytes to their peers and handshakes.
 
-use std::net::SocketAddr;
-
 use super::group::Handoff;
 use super::handler::{Handler, Recipient};
 use super::{Engine, Route};
@@ -9,8 +7,8 @@ use crate::collections::prefetch_value;
 use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
 use crate::wire::packet::{self, ACK, PSH, ParseError, RST, SYN, Segment};
-use crate::wire::tag;
-use crate::{Action, Nanos, StreamId};
+use crate::wire::{starts_with_offer, tag};
+use crate::{Action, CloseMode, Nanos, StreamId};
 
 /// Bounds the answers to a flood of stray packets between two `transmit` calls.
 const MAX_STRAY_RESETS: usize = 1024;
@@ -84,21 +82,25 @@ impl Engine {
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
+        if starts_with_offer(segment.payload)
+            && self.handle_offer_segment(now, packet, segment, arrival_engine)
+        {
+            return;
+        }
         let must_dispatch_again = match self.flows.find_route(segment) {
             Some(Route::Peer(index)) => {
-                self.handle_peer_segment(now, index, segment, arrival_engine, recipient)
+                return self.handle_peer_segment(now, index, segment, arrival_engine, recipient);
             }
             Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
             }
-            None => return self.handle_unknown_segment(now, packet, segment, arrival_engine),
+            None => return self.handle_unknown_segment(packet, segment, arrival_engine),
         };
         if must_dispatch_again {
             self.handle_forwarded_packet(now, packet, arrival_engine);
         }
     }
 
-    /// Returns whether the segment is a SYN that has ended the flow on its 4-tuple.
     #[inline(always)]
     fn handle_peer_segment(
         &mut self,
@@ -107,79 +109,63 @@ impl Engine {
         segment: &Segment<'_>,
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) -> bool {
+    ) {
         let Some(peer) = self.subflows.mark_ready(index) else {
-            return false;
+            return;
         };
         let Some(flow) = peer
             .session
             .get_path_mut()
             .and_then(|path| path.get_flow_mut())
         else {
-            return false;
+            return;
         };
         if segment.has_flag(SYN) {
-            let is_replacement = !segment.has_flag(ACK | RST)
-                && !flow.is_own_syn(segment)
-                && flow.key.local_port == self.config.address.port();
-            if is_replacement {
-                self.handle_path_loss(now, index, PathLoss::ResetByPeer);
-            } else {
-                self.counters.dropped_stray += 1;
-            }
-            return is_replacement;
+            self.counters.dropped_stray += 1;
+            return;
         }
         flow.arrival_engine = arrival_engine;
         self.balancer.add_peer_work(index, segment.payload.len());
         if let Err(loss) = self.handle_segment(now, index, segment, recipient) {
             self.handle_path_loss(now, index, loss);
         }
-        false
+    }
+
+    pub(super) fn forward_packet(&mut self, owner: usize, packet: &[u8], arrival_engine: usize) {
+        if self.group.is_queue_full(owner) {
+            self.counters.dropped_queue_full += 1;
+        } else {
+            self.counters.packets_forwarded += 1;
+            self.balancer.add_forwarding_work(packet.len());
+            self.group.post_handoff(
+                owner,
+                Handoff::Packet(self.arena.copy_bytes(packet), arrival_engine),
+            );
+        }
     }
 
     fn handle_unknown_segment(
         &mut self,
-        now: Nanos,
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
     ) {
         let key = FlowKey::from_segment(segment);
         if let Some(owner) = self.group.find_flow_owner(key) {
-            if self.group.is_queue_full(owner) {
-                self.counters.dropped_queue_full += 1;
-            } else {
-                self.counters.packets_forwarded += 1;
-                self.balancer.add_forwarding_work(packet.len());
-                self.group.post_handoff(
-                    owner,
-                    Handoff::Packet(self.arena.copy_bytes(packet), arrival_engine),
-                );
-            }
-            return;
+            return self.forward_packet(owner, packet, arrival_engine);
         }
         let is_listening_port = key.local_port == self.config.address.port();
         if !is_listening_port && !self.config.dial_ports.contains(&key.local_port) {
             self.counters.dropped_foreign += 1;
-        } else if segment.has_flag(SYN) && !segment.has_flag(ACK | RST) && is_listening_port {
-            // An unmarked SYN is for the kernel.
-            if segment.has_syn_mark() {
-                self.accept_syn(now, key, segment);
-            }
-        } else if segment.has_flag(SYN) && segment.has_syn_mark() && !is_listening_port {
-            // The answer to a SYN whose handshake step has timed out.
-            self.counters.dropped_stray += 1;
-        } else if !self.group.lock_directory().streams.contains_key(&key) {
+        } else if !segment.has_flag(SYN) && !self.group.lock_directory().streams.contains_key(&key)
+        {
             self.counters.dropped_stray += 1;
             let is_marked = if segment.payload.is_empty() {
                 segment.has_flag(PSH)
             } else {
                 tag::has_marker(segment.header.window)
             };
-            let is_framed = is_marked
-                && segment.has_flag(ACK)
-                && !segment.has_flag(SYN | RST)
-                && !segment.has_timestamps();
+            let is_framed = is_marked && segment.has_flag(ACK) && !segment.has_flag(RST);
             if is_framed
                 && self.is_ip_allowed(key.remote_ip)
                 && self.final_packets.len() < MAX_STRAY_RESETS
@@ -193,11 +179,6 @@ impl Engine {
         }
     }
 
-    /// Registers an accepted kernel TCP connection. With `None` the driver closes it.
-    pub fn accept_stream(&mut self, now: Nanos, remote: SocketAddr) -> Option<StreamId> {
-        self.begin_stream_handshake(now, FlowKey::new(remote, self.config.address.port()))
-    }
-
     /// Returns a stream of this engine. The driver is told to close an unknown one.
     fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Stream> {
         // The stream's state, and records that another engine has read, may be in the hand-off queue.
@@ -208,11 +189,11 @@ impl Engine {
 
                 peer.session.get_path_mut()?
             }
-            Some(&Route::Handshake(index)) => &mut self.handshakes.mark_ready(index)?.path,
+            Some(&Route::Handshake(index)) => self.handshakes.mark_ready(index)?.get_path_mut(),
             None => {
                 self.actions.push_back(Action::Close {
                     stream: id,
-                    reset: true,
+                    mode: CloseMode::Reset,
                 });
                 return None;
             }
@@ -319,7 +300,7 @@ impl Engine {
         };
         match self.streams.get(&stream) {
             Some(&Route::Peer(index)) => self.handle_path_loss(now, index, loss),
-            Some(&Route::Handshake(index)) => self.fail_handshake(now, index, loss),
+            Some(&Route::Handshake(index)) => self.fail_handshake(now, index, loss.into()),
             None => {}
         }
         self.actions.retain(

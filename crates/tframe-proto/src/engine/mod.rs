@@ -22,6 +22,7 @@ mod paths;
 mod peers;
 mod shutdown;
 mod subflow;
+mod table_check;
 #[cfg(test)]
 mod tests;
 mod transmit;
@@ -187,6 +188,7 @@ impl Engine {
             self.handle_handshake_timers(now, index);
         }
         self.refuse_late_messages(now);
+        self.start_queued_dials(now);
         self.balance_load(now);
         if now >= self.drain_check_at {
             self.drain_peers(now);
@@ -245,7 +247,7 @@ impl Engine {
         let timers = self
             .peer_timers
             .get_next_deadline()
-            .min(self.handshakes.timers.get_next_deadline());
+            .min(self.handshakes.get_deadline());
         timers
             .min(self.get_transmit_deadline())
             .min(self.drain_check_at)

@@ -1,9 +1,11 @@
 //! Routing input to paths, and ending paths.
 
+use std::net::SocketAddr;
+
 use super::{Engine, Route};
-use crate::path::{Carrier, Path, PathLoss};
-use crate::wire::frame::Frame;
-use crate::{Action, Nanos, PathKind, SECOND};
+use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
+use crate::wire::frame::{Frame, Rejection};
+use crate::{Action, CloseMode, Nanos, PathKind, SECOND};
 
 impl Engine {
     /// Directs a path's input to `route` on this engine.
@@ -38,10 +40,7 @@ impl Engine {
 
     /// Tells a device that can steer flows who owns this one.
     pub(super) fn steer_path(&mut self, path: &Path, engine: Option<usize>) {
-        if let Some(flow) = path
-            .get_flow()
-            .filter(|_| self.group.get_engine_count() > 1)
-        {
+        if let Some(flow) = path.get_flow() {
             self.actions.push_back(Action::Steer {
                 remote: flow.key.get_remote(),
                 local_port: flow.key.local_port,
@@ -61,37 +60,92 @@ impl Engine {
         let mut directory = self.group.lock_directory();
         directory.path_count -= usize::from(path.is_initiator || is_bound);
         directory.fallback_count -= usize::from(is_bound && path.get_kind() == PathKind::Tcp);
+        // A reset would disturb a newer connection on the 4-tuple.
+        let has_successor = directory.streams.contains_key(&path.get_key());
+        drop(directory);
         match &mut path.carrier {
             Carrier::Flow(flow) => {
-                directory.flows.remove(&flow.key);
-                if self.group.get_engine_count() > 1 {
-                    self.group.invalidate_caches();
-                }
-                if !matches!(
+                self.release_flow_key(flow.key);
+                let is_closed = matches!(
                     loss,
                     PathLoss::ResetByPeer
                         | PathLoss::Forgotten
                         | PathLoss::Finished
-                        | PathLoss::Refused
-                ) {
+                        | PathLoss::Displaced
+                );
+                if !is_closed && !has_successor {
                     self.final_packets.extend(flow.build_reset());
                 }
             }
             Carrier::Stream(stream) if stream.is_loopback => {}
-            Carrier::Stream(stream) => {
-                if let Some(count) = directory
-                    .streams
-                    .remove(&stream.key)
-                    .filter(|&count| count > 1)
-                {
-                    directory.streams.insert(stream.key, count - 1);
-                }
-                self.actions.push_back(Action::Close {
-                    stream: stream.id,
-                    reset: loss != PathLoss::Finished,
-                });
+            Carrier::Stream(stream) if loss == PathLoss::Finished => {
+                self.close_stream(stream, CloseMode::Orderly)
+            }
+            Carrier::Stream(stream) => self.close_stream(stream, CloseMode::Reset),
+        }
+    }
+
+    pub(super) fn release_flow_key(&mut self, key: FlowKey) {
+        self.flows.remove(&key);
+        self.group.lock_directory().flows.remove(&key);
+        if self.group.get_engine_count() > 1 {
+            self.group.invalidate_caches();
+        }
+    }
+
+    pub(super) fn close_stream(&mut self, stream: &Stream, mode: CloseMode) {
+        let mut directory = self.group.lock_directory();
+        if let Some(count @ 2..) = directory.streams.remove(&stream.key) {
+            directory.streams.insert(stream.key, count - 1);
+        }
+        self.actions.push_back(Action::Close {
+            stream: stream.id,
+            mode,
+        });
+    }
+
+    /// Replaces every path of this engine with a new connection, to which the host's current
+    /// firewall and routing rules apply. Sessions and their messages continue.
+    pub fn reconnect_all(&mut self, now: Nanos) {
+        self.revoke_handshakes(now, |_| true);
+        for index in self.list_subflows_by_path(
+            |path| !matches!(&path.carrier, Carrier::Stream(stream) if stream.is_loopback),
+        ) {
+            if let Some(path) = self.detach_path(now, index, PathLoss::Revoked) {
+                self.begin_closing(now, path, Some(Frame::Reject(Rejection::Retry)));
             }
         }
+    }
+
+    /// Resets the flows for which `is_revoked(local_port, remote)` holds, with no further payload.
+    pub fn revoke_flows(&mut self, now: Nanos, is_revoked: impl Fn(u16, SocketAddr) -> bool) {
+        self.handle_handoffs(now);
+        let is_selected =
+            |path: &Path| is_revoked(path.get_key().local_port, path.get_key().get_remote());
+        self.revoke_handshakes(now, is_selected);
+        for index in
+            self.list_subflows_by_path(|path| path.get_flow().is_some() && is_selected(path))
+        {
+            self.handle_path_loss(now, index, PathLoss::Revoked);
+        }
+    }
+
+    fn revoke_handshakes(&mut self, now: Nanos, is_selected: impl Fn(&Path) -> bool) {
+        let entries = self
+            .handshakes
+            .iter()
+            .filter(|(_, entry)| is_selected(entry.get_path()));
+        for index in Vec::from_iter(entries.map(|(index, _)| index)) {
+            self.fail_handshake(now, index, PathLoss::Revoked.into());
+        }
+    }
+
+    fn list_subflows_by_path(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<u32> {
+        let subflows = self
+            .subflows
+            .iter()
+            .filter(|subflow| subflow.session.get_path().is_some_and(&is_selected));
+        subflows.map(|subflow| subflow.id.index).collect()
     }
 
     /// Removes a subflow's path, and its grants from the schedule.
@@ -110,12 +164,10 @@ impl Engine {
         let peer = self.subflows.get_mut(index)?;
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
-        if let Some(reason) = peer
+        let failure = peer
             .dialer
-            .handle_path_lost(now, &path, loss, &mut self.random)
-        {
-            self.fail_all_messages(index, reason);
-        }
+            .handle_path_lost(now, &path, loss, &mut self.random);
+        self.apply_message_failure(index, failure);
         Some(path)
     }
 
@@ -152,7 +204,7 @@ impl Engine {
             }
     }
 
-    fn close_idle_path(&mut self, now: Nanos, index: u32) {
+    pub(super) fn close_idle_path(&mut self, now: Nanos, index: u32) {
         if let Some(path) = self.detach_path(now, index, PathLoss::Goodbye) {
             self.counters.paths_evicted += 1;
             self.begin_closing(now, path, Some(Frame::Goodbye));

@@ -236,7 +236,8 @@ impl Subflow {
     pub fn get_status(&self, now: Nanos) -> PeerStatus {
         let path = self.session.get_path();
         let flow = path.and_then(Path::get_flow);
-        let tagged = flow.is_some_and(|flow| flow.receives_tags) && self.dialer.allows_tags(now);
+        let tagged =
+            flow.is_some_and(|flow| flow.receives_tags) && self.dialer.fallback.allows_tags(now);
         let tag_degradation = match flow {
             Some(flow) if !flow.receives_tags => {
                 Some("tags are off, or the path rewrites the TCP window field")
@@ -252,7 +253,7 @@ impl Subflow {
                 .or(self.dialer.address),
             path: path.map(Path::get_kind),
             tagged,
-            degradation: self.dialer.degradation.or(tag_degradation),
+            degradation: self.dialer.fallback.get_degradation().or(tag_degradation),
             segment_size: flow.map_or(0, |flow| flow.get_segment_size()),
             rtt_ns: path.map_or(0, Path::get_rtt),
             unresolved_messages: self.session.get_unresolved_count(),

@@ -58,7 +58,7 @@ impl Engine {
             envelope.send_empty(&[], &mut writer);
         }
         while writer.has_capacity()
-            && let Some(index) = self.handshakes.ready.pop()
+            && let Some(index) = self.handshakes.pop_ready()
         {
             self.transmit_handshake(now, index, &mut writer);
         }
@@ -230,7 +230,7 @@ impl Engine {
     pub(super) fn get_transmit_deadline(&self) -> Nanos {
         let has_short = self.subflows.has_ready()
             || !self.final_packets.is_empty()
-            || !self.handshakes.ready.is_empty();
+            || self.handshakes.has_ready();
         let short_at = if has_short {
             self.scheduler.short_resume_at
         } else {

@@ -17,9 +17,9 @@ use control::ControlQueue;
 
 pub use delays::{compute_prompt_delay, pick_probe_allowance};
 pub use envelope::Envelope;
-pub use flow::Flow;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use flow::pair;
+pub use flow::{Flow, FlowSetup};
 pub use key::FlowKey;
 use smallvec::SmallVec;
 pub use stream::Stream;
@@ -61,8 +61,10 @@ pub enum PathLoss {
     Rejected(Rejection),
     /// The connection attempt was refused.
     Refused,
-    /// A kernel, proxy or SYN proxy answered the SYN.
-    KernelAnswered,
+    /// A new kernel connection has its 4-tuple.
+    Displaced,
+    /// The host's policy must judge a new connection.
+    Revoked,
     /// The operator forced kernel TCP, or another path took over.
     Replaced,
 }

@@ -60,6 +60,10 @@ impl Stream {
         }
     }
 
+    pub fn get_write_position(&self) -> u64 {
+        self.write_position
+    }
+
     pub fn get_room(&self) -> usize {
         if self.is_blocked {
             0

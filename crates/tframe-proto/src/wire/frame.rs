@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::hello::{Bind, Hello};
+use super::offer::{self, Offer};
 
 /// Upper bound on the bytes of a message or chunk frame that precede its data.
 pub const MAX_DATA_HEADER_BYTES: usize = 21;
@@ -34,7 +35,7 @@ const BIND: u8 = 24;
 const REJECT: u8 = 25;
 const REACHED: u8 = 32;
 /// Types from here on have a length prefix, and are skipped when unknown.
-const FIRST_EXTENSION: u8 = 0x80;
+const FIRST_EXTENSION: u8 = offer::FRAME_TYPE + 1;
 
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +73,7 @@ pub enum Rejection {
     Retry,
     /// The operator has forced kernel TCP.
     UseTcp,
-    /// The name belongs to another incarnation, or no version is shared.
+    /// The name belongs to another incarnation.
     Denied,
     /// The recipient's name has a later incarnation.
     Superseded,
@@ -136,6 +137,7 @@ pub enum Frame<'a> {
     Closing,
     Drained,
     Goodbye,
+    Offer(Box<Offer>),
     Hello(Box<Hello>),
     Bind(Box<Bind>),
     /// The sender has just accepted a connection at the address in its hello.
@@ -258,6 +260,7 @@ impl Frame<'_> {
             Self::Closing => buffer.push(CLOSING),
             Self::Drained => buffer.push(DRAINED),
             Self::Goodbye => buffer.push(GOODBYE),
+            Self::Offer(ref offer) => offer.encode(buffer),
             Self::Hello(ref hello) => {
                 buffer.push(HELLO);
                 write_bytes(buffer, &hello.encode());
@@ -403,6 +406,7 @@ impl<'a> Reader<'a> {
                 3 => Rejection::Superseded,
                 _ => Rejection::Denied,
             }),
+            offer::FRAME_TYPE => Frame::Offer(Box::new(Offer::decode(self.read_bytes()?)?)),
             FIRST_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
             _ => return None,
         })

@@ -46,20 +46,9 @@ pub struct Credentials {
     pub is_masked: bool,
 }
 
-/// The properties of a path, as one side sees them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct PathParameters {
-    pub version: u64,
-    pub segment_size: u64,
-    pub window_scale: u64,
-    /// Asks for a full-size record in each direction before `Bind`.
-    pub verify_size: bool,
-}
-
 /// The first frame in which a side names itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Hello {
-    pub path: PathParameters,
     /// Optional features; none is defined, and unknown bits are ignored.
     pub features: u64,
     /// The checksum key that the recipient must use from now on. It is also the handshake's nonce.
@@ -135,15 +124,6 @@ impl Credentials {
 impl Hello {
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
-        let path = self.path;
-        for field in [
-            path.version,
-            path.segment_size,
-            path.window_scale,
-            path.verify_size.into(),
-        ] {
-            write_integer(&mut body, field);
-        }
         write_integer(&mut body, self.features);
         write_integer(&mut body, self.epoch);
         for field in [self.key, self.incarnation, self.fencing_token] {
@@ -167,12 +147,6 @@ impl Hello {
     /// Bytes after the last field are ignored, so that later versions can add fields.
     pub(super) fn decode(body: &mut Reader<'_>) -> Option<Self> {
         Some(Self {
-            path: PathParameters {
-                version: body.read_integer()?,
-                segment_size: body.read_integer()?,
-                window_scale: body.read_integer()?,
-                verify_size: read_flag(body)?,
-            },
             features: body.read_integer()?,
             epoch: body.read_integer()?,
             key: read_u64(body)?,

@@ -3,17 +3,20 @@
 pub(crate) mod checksum;
 pub(crate) mod frame;
 pub(crate) mod hello;
+pub(crate) mod offer;
 pub(crate) mod packet;
 pub(crate) mod record;
 pub(crate) mod tag;
 
-/// Window field of a framed SYN or SYN-ACK. A SYN is framed if it has this window or has PSH set.
-pub const SYN_WINDOW: u16 = 0xf7a3;
+pub use offer::{OFFER_PREFIX, starts_with_offer};
+
+/// The payload length of a flow's first segment in each direction.
+pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;
 
 /// The protocol version that this implementation speaks.
-pub const VERSION: u64 = 1;
+pub const VERSION: u8 = 2;
 
-/// Window scale offered in a SYN. The smallest tag then advertises 4 MiB.
+/// The largest window scale that a flow applies. The smallest tag then advertises 4 MiB.
 pub(crate) const WINDOW_SCALE: u8 = 7;
 
 /// Smallest segment size of a flow. Every handshake record fits in it.

@@ -23,9 +23,6 @@ const TCP_HEADER_BYTES: usize = 20;
 
 const OPTION_END: u8 = 0;
 const OPTION_NOP: u8 = 1;
-const OPTION_MSS: u8 = 2;
-const OPTION_WINDOW_SCALE: u8 = 3;
-const OPTION_SACK_PERMITTED: u8 = 4;
 const OPTION_SACK: u8 = 5;
 const OPTION_TIMESTAMPS: u8 = 8;
 
@@ -240,29 +237,10 @@ impl<'a> Segment<'a> {
         self.header.flags & flag != 0
     }
 
-    /// Returns whether a SYN or SYN-ACK comes from a framed endpoint instead of a kernel.
-    pub fn has_syn_mark(&self) -> bool {
-        self.header.window == super::SYN_WINDOW || self.has_flag(PSH)
-    }
-
-    fn find_option(&self, expected_kind: u8) -> Option<&'a [u8]> {
-        find_option(self.options, expected_kind)
-    }
-
-    pub fn get_mss(&self) -> Option<usize> {
-        Some(u16::from_be_bytes(*self.find_option(OPTION_MSS)?.first_chunk()?).into())
-    }
-
-    pub fn get_window_scale(&self) -> Option<u8> {
-        self.find_option(OPTION_WINDOW_SCALE)?.first().copied()
-    }
-
-    pub fn is_sack_permitted(&self) -> bool {
-        self.find_option(OPTION_SACK_PERMITTED).is_some()
-    }
-
-    pub fn has_timestamps(&self) -> bool {
-        self.find_option(OPTION_TIMESTAMPS).is_some()
+    /// Returns TSval and TSecr.
+    pub fn get_timestamps(&self) -> Option<(u32, u32)> {
+        let value = find_option(self.options, OPTION_TIMESTAMPS)?.first_chunk::<8>()?;
+        Some((read_u32(value, 0), read_u32(value, 4)))
     }
 
     /// Returns the sender's timestamp, and the value of the SACK option, which is empty if absent.
@@ -304,18 +282,6 @@ pub fn decode_sack_option(value: &[u8]) -> impl Iterator<Item = (u32, u32)> {
     value
         .chunks_exact(8)
         .map(|block| (read_u32(block, 0), read_u32(block, 4)))
-}
-
-pub fn encode_syn_options(mss: usize, window_scale: Option<u8>, sack_permitted: bool) -> Options {
-    let mut options = Options::from_slice(&[OPTION_MSS, 4]);
-    options.extend_from_slice(&(mss as u16).to_be_bytes());
-    if sack_permitted {
-        options.extend_from_slice(&[OPTION_NOP, OPTION_NOP, OPTION_SACK_PERMITTED, 2]);
-    }
-    if let Some(scale) = window_scale {
-        options.extend_from_slice(&[OPTION_NOP, OPTION_WINDOW_SCALE, 3, scale]);
-    }
-    options
 }
 
 pub fn encode_sack_option(blocks: impl ExactSizeIterator<Item = (u32, u32)>) -> Options {

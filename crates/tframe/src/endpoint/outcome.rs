@@ -13,7 +13,7 @@ use crate::block_on;
 
 /// The outcome of a message that was not confirmed, or of a call that got no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("send failed: {} (delivery: {})", reason.as_str(), delivery.as_str())]
+#[error("send failed: {reason} (delivery: {})", delivery.as_str())]
 pub struct Failure {
     /// The cause.
     pub reason: FailureReason,

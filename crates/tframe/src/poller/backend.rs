@@ -75,6 +75,9 @@ impl Backend {
                 }))
             }),
         };
+        if let PacketDevice::Memory(device) = &mut self.device {
+            return packet_count + usize::from(device.serve_streams(now, engine));
+        }
         let ready_count = self
             .streams
             .as_mut()
@@ -108,6 +111,10 @@ impl Backend {
         let mut has_run = false;
         while let Some(action) = engine.poll_action() {
             has_run = true;
+            if let PacketDevice::Memory(device) = &mut self.device {
+                device.run_action(now, engine, action);
+                continue;
+            }
             match (&action, &mut self.streams) {
                 (
                     &Action::Connect {
@@ -119,16 +126,14 @@ impl Backend {
                 ) => {
                     streams.connect(now, engine, stream, remote, local_port);
                 }
-                (&Action::Connect { stream, .. }, None) => {
-                    engine.handle_stream_closed(now, stream, false)
-                }
                 (
                     &(Action::Close { stream, .. } | Action::Transfer { stream, .. }),
                     Some(streams),
                 ) => {
                     streams.release(stream, action);
                 }
-                (Action::Close { .. } | Action::Transfer { .. }, None) => {}
+                (Action::Connect { .. } | Action::Close { .. } | Action::Transfer { .. }, None) => {
+                }
                 (
                     &Action::Steer {
                         remote,
@@ -221,6 +226,9 @@ impl Output for Backend {
 
     fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
         self.has_written = true;
+        if let PacketDevice::Memory(device) = &self.device {
+            return device.write_stream(stream, bytes);
+        }
         self.streams
             .as_mut()
             .map_or(0, |streams| streams.write(stream, bytes))

@@ -464,6 +464,13 @@ impl Poller {
         self.engine.set_forced_tcp(now, destination, forced);
     }
 
+    /// Replaces every connection of this poller, so that the host's current firewall and routing rules
+    /// apply to it. Messages continue on the new connections. Call it on every poller of the endpoint.
+    pub fn reconnect_all(&mut self) {
+        let now = self.get_send_time();
+        self.engine.reconnect_all(now);
+    }
+
     /// Starts to drain: new sends and calls are refused, and peers are told to stop sending. What
     /// is unresolved after `timeout` fails. Call it on every poller of the endpoint, and keep
     /// polling and replying until [`is_closed`](Self::is_closed).

@@ -1,4 +1,4 @@
-//! One engine's kernel TCP connections, which carry its sessions in fallback.
+//! One engine's kernel TCP connections, which carry its handshakes and its sessions in fallback.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -17,6 +17,7 @@ use tframe_proto::{Action, Engine, Nanos, StreamId};
 use super::signal::{self, Signal};
 
 const LISTENER_KEY: u64 = u64::MAX;
+const IPSEC_KEY: u64 = u64::MAX - 1;
 const READY_BATCH_LENGTH: usize = 64;
 /// A poll reads no further stream after this many bytes, so that output keeps up with input.
 const READ_BUDGET_BYTES: usize = 192 << 10;
@@ -51,8 +52,8 @@ struct Socket {
     stream: TcpStream,
     /// The events that have not been served. The socket is in the ready queue if there are any.
     events: EventFlags,
-    /// Whether the stream is outgoing and nothing has arrived on it yet.
-    is_connecting: bool,
+    /// The address of a connection attempt that has not completed.
+    connecting_to: Option<SocketAddr>,
     /// Whether the last write was partial.
     is_blocked: bool,
 }
@@ -70,6 +71,8 @@ pub(crate) struct Streams {
     buffer: Box<[u8]>,
     next_listener_poll: Nanos,
     accept_resume_time: Nanos,
+    /// The version of the IPsec policies that the engine's flows were checked against.
+    ipsec_generation: u64,
 }
 
 impl Streams {
@@ -85,6 +88,14 @@ impl Streams {
             EventData::new_u64(LISTENER_KEY),
             EventFlags::IN,
         )?;
+        if let Some(policies) = ports.get_ipsec_policies() {
+            epoll::add(
+                &epoll,
+                policies,
+                EventData::new_u64(IPSEC_KEY),
+                EventFlags::IN,
+            )?;
+        }
         Ok(Self {
             ports,
             mailboxes,
@@ -96,6 +107,7 @@ impl Streams {
             buffer: vec![0; READ_BUFFER_BYTES].into(),
             next_listener_poll: 0,
             accept_resume_time: Nanos::MAX,
+            ipsec_generation: 0,
         })
     }
 
@@ -157,11 +169,28 @@ impl Streams {
         if key == LISTENER_KEY {
             return self.accept_streams(now, engine);
         }
+        if key == IPSEC_KEY {
+            self.enforce_ipsec(now, engine);
+            // Only one engine reads each notification.
+            return self
+                .mailboxes
+                .iter()
+                .for_each(|mailbox| mailbox.signal.raise(signal::STREAM));
+        }
         let id = StreamId(key);
         let Some(socket) = self.sockets.get_mut(&id) else {
             return;
         };
         let events = std::mem::replace(&mut socket.events, EventFlags::empty());
+        if let Some(remote) = socket
+            .connecting_to
+            .take_if(|_| !events.contains(EventFlags::ERR))
+            && let Ok(parameters) = self.ports.prepare_stream(&socket.stream, remote)
+        {
+            set_interest(&self.epoll, &socket.stream, key, STREAM_INTEREST);
+            // That reports the socket again if it is readable, after the engine's actions.
+            return engine.handle_stream_connected(now, id, parameters);
+        }
         if events.contains(EventFlags::OUT) && std::mem::take(&mut socket.is_blocked) {
             engine.handle_stream_writable(now, id);
         }
@@ -183,10 +212,6 @@ impl Streams {
         let is_refused = match result {
             Ok(0) => false,
             Ok(length) => {
-                if std::mem::take(&mut socket.is_connecting) {
-                    // After a failure, the limit that was set before the handshake stays.
-                    _ = tframe_io::limit_stream_window(&socket.stream);
-                }
                 self.read_bytes += length;
                 return engine.handle_stream_data(now, id, &self.buffer[..length]);
             }
@@ -205,8 +230,10 @@ impl Streams {
         for _ in 0..READY_BATCH_LENGTH {
             match self.ports.accept_stream() {
                 Ok(Some((socket, remote))) => {
-                    if let Some(id) = engine.accept_stream(now, remote) {
-                        self.insert_socket(now, engine, id, socket);
+                    if let Ok(parameters) = self.ports.prepare_stream(&socket, remote)
+                        && let Some(id) = engine.accept_stream(now, remote, parameters)
+                    {
+                        self.insert_socket(now, engine, id, socket, None);
                     }
                 }
                 Ok(None) => return,
@@ -223,21 +250,23 @@ impl Streams {
         }
     }
 
-    fn insert_socket(&mut self, now: Nanos, engine: &mut Engine, id: StreamId, stream: TcpStream) {
-        if epoll::add(
-            &self.epoll,
-            &stream,
-            EventData::new_u64(id.0),
-            STREAM_INTEREST,
-        )
-        .is_err()
-        {
+    fn insert_socket(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        id: StreamId,
+        stream: TcpStream,
+        connecting_to: Option<SocketAddr>,
+    ) {
+        let mut interest = STREAM_INTEREST;
+        interest.set(EventFlags::OUT, connecting_to.is_some());
+        if epoll::add(&self.epoll, &stream, EventData::new_u64(id.0), interest).is_err() {
             return engine.handle_stream_closed(now, id, false);
         }
         let socket = Socket {
             stream,
             events: EventFlags::empty(),
-            is_connecting: false,
+            connecting_to,
             is_blocked: false,
         };
         self.sockets.insert(id, socket);
@@ -278,12 +307,7 @@ impl Streams {
         local_port: Option<u16>,
     ) {
         match self.ports.connect_stream(remote, local_port) {
-            Ok(socket) => {
-                self.insert_socket(now, engine, id, socket);
-                if let Some(socket) = self.sockets.get_mut(&id) {
-                    socket.is_connecting = true;
-                }
-            }
+            Ok(socket) => self.insert_socket(now, engine, id, socket, Some(remote)),
             Err(error) => {
                 engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)
             }
@@ -293,27 +317,46 @@ impl Streams {
     /// Carries out a `Close` or a `Transfer` of stream `id`. If the stream is still on its way
     /// here, the engine repeats the action when it arrives.
     pub(super) fn release(&mut self, id: StreamId, action: Action) {
+        let connecting_to = self
+            .sockets
+            .get(&id)
+            .and_then(|socket| socket.connecting_to);
         let Some(socket) = self.remove_socket(id) else {
             return;
         };
-        match action {
-            Action::Transfer { engine, .. } => {
+        match (action, connecting_to) {
+            (_, Some(remote)) => self.ports.abandon_connect(socket, remote),
+            (Action::Transfer { engine, .. }, _) => {
                 let mailbox = &self.mailboxes[engine];
                 mailbox.streams.lock().push((id, socket));
                 mailbox.signal.raise(signal::STREAM);
             }
-            Action::Close { reset: true, .. } => tframe_io::reset_stream(socket),
+            (Action::Close { mode, .. }, _) => tframe_io::close_stream(socket, mode),
             _ => {}
+        }
+    }
+
+    /// Ends the flows that a new IPsec policy covers.
+    fn enforce_ipsec(&mut self, now: Nanos, engine: &mut Engine) {
+        let generation = self
+            .ports
+            .get_ipsec_policies()
+            .map_or(0, |policies| policies.read_changes());
+        if std::mem::replace(&mut self.ipsec_generation, generation) != generation {
+            engine.revoke_flows(now, |local_port, remote| {
+                self.ports.has_ipsec_policy(local_port, remote)
+            });
         }
     }
 
     /// Takes over the streams that other engines have transferred.
     pub(super) fn adopt_streams(&mut self, now: Nanos, engine: &mut Engine) {
+        self.enforce_ipsec(now, engine);
         let streams = std::mem::take(&mut *self.mailboxes[self.engine_index].streams.lock());
         // The engine must have taken over their peers first.
         engine.handle_timers(now);
         for (id, socket) in streams {
-            self.insert_socket(now, engine, id, socket);
+            self.insert_socket(now, engine, id, socket, None);
             engine.handle_stream_writable(now, id);
         }
     }

@@ -44,6 +44,7 @@ pub enum Request {
         to: Target,
         data: Bytes,
         timeout_ns: Nanos,
+        is_fail_fast: bool,
     },
     /// A send whose line is too long to hold a message within the limit.
     TooLarge { id: Id },
@@ -51,6 +52,8 @@ pub enum Request {
     Cancel { id: Id },
     /// Move one peer or all peers to kernel TCP, or back.
     ForceTcp { to: Option<Target>, enabled: bool },
+    /// Replace every connection.
+    Reconnect,
     /// Print the endpoint's status.
     Status,
     /// The line is invalid. `id` is set if the line is a send with a readable `id`.
@@ -75,6 +78,7 @@ struct Fields<'a> {
     #[serde(borrow)]
     data: Option<Text<'a>>,
     timeout_ms: Option<f64>,
+    fail_fast: Option<bool>,
     command: Option<Command>,
     enabled: Option<bool>,
 }
@@ -89,6 +93,7 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 enum Command {
     Cancel,
     ForceTcp,
+    Reconnect,
     Status,
 }
 
@@ -246,6 +251,7 @@ fn parse_request(text: &[u8]) -> Result<Request, String> {
     });
     match fields.command {
         Some(Command::Cancel) => Ok(Request::Cancel { id: id? }),
+        Some(Command::Reconnect) => Ok(Request::Reconnect),
         Some(Command::Status) => Ok(Request::Status),
         Some(Command::ForceTcp) => Ok(Request::ForceTcp {
             to,
@@ -272,6 +278,7 @@ fn parse_request(text: &[u8]) -> Result<Request, String> {
                 to,
                 data: data.into(),
                 timeout_ns: (timeout_ms * 1e6) as Nanos,
+                is_fail_fast: fields.fail_fast.unwrap_or(false),
             })
         }
     }

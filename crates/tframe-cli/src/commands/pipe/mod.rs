@@ -38,9 +38,10 @@ const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Send and receive messages as JSON Lines on standard input and output
 #[derive(clap::Args)]
 #[command(after_help = r#"Input:
-  {"id":1,"to":"192.0.2.7:7000","data":"aGk=","timeout_ms":5000}
+  {"id":1,"to":"192.0.2.7:7000","data":"aGk=","timeout_ms":5000,"fail_fast":false}
   {"command":"cancel","id":1}
   {"command":"force_tcp","enabled":true,"to":"192.0.2.7:7000"}
+  {"command":"reconnect"}
   {"command":"status"}
 Output:
   {"event":"ready",...}
@@ -208,7 +209,9 @@ impl Pipe {
                     reason: reason.as_str(),
                     delivery: delivery.as_str(),
                     line: None,
-                    error: None,
+                    error: matches!(reason, FailureReason::VersionMismatch { .. })
+                        .then(|| reason.to_string())
+                        .as_deref(),
                 });
             }
             Event::Cancelled(_) => {}
@@ -302,11 +305,13 @@ impl Pipe {
                 to,
                 data,
                 timeout_ns,
+                is_fail_fast,
             } => {
                 let options = SendOptions {
                     tag: number,
                     timeout_ns,
                 };
+                self.poller.set_fail_fast(is_fail_fast);
                 match self.poller.send(get_destination(&to), &data, options) {
                     Ok(()) => {
                         self.unresolved.insert(number, (id, to));
@@ -317,6 +322,7 @@ impl Pipe {
                             to,
                             data,
                             timeout_ns,
+                            is_fail_fast,
                         };
                         return Err(Line { number, request });
                     }
@@ -352,6 +358,13 @@ impl Pipe {
                     .set_forced_tcp(to.as_ref().map(get_destination), enabled);
                 self.output.push_report(&Report::Done {
                     command: "force_tcp",
+                    line: number,
+                });
+            }
+            Request::Reconnect => {
+                self.poller.reconnect_all();
+                self.output.push_report(&Report::Done {
+                    command: "reconnect",
                     line: number,
                 });
             }

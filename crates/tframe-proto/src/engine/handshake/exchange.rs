@@ -1,20 +1,59 @@
-//! Processing what the other side of a handshake sends.
+//! Passing input to handshakes, and carrying out their steps.
 
-use super::{Handshake, Remote, State};
-use crate::Engine;
-use crate::connection::{Binding, DialState};
-use crate::path::{Carrier, Cursor, PathLoss};
-use crate::wire::frame::{Frame, Reader, Rejection};
-use crate::wire::hello::{Hello, PathParameters};
-use crate::wire::packet::{ACK, RST, SYN, Segment};
-use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, tag};
-use crate::{MILLISECOND, Nanos};
+use std::collections::hash_map;
 
-/// The wait for full-size records after a prompt hello. Overload does not extend it, because three
-/// such waits and a stall must fit in one second.
-const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+use super::table::{Entry, Opening};
+use crate::connection::{Binding, DialFailure, DialPurpose, DialState, Step};
+use crate::engine::{Engine, Route};
+use crate::path::{Cursor, FlowKey, PathLoss};
+use crate::wire::frame::{Frame, Rejection};
+use crate::wire::hello::{Bind, Hello};
+use crate::wire::offer::Offer;
+use crate::wire::packet::{SYN, Segment};
+use crate::{CloseMode, Nanos};
 
 impl Engine {
+    /// Shows a segment of kernel TCP to the handshake whose nonce it echoes. Returns whether there
+    /// is one.
+    #[cold]
+    pub(in crate::engine) fn handle_offer_segment(
+        &mut self,
+        now: Nanos,
+        packet: &[u8],
+        segment: &Segment<'_>,
+        arrival_engine: usize,
+    ) -> bool {
+        let nonce = Offer::peek_echoed_nonce(segment.payload);
+        let Some((engine, index)) =
+            nonce.and_then(|nonce| self.group.lock_directory().nonces.get(&nonce).copied())
+        else {
+            return false;
+        };
+        // The kernel has a new connection on the 4-tuple, so a flow that still has it is dead.
+        match self.flows.find_route(segment) {
+            Some(Route::Peer(other)) => self.handle_path_loss(now, other, PathLoss::Displaced),
+            Some(Route::Handshake(other)) => {
+                self.fail_handshake(now, other, PathLoss::Displaced.into())
+            }
+            None => {}
+        }
+        let flow_owner = self.group.find_flow_owner(FlowKey::from_segment(segment));
+        if let Some(owner) = flow_owner.or((engine != self.index).then_some(engine)) {
+            self.forward_packet(owner, packet, arrival_engine);
+        } else if let Some(opening) = self.handshakes.activate_opening(index) {
+            opening.handshake.observe_offer(segment);
+            self.advance_handshake(
+                now,
+                index,
+                &mut Cursor {
+                    position: 0,
+                    bytes: &[],
+                },
+            );
+        }
+        true
+    }
+
     /// Returns whether the segment must be dispatched again, to the flow's new owner.
     pub(in crate::engine) fn handle_handshake_segment(
         &mut self,
@@ -23,96 +62,34 @@ impl Engine {
         segment: &Segment<'_>,
         arrival_engine: usize,
     ) -> bool {
-        let Some(handshake) = self.handshakes.mark_ready(index) else {
+        let Some(entry) = self
+            .handshakes
+            .mark_ready(index)
+            .filter(|_| !segment.has_flag(SYN))
+        else {
             return false;
         };
-        let Some(flow) = handshake.path.get_flow_mut() else {
-            return false;
+        let (records, counters) = (&mut self.records, &mut self.counters);
+        let result = match entry {
+            Entry::Opening(opening) => opening
+                .handshake
+                .handle_segment(now, segment, records, counters),
+            Entry::Closing(closing) => closing
+                .get_path_mut()
+                .handle_segment(now, segment, records, counters)
+                .map_err(DialFailure::from),
         };
-        flow.arrival_engine = arrival_engine;
-        let result = if let State::SynSent { .. } = handshake.state {
-            self.handle_syn_answer(now, index, segment).map(|()| false)
-        } else if !segment.has_flag(SYN) {
-            self.handle_handshake_payload(now, index, segment)
-        } else if segment.has_flag(ACK | RST) || handshake.dial.is_some() {
-            Ok(false)
-        } else if flow.is_own_syn(segment) {
-            handshake.is_syn_due = matches!(handshake.state, State::AwaitingHello);
-            Ok(false)
-        } else {
-            self.fail_handshake(now, index, PathLoss::ResetByPeer);
-            Ok(true)
-        };
-        result.unwrap_or_else(|loss| {
-            self.fail_handshake(now, index, loss);
-            false
-        })
-    }
-
-    fn handle_syn_answer(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        segment: &Segment<'_>,
-    ) -> Result<(), PathLoss> {
-        let Some(path) = self
-            .handshakes
-            .get_mut(index)
-            .map(|handshake| &mut handshake.path)
-        else {
-            return Ok(());
-        };
-        let opened_at = path.opened_at;
-        match path
-            .get_flow_mut()
-            .filter(|flow| flow.is_syn_acknowledged(segment))
-        {
-            Some(_) if segment.has_flag(RST) => return Err(PathLoss::Refused),
-            Some(_) if segment.has_flag(SYN) && !segment.has_syn_mark() => {
-                return Err(PathLoss::KernelAnswered);
-            }
-            Some(flow) if segment.has_flag(SYN) => {
-                flow.apply_syn(segment);
-                flow.set_initial_rtt(
-                    now - opened_at,
-                    crate::path::pick_probe_allowance(
-                        self.config.link.get_rate(),
-                        &mut self.random,
-                    ),
-                );
-                self.send_first_hello(now, index);
-            }
-            _ => self.counters.dropped_stray += 1,
+        if let Some(flow) = entry.get_path_mut().get_flow_mut() {
+            flow.arrival_engine = arrival_engine;
         }
-        Ok(())
-    }
-
-    fn handle_handshake_payload(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        segment: &Segment<'_>,
-    ) -> Result<bool, PathLoss> {
-        let Some(flow) = self
-            .handshakes
-            .get_mut(index)
-            .and_then(|handshake| handshake.path.get_flow_mut())
-        else {
-            return Ok(false);
-        };
-        let Some(position) =
-            flow.handle_header(now, segment, &mut self.records, &mut self.counters)?
-        else {
-            return Ok(false);
-        };
-        if position == 0 && !segment.payload.is_empty() {
-            flow.receives_tags = self.config.tags && segment.header.window == tag::RECORD_WINDOW;
+        match result {
+            Ok(Some(mut cursor)) => {
+                return self.advance_handshake(now, index, &mut cursor) && !cursor.bytes.is_empty();
+            }
+            Ok(None) => {}
+            Err(failure) => self.fail_handshake(now, index, failure),
         }
-        let mut cursor = Cursor {
-            position,
-            bytes: segment.payload,
-        };
-        Ok(self.advance_handshake(now, index, &mut cursor)? && !cursor.bytes.is_empty())
+        false
     }
 
     /// Returns the records that follow the handshake.
@@ -125,7 +102,7 @@ impl Engine {
         let Some(stream) = self
             .handshakes
             .mark_ready(index)
-            .and_then(|handshake| handshake.path.get_stream_mut())
+            .and_then(|entry| entry.get_path_mut().get_stream_mut())
         else {
             return &[];
         };
@@ -133,240 +110,170 @@ impl Engine {
             position: stream.read_position,
             bytes: records,
         };
-        match self.advance_handshake(now, index, &mut cursor) {
-            Ok(true) => return cursor.bytes,
-            Ok(false) => {}
-            Err(loss) => self.fail_handshake(now, index, loss),
+        if self.advance_handshake(now, index, &mut cursor) {
+            cursor.bytes
+        } else {
+            &[]
         }
-        &[]
     }
 
-    /// Reads records until the path leaves this handshake, and returns whether it has.
-    fn advance_handshake(
+    /// Reads records until the path leaves for its session, and returns whether it has.
+    fn advance_handshake(&mut self, now: Nanos, index: u32, cursor: &mut Cursor<'_>) -> bool {
+        self.run_steps(now, index, cursor)
+            .unwrap_or_else(|failure| {
+                self.fail_handshake(now, index, failure);
+                false
+            })
+    }
+
+    fn run_steps(
         &mut self,
         now: Nanos,
         index: u32,
         cursor: &mut Cursor<'_>,
-    ) -> Result<bool, PathLoss> {
-        loop {
-            let Some(handshake) = self.handshakes.get_mut(index) else {
-                return Ok(true);
-            };
-            if let State::Verifying(remote) = &handshake.state
-                && (!handshake.verifies_size
-                    || (handshake.path.is_flushed()
-                        && handshake
-                            .path
-                            .get_flow()
-                            .is_none_or(|flow| flow.get_received_position() > remote.hello_end)))
+    ) -> Result<bool, DialFailure> {
+        while let Some(opening) = self.handshakes.activate_opening(index) {
+            let step = opening.handshake.poll_step(now, cursor, &mut self.counters);
+            if let Err(DialFailure::Lost(PathLoss::Rejected(rejection))) = step
+                && let Some(admission) = opening.admission.take()
             {
-                self.complete_handshake(now, index);
-                return Ok(true);
+                self.handle_rejection(&admission, rejection);
+                return step.map(|_| false);
             }
-            let (position, length) = (cursor.position, cursor.bytes.len());
-            // Messages that overtake a lost Bind stay unacknowledged, and are retransmitted.
-            if let (State::AwaitingBind(_), Some(flow)) =
-                (&handshake.state, handshake.path.get_flow())
-                && position > flow.get_received_position()
-                && length > 0
-            {
-                return Ok(false);
-            }
-            let Some(reader) = handshake
-                .path
-                .read_record(now, cursor, &mut self.counters)?
-            else {
-                return Ok(false);
-            };
-            if self.handle_handshake_record(now, index, reader, cursor.position)? {
-                return Ok(true);
+            match step? {
+                None => return Ok(false),
+                Some(Step::SendHello { has_peer_declined }) => {
+                    if let Some(peer) = opening
+                        .dial
+                        .filter(|_| has_peer_declined)
+                        .and_then(|dial| self.subflows.find(dial.peer))
+                    {
+                        peer.dialer.fallback.set_degradation("the peer is TCP-only, has an IPsec policy, or its operator has forced kernel TCP");
+                    }
+                    check_probe(opening)?;
+                    if let Some(dial) = opening.dial {
+                        let hello = self.build_hello(dial.peer, dial.address);
+                        self.send_hello(now, index, hello);
+                    }
+                }
+                Some(Step::AdmitHello(hello)) => {
+                    check_probe(opening)?;
+                    self.handle_hello(now, index, &hello)?;
+                }
+                Some(Step::RouteFlow(key)) => {
+                    let mut directory = self.group.lock_directory();
+                    directory.nonces.remove(&opening.nonce);
+                    let hash_map::Entry::Vacant(entry) = directory.flows.entry(key) else {
+                        return Err(PathLoss::ProtocolError.into());
+                    };
+                    entry.insert(self.index);
+                    self.flows.insert(key, Route::Handshake(index));
+                }
+                Some(Step::ReleaseStream(stream)) => {
+                    opening.released_stream = Some(stream.id);
+                    self.close_stream(&stream, CloseMode::Silent);
+                }
+                Some(Step::Finish(bind)) => {
+                    self.finish_handshake(now, index, bind);
+                    return Ok(true);
+                }
             }
         }
-    }
-
-    /// Handles a record, which holds one frame and padding. Returns whether the path has left.
-    fn handle_handshake_record(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        mut reader: Reader<'_>,
-        end: u64,
-    ) -> Result<bool, PathLoss> {
-        let Some(handshake) = self.handshakes.get_mut(index) else {
-            return Ok(true);
-        };
-        match (&mut handshake.state, reader.read_frame()) {
-            (State::AwaitingGreeting { .. }, Some(Frame::Padding)) => {
-                self.send_first_hello(now, index)
-            }
-            (State::Closing { .. }, _) | (_, Some(Frame::Padding)) => {}
-            (State::AwaitingHello, Some(Frame::Hello(hello))) => {
-                return self.handle_hello(now, index, hello, end);
-            }
-            (State::AwaitingBind(remote), Some(Frame::Bind(bind))) => {
-                remote.bind = Some(*bind);
-                self.complete_handshake(now, index);
-                return Ok(true);
-            }
-            (state, Some(Frame::Reject(rejection))) => {
-                if let State::AwaitingBind(remote) = state {
-                    let admission = remote.admission.clone();
-                    self.handle_rejection(&admission, rejection);
-                }
-                return Err(PathLoss::Rejected(rejection));
-            }
-            _ => return Err(PathLoss::ProtocolError),
+        // A closing path acknowledges and discards what arrives.
+        if let Some(entry) = self.handshakes.get_mut(index) {
+            while entry
+                .get_path_mut()
+                .read_record(now, cursor, &mut self.counters)?
+                .is_some()
+            {}
         }
         Ok(false)
     }
 
-    fn send_first_hello(&mut self, now: Nanos, index: u32) {
-        if let Some((dialer, address)) = self
-            .handshakes
-            .get_mut(index)
-            .and_then(|handshake| handshake.dial)
-        {
-            let hello = self.build_hello(dialer, address);
-            self.send_hello(now, index, hello);
+    fn send_hello(&mut self, now: Nanos, index: u32, hello: Box<Hello>) {
+        if let Some(opening) = self.handshakes.activate_opening(index) {
+            opening.sent_hello = opening.dial.map(|_| hello.clone());
+            opening.handshake.send_hello(now, hello);
         }
     }
 
-    fn send_hello(&mut self, now: Nanos, index: u32, mut hello: Box<Hello>) {
-        let Some(mut handshake) = self.handshakes.entries[index as usize].take() else {
-            return;
+    fn handle_hello(&mut self, now: Nanos, index: u32, hello: &Hello) -> Result<(), DialFailure> {
+        let Some(opening) = self.handshakes.activate_opening(index) else {
+            return Ok(());
         };
-        let path = &mut handshake.path;
-        path.receive_key = hello.key;
-        hello.path = PathParameters {
-            version: VERSION,
-            segment_size: path.get_segment_size() as u64,
-            window_scale: path
-                .get_flow()
-                .and_then(|flow| flow.window_scale)
-                .unwrap_or(0)
-                .into(),
-            verify_size: handshake.verifies_size,
+        let (dialer, source) = (
+            opening.dial.map(|dial| dial.peer),
+            opening.handshake.get_path().get_key().get_remote(),
+        );
+        let admission = match dialer.zip(opening.sent_hello.take()) {
+            Some((dialer, sent)) => self.admit_responder(now, dialer, &sent, hello),
+            None => self.admit_initiator(now, hello, source),
         };
-        handshake.sent_hello = path.is_initiator.then(|| hello.clone());
-        handshake.path.push_handshake_frame(Frame::Hello(hello), 0);
-        handshake.hello_sent_at = now;
-        handshake.set_state(now, State::AwaitingHello);
-        self.handshakes.entries[index as usize] = Some(handshake);
-    }
-
-    /// Returns whether the path has left the handshake.
-    fn handle_hello(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        hello: Box<Hello>,
-        hello_end: u64,
-    ) -> Result<bool, PathLoss> {
-        let Some(handshake) = self.handshakes.get_mut(index) else {
-            return Ok(true);
-        };
-        let (path, dial) = (&mut handshake.path, handshake.dial);
-        path.send_key = hello.key;
-        let elapsed = now.saturating_sub(handshake.hello_sent_at);
-        match &mut path.carrier {
-            Carrier::Flow(flow) => {
-                flow.receive_segment_size =
-                    (hello.path.segment_size as usize).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-                flow.window_scale = flow
-                    .window_scale
-                    .map(|scale| u64::from(scale).min(hello.path.window_scale) as u8);
-                if dial.is_none() {
-                    flow.set_initial_rtt(
-                        elapsed,
-                        crate::path::pick_probe_allowance(
-                            self.config.link.get_rate(),
-                            &mut self.random,
-                        ),
-                    );
-                    handshake.verifies_size = hello.path.verify_size;
-                }
-            }
-            Carrier::Stream(stream) => stream.rtt_ns = elapsed,
-        }
-        let is_flow = path.get_flow().is_some();
-        let source = path.get_key().get_remote();
-        let admission = match dial.zip(handshake.sent_hello.take()) {
-            _ if hello.path.version != VERSION => Err(Rejection::Denied),
-            Some(((dialer, _), sent)) => self.admit_responder(now, dialer, &sent, &hello),
-            None => self.admit_initiator(now, &hello, source),
-        };
-        let admission = admission.and_then(|admission| {
-            match is_flow && self.is_subflow_forced_tcp(admission.subflow) {
-                true => Err(Rejection::UseTcp),
-                false => Ok(admission),
-            }
-        });
         let admission = match admission {
-            Ok(admitted) => admitted,
-            Err(rejection) if dial.is_some() => return Err(PathLoss::Rejected(rejection)),
+            Ok(admission) => admission,
+            Err(rejection) if dialer.is_some() => return Err(PathLoss::Rejected(rejection).into()),
             Err(rejection) => {
                 self.counters.dropped_handshake += u64::from(rejection == Rejection::Denied);
-                if let Some(handshake) = self.remove_handshake(index) {
-                    self.begin_closing(now, handshake.path, Some(Frame::Reject(rejection)));
+                if let Some(Entry::Opening(opening)) = self.remove_entry(index) {
+                    self.begin_closing(
+                        now,
+                        opening.handshake.abandon().path,
+                        Some(Frame::Reject(rejection)),
+                    );
                 }
-                return Ok(true);
+                return Ok(());
             }
         };
-        if dial.is_none() {
-            self.send_hello(now, index, admission.hellos.local.clone().into());
-        }
-        let Some(handshake) = self.handshakes.get_mut(index) else {
-            return Ok(true);
-        };
-        if handshake.verifies_size {
-            if dial.is_some() {
-                let timeout = VERIFICATION_TIMEOUT_NS.max(8 * elapsed);
-                handshake.step_timeout_ns = handshake.step_timeout_ns.min(timeout);
+        let declines_framing = dialer.is_none() && self.is_subflow_forced_tcp(admission.subflow);
+        if let Some(opening) = self.handshakes.activate_opening(index) {
+            if declines_framing {
+                opening.handshake.decline_framing();
             }
-            handshake
-                .path
-                .push_handshake_frame(Frame::Padding, handshake.path.get_segment_size());
+            if dialer.is_none() {
+                opening
+                    .handshake
+                    .send_hello(now, admission.hellos.local.clone().into());
+            }
+            opening.admission = Some(admission);
         }
-        let remote = Remote {
-            admission,
-            bind: None,
-            hello_end,
-        };
-        handshake.set_state(
-            now,
-            if dial.is_some() {
-                State::Verifying(remote)
-            } else {
-                State::AwaitingBind(remote)
-            },
-        );
-        Ok(false)
+        Ok(())
     }
 
-    fn complete_handshake(&mut self, now: Nanos, index: u32) {
-        let Some(handshake) = self.remove_handshake(index) else {
-            return;
-        };
-        let Handshake {
-            path,
-            state: State::Verifying(remote) | State::AwaitingBind(remote),
+    fn finish_handshake(&mut self, now: Nanos, index: u32, bind: Option<Bind>) {
+        let Some(Entry::Opening(Opening {
+            handshake,
             dial,
-            hello_sent_at,
+            admission: Some(admission),
             ..
-        } = *handshake
+        })) = self.remove_entry(index)
         else {
             return;
         };
-        if let Some(peer) = dial.and_then(|(peer, _)| self.subflows.find(peer)) {
+        if let Some(peer) = dial.and_then(|dial| self.subflows.find(dial.peer)) {
             peer.dialer.state = DialState::Binding;
         }
-        let binding = Binding {
-            started_at: path.opened_at,
-            path,
-            admission: remote.admission,
-            hello_sent_at,
-            bind: remote.bind,
-        };
-        self.route_binding(now, binding);
+        let (path, hello_sent_at) = handshake.finish();
+        self.route_binding(
+            now,
+            Binding {
+                started_at: path.opened_at,
+                path,
+                admission,
+                hello_sent_at,
+                bind,
+            },
+        );
+    }
+}
+
+/// Ends a probe that cannot result in a flow.
+fn check_probe(opening: &Opening) -> Result<(), DialFailure> {
+    let is_probe = opening
+        .dial
+        .is_some_and(|dial| dial.plan.purpose == DialPurpose::Probe);
+    if is_probe && !opening.handshake.can_frame() {
+        Err(DialFailure::FramingDeclined)
+    } else {
+        Ok(())
     }
 }

@@ -153,7 +153,7 @@ proptest! {
     #[test]
     fn garbage_on_a_stream_delivers_nothing(chunks: Vec<Vec<u8>>) {
         let mut pair = Pair::new();
-        let stream = pair.engines[1].accept_stream(pair.now, get_address(0)).unwrap();
+        let stream = pair.engines[1].accept_stream(pair.now, get_address(0), crate::TcpParameters::new_unrestricted(7000)).unwrap();
         chunks.iter().for_each(|chunk| pair.engines[1].handle_stream_data(pair.now, stream, chunk));
         pair.run(2 * SECOND);
         assert!(pair.events[1].is_empty());

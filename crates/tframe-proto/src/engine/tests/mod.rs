@@ -10,11 +10,12 @@ mod overload;
 use std::net::SocketAddr;
 
 use crate::{
-    Config, Destination, Engine, Event, MICROSECOND, Nanos, Output, Packet, SendOptions, StreamId,
+    Action, CloseMode, Config, Destination, Engine, Event, MICROSECOND, Nanos, Output, Packet,
+    SendOptions, StreamId, TcpParameters,
 };
 
 #[derive(Default)]
-struct Packets(Vec<Vec<u8>>);
+struct Packets(Vec<Vec<u8>>, Vec<(StreamId, Vec<u8>)>);
 
 impl Output for Packets {
     fn has_capacity(&mut self) -> bool {
@@ -26,7 +27,8 @@ impl Output for Packets {
             .push([packet.headers, packet.payload.as_slice()].concat());
     }
 
-    fn write_stream(&mut self, _stream: StreamId, bytes: &[u8]) -> usize {
+    fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
+        self.1.push((stream, bytes.to_vec()));
         bytes.len()
     }
 }
@@ -43,6 +45,7 @@ fn create_engine(side: usize, incarnation: u64, now: Nanos) -> Engine {
         incarnation,
     );
     config.dial_ports = vec![40_000, 40_001, 40_002, 40_003];
+    config.has_separate_link = true;
     Engine::create_group(config, now).remove(0)
 }
 
@@ -57,6 +60,8 @@ struct Pair {
     now: Nanos,
     engines: [Engine; 2],
     events: [Vec<Event>; 2],
+    /// Each connection's identifier on both sides.
+    connections: Vec<[StreamId; 2]>,
 }
 
 impl Pair {
@@ -65,6 +70,7 @@ impl Pair {
         Self {
             now: engines[0].get_ready_time(),
             engines,
+            connections: Vec::new(),
             events: [Vec::new(), Vec::new()],
         }
     }
@@ -94,7 +100,7 @@ impl Pair {
                 engine.handle_timers(self.now);
                 self.events[side].extend(std::iter::from_fn(|| engine.poll_event(self.now)));
                 engine.transmit(self.now, &mut packets);
-                while engine.poll_action().is_some() {}
+                self.run_streams(side, packets.1);
                 for packet in packets.0.into_iter().flat_map(&mut forward) {
                     self.engines[1 - side].handle_packet(self.now, &packet, true);
                 }
@@ -106,6 +112,53 @@ impl Pair {
                 .min()
                 .unwrap();
             self.now = deadline.min(end).max(self.now + 5 * MICROSECOND);
+        }
+    }
+
+    /// Delivers what `side` has written to its streams, and carries out its actions.
+    fn run_streams(&mut self, side: usize, writes: Vec<(StreamId, Vec<u8>)>) {
+        for (stream, bytes) in writes {
+            if let Some(other) = self.find_other_end(side, stream) {
+                self.engines[1 - side].handle_stream_data(self.now, other, &bytes);
+            }
+        }
+        while let Some(action) = self.engines[side].poll_action() {
+            self.run_action(side, action);
+        }
+    }
+
+    fn find_other_end(&self, side: usize, stream: StreamId) -> Option<StreamId> {
+        Some(self.connections.iter().rfind(|ends| ends[side] == stream)?[1 - side])
+    }
+
+    fn run_action(&mut self, side: usize, action: Action) {
+        match action {
+            Action::Connect {
+                stream,
+                remote,
+                local_port,
+            } if remote == get_address(1 - side) => {
+                let source = SocketAddr::new(get_address(side).ip(), local_port.unwrap_or(50_000));
+                let accepted = self.engines[1 - side].accept_stream(
+                    self.now,
+                    source,
+                    TcpParameters::new_unrestricted(remote.port()),
+                );
+                let mut ends = [stream, accepted.unwrap()];
+                ends.rotate_left(side);
+                self.connections.push(ends);
+                self.engines[side].handle_stream_connected(
+                    self.now,
+                    stream,
+                    TcpParameters::new_unrestricted(source.port()),
+                );
+            }
+            Action::Close { stream, mode } if mode != CloseMode::Silent => {
+                if let Some(other) = self.find_other_end(side, stream) {
+                    self.engines[1 - side].handle_stream_closed(self.now, other, false);
+                }
+            }
+            _ => {}
         }
     }
 

@@ -36,7 +36,13 @@ fn lost_burst_is_repaired_after_the_round_trip_falls_below_its_minimum() {
             pair.engines[side].handle_timers(pair.now);
             pair.engines[side].transmit(pair.now, &mut packets);
             pair.now += 5 * MILLISECOND;
-            for packet in packets.0.iter().filter(|packet| packet.len() < 500) {
+            pair.run_streams(side, packets.1);
+            let is_open = pair.engines[0].get_counters().paths_opened > 0;
+            for packet in packets
+                .0
+                .iter()
+                .filter(|packet| !is_open || packet.len() < 500)
+            {
                 pair.engines[1 - side].handle_packet(pair.now, packet, true);
             }
         }

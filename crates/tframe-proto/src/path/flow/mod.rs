@@ -4,7 +4,6 @@ mod input;
 mod output;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod pair;
-mod syn;
 #[cfg(test)]
 mod tests;
 

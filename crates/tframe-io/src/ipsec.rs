@@ -1,0 +1,276 @@
+//! A copy of the kernel's IPsec policies. Devices work below IPsec, so a connection that a policy
+//! covers must stay in the kernel. In tunnel mode a packet socket also sees decrypted packets, so
+//! seeing a connection on the device does not show that it is unprotected.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use ipnet::IpNet;
+
+use crate::headers::PROTOCOL_TCP;
+use crate::sys;
+
+// Message types, multicast groups, attributes and structure sizes of `linux/xfrm.h`.
+const NEW_POLICY: u16 = 0x13;
+const DELETE_POLICY: u16 = 0x14;
+const GET_POLICY: u16 = 0x15;
+const UPDATE_POLICY: u16 = 0x19;
+const EXPIRE_POLICY: u16 = 0x1b;
+const FLUSH_POLICY: u16 = 0x1d;
+const EXPIRE_GROUP: u32 = 2;
+const POLICY_GROUP: u32 = 4;
+const TEMPLATE_ATTRIBUTE: u16 = 5;
+const POLICY_ATTRIBUTE: u16 = 7;
+const TYPE_ATTRIBUTE: u16 = 16;
+const MARK_ATTRIBUTE: u16 = 21;
+const INTERFACE_ID_ATTRIBUTE: u16 = 31;
+const POLICY_INFO_BYTES: usize = 168;
+const POLICY_ID_BYTES: usize = 64;
+const INBOUND: u8 = 0;
+const OUTBOUND: u8 = 1;
+
+const HEADER_BYTES: usize = 16;
+const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
+
+/// Field offsets of `xfrm_userpolicy_info`. Each port is followed by its mask.
+mod offset {
+    /// The address, the prefix length and the port.
+    pub const DESTINATION: [usize; 3] = [0, 42, 32];
+    pub const SOURCE: [usize; 3] = [16, 43, 36];
+    pub const FAMILY: usize = 40;
+    pub const PROTOCOL: usize = 44;
+    pub const INTERFACE: usize = 48;
+    pub const PRIORITY: usize = 152;
+    pub const INDEX: usize = 156;
+    pub const DIRECTION: usize = 160;
+    pub const ACTION: usize = 161;
+}
+
+struct AddressSelector {
+    subnet: IpNet,
+    port: u16,
+    port_mask: u16,
+}
+
+impl AddressSelector {
+    fn parse(info: &[u8], [address, prefix_length, port]: [usize; 3]) -> Option<Self> {
+        let ip = match u16::from_ne_bytes(read_array(info, offset::FAMILY)?).into() {
+            libc::AF_INET => IpAddr::from(read_array::<4>(info, address)?),
+            _ => IpAddr::from(read_array::<16>(info, address)?),
+        };
+        Some(Self {
+            subnet: IpNet::new(ip, info[prefix_length]).ok()?,
+            port: u16::from_be_bytes(read_array(info, port)?),
+            port_mask: u16::from_be_bytes(read_array(info, port + 2)?),
+        })
+    }
+
+    fn contains(&self, address: SocketAddr) -> bool {
+        self.subnet.contains(&address.ip()) && (address.port() ^ self.port) & self.port_mask == 0
+    }
+}
+
+struct Policy {
+    source: AddressSelector,
+    destination: AddressSelector,
+    direction: u8,
+    /// 0 for a main policy and 1 for a sub-policy.
+    policy_type: u8,
+    /// The lowest value wins.
+    priority: u32,
+    is_bypass: bool,
+}
+
+impl Policy {
+    /// Returns `None` for a policy that has no effect on framing.
+    fn parse(body: &[u8]) -> Option<Self> {
+        let (info, attributes) = body.split_at_checked(POLICY_INFO_BYTES)?;
+        let has_attribute = |kind| find_attribute(attributes, kind).is_some();
+        let is_bypass = info[offset::ACTION] == 0 && !has_attribute(TEMPLATE_ATTRIBUTE);
+        // Marks and interfaces are unknown here, so a doubt is resolved in favour of IPsec.
+        let is_conditional =
+            has_attribute(MARK_ATTRIBUTE) || read_array(info, offset::INTERFACE)? != [0; 4];
+        // A policy with an interface ID covers only what is routed to its XFRM interface.
+        let is_relevant = [0, PROTOCOL_TCP].contains(&info[offset::PROTOCOL])
+            && !has_attribute(INTERFACE_ID_ATTRIBUTE)
+            && !(is_bypass && is_conditional);
+        is_relevant.then_some(Self {
+            source: AddressSelector::parse(info, offset::SOURCE)?,
+            destination: AddressSelector::parse(info, offset::DESTINATION)?,
+            direction: info[offset::DIRECTION],
+            policy_type: read_policy_type(attributes),
+            priority: u32::from_ne_bytes(read_array(info, offset::PRIORITY)?),
+            is_bypass,
+        })
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    /// By the kernel's policy index.
+    policies: BTreeMap<[u8; 4], Policy>,
+    /// Set from a lost notification until the next dump ends. Every connection then counts as covered.
+    is_incomplete: bool,
+    generation: u64,
+}
+
+impl Table {
+    fn apply_message(&mut self, message_type: u16, body: &[u8]) -> Option<()> {
+        let info = match message_type {
+            NEW_POLICY | UPDATE_POLICY => body,
+            DELETE_POLICY => find_attribute(body.get(POLICY_ID_BYTES..)?, POLICY_ATTRIBUTE)?,
+            // The byte after the policy distinguishes a hard limit from a soft one.
+            EXPIRE_POLICY if *body.get(POLICY_INFO_BYTES)? != 0 => body,
+            FLUSH_POLICY => {
+                let flushed_type = read_policy_type(body);
+                self.policies
+                    .retain(|_, policy| policy.policy_type != flushed_type);
+                return Some(());
+            }
+            _ => {
+                self.is_incomplete &= i32::from(message_type) != libc::NLMSG_DONE;
+                return Some(());
+            }
+        };
+        let index = read_array(info, offset::INDEX)?;
+        self.generation += 1;
+        self.policies.remove(&index);
+        if matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
+            self.policies.insert(index, Policy::parse(body)?);
+        }
+        Some(())
+    }
+
+    fn covers_packet(&self, direction: u8, source: SocketAddr, destination: SocketAddr) -> bool {
+        (0..2).any(|policy_type| {
+            (self.policies.values())
+                .filter(|policy| (policy.direction, policy.policy_type) == (direction, policy_type))
+                .filter(|policy| {
+                    policy.source.contains(source) && policy.destination.contains(destination)
+                })
+                .min_by_key(|policy| (policy.priority, policy.is_bypass))
+                .is_some_and(|policy| !policy.is_bypass)
+        })
+    }
+}
+
+/// The IPsec policies of a network namespace. The descriptor is readable after a change.
+pub struct IpsecPolicies {
+    socket: netlink_sys::Socket,
+    table: Mutex<Table>,
+}
+
+impl IpsecPolicies {
+    /// Reads the policies, which takes `CAP_NET_ADMIN`; following their changes does not. Returns
+    /// `None` if the kernel has no IPsec.
+    pub(crate) fn open() -> io::Result<Option<Self>> {
+        let socket = match netlink_sys::Socket::new(libc::NETLINK_XFRM) {
+            Err(error) if error.raw_os_error() == Some(libc::EPROTONOSUPPORT) => return Ok(None),
+            result => result?,
+        };
+        socket.bind_auto()?;
+        socket.set_nonblocking(true)?;
+        sys::set_receive_buffer(&socket, NOTIFICATION_BUFFER_BYTES)?;
+        socket.add_membership(POLICY_GROUP)?;
+        socket.add_membership(EXPIRE_GROUP)?;
+        let policies = Self {
+            socket,
+            table: Mutex::default(),
+        };
+        policies.request_dump(&mut policies.lock_table())?;
+        policies.read_changes();
+        Ok(Some(policies))
+    }
+
+    fn lock_table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn request_dump(&self, table: &mut Table) -> io::Result<()> {
+        table.policies.clear();
+        table.is_incomplete = true;
+        table.generation += 1;
+        let flags = (libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16;
+        let length = (HEADER_BYTES as u32).to_ne_bytes();
+        let fields = [
+            &length[..],
+            &GET_POLICY.to_ne_bytes(),
+            &flags.to_ne_bytes(),
+            &[0; 8],
+        ];
+        self.socket.send(&fields.concat(), 0).map(drop)
+    }
+
+    /// Applies the kernel's notifications. Returns a number that increases with each change.
+    pub fn read_changes(&self) -> u64 {
+        let mut table = self.lock_table();
+        let mut has_lost_messages = false;
+        loop {
+            match self.socket.recv_from_full() {
+                Ok((datagram, _)) => {
+                    for (message_type, body) in split_messages(&datagram) {
+                        table.apply_message(message_type, body);
+                    }
+                }
+                Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {
+                    has_lost_messages = true
+                }
+                // After a failure the table stays incomplete.
+                Err(_) if std::mem::take(&mut has_lost_messages) => {
+                    _ = self.request_dump(&mut table)
+                }
+                Err(_) => return table.generation,
+            }
+        }
+    }
+
+    /// Returns whether a policy protects or blocks either direction of a TCP connection.
+    pub fn covers_connection(&self, local: SocketAddr, remote: SocketAddr) -> bool {
+        let table = self.lock_table();
+        table.is_incomplete
+            || table.covers_packet(OUTBOUND, local, remote)
+            || table.covers_packet(INBOUND, remote, local)
+    }
+}
+
+impl AsFd for IpsecPolicies {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
+    bytes.get(offset..)?.first_chunk().copied()
+}
+
+/// Iterates over the type and the body of each message.
+fn split_messages(mut datagram: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+    std::iter::from_fn(move || {
+        let length = u32::from_ne_bytes(read_array(datagram, 0)?) as usize;
+        let message_type = u16::from_ne_bytes(read_array(datagram, 4)?);
+        let body = datagram.get(HEADER_BYTES..length)?;
+        datagram = datagram
+            .get(length.next_multiple_of(4)..)
+            .unwrap_or_default();
+        Some((message_type, body))
+    })
+}
+
+fn find_attribute(mut attributes: &[u8], expected_kind: u16) -> Option<&[u8]> {
+    loop {
+        let length = usize::from(u16::from_ne_bytes(read_array(attributes, 0)?));
+        let value = attributes.get(4..length)?;
+        if u16::from_ne_bytes(read_array(attributes, 2)?) == expected_kind {
+            return Some(value);
+        }
+        attributes = attributes.get(length.next_multiple_of(4)..)?;
+    }
+}
+
+fn read_policy_type(attributes: &[u8]) -> u8 {
+    let value = find_attribute(attributes, TYPE_ATTRIBUTE);
+    value.and_then(<[u8]>::first).copied().unwrap_or(0)
+}

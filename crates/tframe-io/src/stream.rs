@@ -1,0 +1,157 @@
+//! Kernel TCP sockets, which carry every handshake and the sessions in fallback.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use internet_checksum::Checksum;
+use socket2::{Domain, SockRef, Socket, Type};
+use tframe_proto::{CloseMode, TcpParameters};
+
+use crate::headers::{IPV4_WITHOUT_OPTIONS, PROTOCOL_TCP, tcp};
+use crate::interface::LOOPBACK_INDEX;
+use crate::sys;
+
+/// Unsent bytes in a stream's socket, behind which a later short message waits.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The largest window field that does not look like a tag.
+const MAX_RAW_WINDOW: usize = 32_767;
+const MAX_RECEIVE_BUFFER_BYTES: usize = 8 << 20;
+const SO_BUF_LOCK: libc::c_int = 72;
+/// An interface index that the kernel does not assign.
+const ABSENT_INTERFACE_INDEX: u32 = i32::MAX as u32;
+
+/// The leading fields of the kernel's `tcp_info`.
+#[repr(C)]
+struct TcpInfo {
+    _states: [u8; 5],
+    options: u8,
+    window_scales: u8,
+    _timeouts: [u8; 9],
+    send_segment_size: u32,
+}
+
+/// Bits of `TcpInfo::options`.
+const HAS_TIMESTAMPS: u8 = 1;
+const HAS_SACK: u8 = 2;
+
+/// Opens a socket with the options of a stream. Accepted sockets inherit them.
+pub(crate) fn open_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    // The first window is small in case the scale is refused. Unlocking the buffer makes the
+    // kernel offer its usual scale regardless. Before Linux 5.15 it cannot be unlocked.
+    let unlock_buffer = || sys::set_option(&socket, libc::SOL_SOCKET, SO_BUF_LOCK, 0);
+    if unlock_buffer().is_ok() {
+        // The window is half of the buffer, and the peer limits its segments to half of the window.
+        sys::set_receive_buffer(&socket, 2 * MAX_RAW_WINDOW)?;
+        unlock_buffer()?;
+    }
+    Ok(socket)
+}
+
+/// Returns what an established connection has negotiated, and keeps its window field below 32768,
+/// so that a middlebox that drops tagged segments passes the stream.
+pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParameters> {
+    // SAFETY: `TcpInfo` consists of integers.
+    let info: TcpInfo = unsafe { sys::get_option(stream, libc::IPPROTO_TCP, libc::TCP_INFO)? };
+    let mut scales = [info.window_scales & 0xf, info.window_scales >> 4];
+    if cfg!(target_endian = "big") {
+        scales.reverse();
+    }
+    let [send_window_scale, receive_window_scale] = scales;
+    let window = (MAX_RAW_WINDOW << receive_window_scale).min(MAX_RECEIVE_BUFFER_BYTES);
+    // Buffer autotuning would overwrite the clamp. A fixed buffer turns it off.
+    sys::set_receive_buffer(stream, window)?;
+    let clamp = window as libc::c_int;
+    sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, clamp)?;
+    Ok(TcpParameters {
+        local_port: stream.local_addr()?.port(),
+        segment_size: info.send_segment_size as usize,
+        send_window_scale,
+        receive_window_scale,
+        has_sack: info.options & HAS_SACK != 0,
+        has_timestamps: info.options & HAS_TIMESTAMPS != 0,
+        has_ipsec_policy: false,
+    })
+}
+
+/// Closes an established connection.
+pub fn close_stream(stream: TcpStream, mode: CloseMode) {
+    if mode == CloseMode::Silent {
+        // After a failure the peer receives the RST, and the handshake is repeated.
+        let _ = divert_output(&stream);
+    }
+    if mode != CloseMode::Orderly {
+        // This cannot fail on a TCP socket.
+        let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+        // Unlike closing, this also takes effect while a forked child holds the descriptor.
+        let _ = rustix::net::connect_unspec(&stream);
+    }
+}
+
+/// Keeps the remaining packets of `stream` from its peer, without a capability.
+///
+/// A FIN that is routed to the loopback interface ends the entry in this host's connection
+/// tracker, so the firewall judges the next SYN on the 4-tuple as a new connection.
+fn divert_output(stream: &TcpStream) -> io::Result<()> {
+    let peer_ip = stream.peer_addr()?.ip();
+    // The loopback interface reaches a peer on this host, and IPv6 routes nothing else to it.
+    let is_remote_ipv4 = peer_ip.is_ipv4()
+        && UdpSocket::bind((peer_ip, 0))
+            .is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable);
+    let index = if is_remote_ipv4 {
+        LOOPBACK_INDEX
+    } else {
+        ABSENT_INTERFACE_INDEX
+    };
+    sys::set_option(stream, libc::SOL_SOCKET, libc::SO_BINDTOIFINDEX, index)?;
+    stream.shutdown(std::net::Shutdown::Write)
+}
+
+/// Returns the IP packet that withdraws an unanswered SYN from the firewalls on its path. The
+/// kernel does not disclose the SYN's sequence number; Linux conntrack accepts 0 in this state.
+pub(crate) fn build_syn_reset(source: SocketAddr, destination: SocketAddr) -> Vec<u8> {
+    const HOP_LIMIT: u8 = 64;
+    const TCP_LENGTH: u8 = tcp::OPTIONS as u8;
+    let list_octets = |address: SocketAddr| match address.ip() {
+        IpAddr::V4(ip) => ip.octets().to_vec(),
+        IpAddr::V6(ip) => ip.octets().to_vec(),
+    };
+    let addresses = [source, destination].map(list_octets).concat();
+    let mut segment = [0; tcp::OPTIONS];
+    segment[tcp::SOURCE_PORT..][..2].copy_from_slice(&source.port().to_be_bytes());
+    segment[tcp::DESTINATION_PORT..][..2].copy_from_slice(&destination.port().to_be_bytes());
+    segment[tcp::DATA_OFFSET] = TCP_LENGTH << 2;
+    segment[tcp::FLAGS] = tcp::RST;
+    let mut checksum = Checksum::new();
+    for bytes in [&addresses[..], &[0, PROTOCOL_TCP, 0, TCP_LENGTH], &segment] {
+        checksum.add_bytes(bytes);
+    }
+    segment[tcp::CHECKSUM..][..2].copy_from_slice(&checksum.checksum());
+    // The kernel fills in the length and the checksum of an IPv4 header.
+    let fields: &[u8] = if source.is_ipv4() {
+        &[
+            IPV4_WITHOUT_OPTIONS,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            HOP_LIMIT,
+            PROTOCOL_TCP,
+            0,
+            0,
+        ]
+    } else {
+        &[0x60, 0, 0, 0, 0, TCP_LENGTH, PROTOCOL_TCP, HOP_LIMIT]
+    };
+    [fields, &addresses, &segment].concat()
+}

@@ -1,0 +1,190 @@
+use super::*;
+
+const PORTS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+const REFUSED: DialFailure = DialFailure::Lost(PathLoss::Refused);
+const UNREACHABLE: Option<MessageFailure> = Some(MessageFailure::All(FailureReason::Unreachable));
+
+struct Fixture {
+    now: Nanos,
+    dialer: Dialer,
+    random: fastrand::Rng,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut random = fastrand::Rng::with_seed(1);
+        Self {
+            now: SECOND,
+            dialer: Dialer::new(0, &mut random),
+            random,
+        }
+    }
+
+    fn plan_dial(&mut self) -> DialPlan {
+        self.dialer.plan_dial(false, &PORTS, |_| true)
+    }
+
+    fn fail_dial(&mut self, failure: DialFailure) -> Option<MessageFailure> {
+        self.dialer
+            .handle_failure(self.now, failure, false, &mut self.random)
+    }
+
+    fn plan_after(&mut self, failure: DialFailure) -> DialPlan {
+        self.fail_dial(failure);
+        self.plan_dial()
+    }
+
+    fn open_path(&mut self, kind: PathKind, is_initiator: bool) -> PathSummary {
+        let path = PathSummary {
+            kind,
+            is_initiator,
+            rtt_ns: 50_000,
+            opened_at: self.now,
+            received_at: self.now,
+        };
+        self.dialer
+            .handle_path_opened(self.now, path, &mut self.random);
+        path
+    }
+
+    /// Opens a flow that receives for `active_ns` and then stalls.
+    fn stall_flow(&mut self, is_initiator: bool, active_ns: Nanos) {
+        let mut path = self.open_path(PathKind::Framed, is_initiator);
+        path.received_at += active_ns;
+        self.now = path.received_at + crate::timeouts::STALL_NS;
+        self.dialer
+            .handle_path_lost(self.now, path, PathLoss::Stalled, &mut self.random);
+    }
+}
+
+#[test]
+fn blocked_framing_falls_back_on_the_same_port_after_two_handshakes() {
+    let mut fixture = Fixture::new();
+    let port = fixture.plan_dial().local_port;
+    fixture.stall_flow(true, SECOND);
+    let plans = [(); 2].map(|()| fixture.plan_after(DialFailure::FramingBlocked));
+    assert_eq!(
+        plans.map(|plan| (plan.local_port, plan.segment_limit.is_some())),
+        [(port, true), (port, false)]
+    );
+    fixture.open_path(PathKind::Tcp, true);
+    let probe = fixture
+        .dialer
+        .plan_dial(true, &PORTS, |other| Some(other) != port);
+    assert!(
+        probe.segment_limit.is_some() && probe.local_port.is_some() && probe.local_port != port
+    );
+}
+
+#[test]
+fn segment_sizes_decrease_before_the_fallback() {
+    let mut fixture = Fixture::new();
+    let limits = [(); 3].map(|()| {
+        fixture
+            .plan_after(DialFailure::SegmentTooLarge)
+            .segment_limit
+    });
+    assert_eq!(limits, [Some(1188), Some(524), None]);
+}
+
+#[test]
+fn pauses_and_outages_cause_no_fallback() {
+    let mut fixture = Fixture::new();
+    for _ in 0..20 {
+        fixture.stall_flow(true, 50 * MILLISECOND);
+        assert!(
+            fixture
+                .plan_after(DialFailure::FramingBlocked)
+                .segment_limit
+                .is_some()
+        );
+    }
+    for failure in [DialFailure::Unanswered, PathLoss::Stalled.into()].repeat(10) {
+        fixture.stall_flow(true, 0);
+        assert!(fixture.plan_after(failure).segment_limit.is_some());
+    }
+    assert!(fixture.dialer.fallback.allows_tags(fixture.now));
+}
+
+#[test]
+fn flows_that_fail_at_once_lose_tags_and_then_framing() {
+    let mut fixture = Fixture::new();
+    let states = [(); 4].map(|()| {
+        fixture.stall_flow(true, 0);
+        (
+            fixture.dialer.fallback.allows_tags(fixture.now),
+            fixture.plan_dial().segment_limit.is_some(),
+        )
+    });
+    assert_eq!(
+        states,
+        [(true, true), (true, true), (false, true), (false, false)]
+    );
+}
+
+#[test]
+fn an_outage_uses_two_dial_ports_and_ends_on_a_third() {
+    let mut fixture = Fixture::new();
+    let mut ports = vec![
+        fixture.plan_dial().local_port,
+        fixture.plan_after(DialFailure::Unanswered).local_port,
+    ];
+    for _ in 0..101 {
+        let plan = fixture.plan_after(DialFailure::Unanswered);
+        assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, false));
+        assert!(
+            fixture.dialer.get_deadline() + plan.connect_timeout_ns
+                < fixture.now + 700 * MILLISECOND
+        );
+    }
+    ports.push(fixture.plan_after(DialFailure::EphemeralPort).local_port);
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(ports.into_iter().flatten()).len(),
+        3
+    );
+    // If only ephemeral ports are answered, one of them carries the session.
+    fixture.fail_dial(DialFailure::Unanswered);
+    let plan = fixture.plan_after(DialFailure::Unanswered);
+    assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, true));
+}
+
+#[test]
+fn a_responder_waits_for_the_initiator() {
+    let mut fixture = Fixture::new();
+    fixture.stall_flow(false, SECOND);
+    assert_eq!(
+        fixture.dialer.get_deadline(),
+        fixture.now + RESPONDER_DELAY_NS
+    );
+}
+
+#[test]
+fn a_closed_port_never_makes_a_new_message_wait() {
+    let mut fixture = Fixture::new();
+    let mut dial_count = 0;
+    for _ in 0..10_000 {
+        fixture.now += MILLISECOND / 10;
+        fixture.dialer.request_path(fixture.now, 0);
+        assert!(fixture.dialer.get_deadline() <= fixture.now);
+        let failure = fixture.dialer.take_due_failure().or_else(|| {
+            dial_count += 1;
+            fixture.fail_dial(REFUSED)
+        });
+        assert_eq!(failure, UNREACHABLE);
+    }
+    assert!(dial_count < 200, "{dial_count} dials in one second");
+}
+
+#[test]
+fn a_starting_peer_fails_only_fail_fast_messages_and_is_dialled_again() {
+    let mut fixture = Fixture::new();
+    let expected = Some(MessageFailure::FailFast);
+    assert_eq!(
+        fixture.fail_dial(PathLoss::Rejected(Rejection::Retry).into()),
+        expected
+    );
+    fixture.dialer.request_path(fixture.now, 0);
+    assert_eq!(fixture.dialer.take_due_failure(), expected);
+    assert!(fixture.dialer.is_required(fixture.dialer.get_deadline()));
+    assert_eq!(fixture.fail_dial(DialFailure::FramingBlocked), None);
+}

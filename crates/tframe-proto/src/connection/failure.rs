@@ -1,0 +1,46 @@
+//! Why a handshake failed.
+
+use crate::FailureReason;
+use crate::path::PathLoss;
+use crate::wire::frame::Rejection;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DialFailure {
+    /// The SYN got no answer.
+    Unanswered,
+    /// The peer's host answered a port whose packets the device does not receive.
+    EphemeralPort,
+    /// The hellos passed over kernel TCP, and no framed segment did.
+    FramingBlocked,
+    /// Small framed segments passed and a full-size one did not.
+    SegmentTooLarge,
+    /// One side declined framing, and the session has a stream already.
+    FramingDeclined,
+    /// The handshake succeeded, and the session that it reached kept another path.
+    Redundant,
+    /// The peer shares no protocol version. This is its highest.
+    VersionMismatch(u8),
+    Lost(PathLoss),
+}
+
+impl From<PathLoss> for DialFailure {
+    fn from(loss: PathLoss) -> Self {
+        Self::Lost(loss)
+    }
+}
+
+impl DialFailure {
+    /// Returns the reason with which all messages fail, if waiting for another dial is useless.
+    pub(super) fn get_fatal_reason(self) -> Option<FailureReason> {
+        match self {
+            Self::VersionMismatch(peer_version) => {
+                Some(FailureReason::VersionMismatch { peer_version })
+            }
+            Self::Lost(PathLoss::Rejected(Rejection::Denied | Rejection::Superseded)) => {
+                Some(FailureReason::Rejected)
+            }
+            Self::Lost(PathLoss::Refused) => Some(FailureReason::Unreachable),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Which parts of the framing to use with a peer: tags, full-size segments, or none.
+//!
+//! Only a failure that directly follows a success counts. Silence alone, as from a pause or a
+//! partition, is no evidence against framing.
+
+use super::failure::DialFailure;
+use crate::path::PathLoss;
+use crate::timeouts::{MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, TAG_PENALTY_NS};
+use crate::{Nanos, PathKind};
+
+/// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
+const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
+/// A pause that starts within a handshake fails one verification, and very rarely two in a row.
+const MAX_BLOCKED_HANDSHAKES: u8 = 2;
+/// After this many flows in a row have failed early, tags are turned off; after one more, framing.
+const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
+
+#[derive(Default)]
+pub struct FallbackPolicy {
+    /// Index in `SEGMENT_LIMITS`.
+    size_index: u8,
+    /// Handshakes since the last flow whose verification failed.
+    blocked_count: u8,
+    /// Flows in a row that failed just after their handshake.
+    early_failure_count: u8,
+    /// Probes that have failed on the current stream.
+    failed_probe_count: u8,
+    tags_blocked_until: Nanos,
+    degradation: Option<&'static str>,
+}
+
+impl FallbackPolicy {
+    pub fn allows_framing(&self) -> bool {
+        self.blocked_count < MAX_BLOCKED_HANDSHAKES
+            && self.early_failure_count <= MAX_TAGGED_EARLY_FAILURES
+    }
+
+    #[inline]
+    pub fn allows_tags(&self, now: Nanos) -> bool {
+        now >= self.tags_blocked_until
+    }
+
+    /// Returns why the session is not framed with full-size segments.
+    pub fn get_degradation(&self) -> Option<&'static str> {
+        self.degradation
+    }
+
+    pub fn set_degradation(&mut self, cause: &'static str) {
+        self.degradation = Some(cause);
+    }
+
+    pub(super) fn get_segment_limit(&self) -> usize {
+        SEGMENT_LIMITS[usize::from(self.size_index)]
+    }
+
+    /// A probe that passes and yields a failing flow interrupts the traffic, so those back off further.
+    pub(super) fn get_probe_interval(&self) -> Nanos {
+        let double = |count: u8| MIN_PROBE_INTERVAL_NS << count.min(8);
+        (double(self.failed_probe_count).min(MAX_PROBE_INTERVAL_NS))
+            .max(double(self.early_failure_count).min(5 * MAX_PROBE_INTERVAL_NS))
+    }
+
+    pub(super) fn handle_path_opened(&mut self, kind: PathKind, is_initiator: bool) {
+        self.failed_probe_count = 0;
+        let size_index = std::mem::take(&mut self.size_index);
+        if kind == PathKind::Framed {
+            self.blocked_count = 0;
+            self.degradation =
+                (size_index > 0).then_some("full-size segments are dropped or split");
+        } else if !is_initiator {
+            self.degradation
+                .get_or_insert("the peer connected over kernel TCP");
+        }
+    }
+
+    pub(super) fn handle_flow_failed(&mut self, now: Nanos, loss: PathLoss, is_early: bool) {
+        self.early_failure_count = if is_early {
+            self.early_failure_count.saturating_add(1)
+        } else {
+            0
+        };
+        if loss == PathLoss::TagsFailed || self.early_failure_count >= MAX_TAGGED_EARLY_FAILURES {
+            self.tags_blocked_until = now + TAG_PENALTY_NS;
+        }
+        if !self.allows_framing() {
+            self.set_degradation("framed flows open and then fail");
+        }
+    }
+
+    /// Returns whether a segment size remains to be tried.
+    pub(super) fn handle_dial_failed(&mut self, failure: DialFailure) -> bool {
+        match failure {
+            DialFailure::SegmentTooLarge
+                if usize::from(self.size_index) + 1 < SEGMENT_LIMITS.len() =>
+            {
+                self.size_index += 1;
+                return true;
+            }
+            DialFailure::SegmentTooLarge => {
+                self.blocked_count = MAX_BLOCKED_HANDSHAKES;
+                self.set_degradation("segments are dropped or split at every size");
+            }
+            DialFailure::FramingBlocked => {
+                self.blocked_count = self.blocked_count.saturating_add(1);
+                self.set_degradation(
+                    "kernel TCP passes, and a firewall or a proxy stops framed segments",
+                );
+            }
+            // Kernel TCP fails too, which explains the last flow's end.
+            DialFailure::Unanswered | DialFailure::Lost(_) => {
+                self.early_failure_count = self.early_failure_count.saturating_sub(1)
+            }
+            _ => {}
+        }
+        false
+    }
+
+    pub(super) fn handle_probe_failed(&mut self) {
+        self.size_index = 0;
+        self.failed_probe_count = self.failed_probe_count.saturating_add(1);
+    }
+}

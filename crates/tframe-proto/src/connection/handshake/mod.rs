@@ -1,0 +1,442 @@
+//! One side of a handshake. The kernel opens every connection, so the host's policy applies to it.
+//!
+//! ```text
+//!         initiator                         responder
+//! stream  connect                    ->
+//!                                    <-     Offer
+//!         Offer, Hello               ->
+//!                                    <-     Offer, Hello
+//! flow    small, full-size record    ->
+//!                                    <-     small, full-size record
+//!         Bind, messages             ->
+//! ```
+//!
+//! If an offer declines framing, `Bind` follows the hellos on the stream.
+
+#[cfg(test)]
+mod tests;
+
+use super::failure::DialFailure;
+use super::takeover::{FramingSettings, Positions, Takeover};
+use crate::collections::RecordStore;
+use crate::path::{
+    Carrier, Cursor, Envelope, Flow, FlowKey, FlowSetup, PacketWriter, Path, PathLoss, Stream,
+};
+use crate::stats::Counters;
+use crate::timeouts::{
+    LEASE_NS, OFFER_PROMPT_NS, OFFER_TIMEOUT_NS, RESPONDER_TIMEOUT_NS, VERIFICATION_TIMEOUT_NS,
+};
+use crate::wire::frame::Frame;
+use crate::wire::hello::{Bind, Hello};
+use crate::wire::offer::Offer;
+use crate::wire::packet::{ACK, FIN, PSH, RST, Segment};
+use crate::wire::{VERSION, tag};
+use crate::{Nanos, Output, TcpParameters};
+
+/// Each side sends a small record and a full-size one.
+const VERIFICATION_RECORD_COUNT: u8 = 2;
+/// A segment belongs to a flow that has not started if it is this close to position 0.
+const START_WINDOW_BYTES: u32 = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Connecting,
+    /// Behind a SYN proxy the responder's kernel may complete the connection only on a further
+    /// packet, so the initiator sends padding at `prompt_at`.
+    AwaitingFirstOffer {
+        prompt_at: Nanos,
+    },
+    AwaitingOffer,
+    AwaitingHello,
+    /// The initiator waits for its device to receive the offer, and the responder for a framed segment.
+    AwaitingFlow,
+    Verifying,
+    AwaitingBind,
+}
+
+/// What the owner of a handshake must do next.
+pub enum Step {
+    /// Call `send_hello`.
+    SendHello { has_peer_declined: bool },
+    /// Check the peer's hello. Unless it is rejected, a responder calls `send_hello`.
+    AdmitHello(Box<Hello>),
+    /// Pass the segments of this flow to `handle_segment`.
+    RouteFlow(FlowKey),
+    /// A flow has replaced this stream. Close its socket without a packet to the peer.
+    ReleaseStream(Stream),
+    /// The path is ready for its session. A responder has read this `Bind`.
+    Finish(Option<Bind>),
+}
+
+/// A failed handshake's resources.
+pub struct AbandonedHandshake {
+    pub path: Path,
+    /// The key of a `Step::RouteFlow` whose flow did not start.
+    pub unused_route: Option<FlowKey>,
+    /// Ends the connection in a kernel or a firewall that has received no framed segment.
+    pub reset: Option<Envelope>,
+}
+
+pub struct Handshake {
+    path: Path,
+    state: State,
+    deadline: Nanos,
+    takeover: Takeover,
+    routed_key: Option<FlowKey>,
+    replaced_stream: Option<Stream>,
+    /// The sequence number of the flow's position 0.
+    first_sequence: u32,
+    hello_sent_at: Nanos,
+    step_started_at: Nanos,
+    /// The duration of the shortest step. A longer one includes a loss or a pause.
+    rtt_ns: Nanos,
+    verified_record_count: u8,
+    /// Whether a segment has had a tag, or PSH without payload. A proxy forwards neither.
+    has_framed_header: bool,
+    is_ack_due: bool,
+}
+
+impl Handshake {
+    /// Starts on a stream that is connecting.
+    pub fn connect(now: Nanos, path: Path, settings: FramingSettings, timeout_ns: Nanos) -> Self {
+        Self {
+            path,
+            state: State::Connecting,
+            deadline: now + timeout_ns,
+            takeover: Takeover::new(now, settings),
+            routed_key: None,
+            replaced_stream: None,
+            first_sequence: 0,
+            hello_sent_at: now,
+            step_started_at: now,
+            rtt_ns: Nanos::MAX,
+            verified_record_count: 0,
+            has_framed_header: false,
+            is_ack_due: false,
+        }
+    }
+
+    /// Starts on an accepted stream.
+    pub fn accept(
+        now: Nanos,
+        path: Path,
+        settings: FramingSettings,
+        parameters: TcpParameters,
+    ) -> Self {
+        let mut handshake = Self {
+            state: State::AwaitingOffer,
+            ..Self::connect(now, path, settings, RESPONDER_TIMEOUT_NS)
+        };
+        handshake.takeover.set_parameters(parameters);
+        handshake.send_offer();
+        handshake
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_path_mut(&mut self) -> &mut Path {
+        &mut self.path
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        self.state == State::Connecting
+    }
+
+    /// Returns whether the peer has been admitted, and so may send messages on the path.
+    pub fn may_carry_messages(&self) -> bool {
+        !self.path.is_initiator && matches!(self.state, State::AwaitingFlow | State::AwaitingBind)
+    }
+
+    /// Returns whether neither side has declined framing so far.
+    pub fn can_frame(&self) -> bool {
+        self.takeover.is_possible()
+    }
+
+    /// Keeps the path on kernel TCP. This must precede `send_hello`.
+    pub fn decline_framing(&mut self) {
+        self.takeover.decline_framing();
+    }
+
+    /// Returns the path and when this side's hello was queued.
+    pub fn finish(self) -> (Path, Nanos) {
+        (self.path, self.hello_sent_at)
+    }
+
+    pub fn abandon(self) -> AbandonedHandshake {
+        let flow = self.path.get_flow();
+        AbandonedHandshake {
+            unused_route: self.routed_key.filter(|_| flow.is_none()),
+            reset: flow
+                .filter(|_| self.state == State::Verifying && !self.has_framed_header)
+                .map(|flow| Envelope::new_reset(flow.key, self.first_sequence, None)),
+            path: self.path,
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Nanos, parameters: TcpParameters) {
+        self.takeover.set_parameters(parameters);
+        self.state = State::AwaitingFirstOffer {
+            prompt_at: now + OFFER_PROMPT_NS,
+        };
+        self.deadline = now + OFFER_TIMEOUT_NS;
+    }
+
+    /// Records the segment in which the device received an offer that echoes this side's nonce.
+    pub fn observe_offer(&mut self, segment: &Segment<'_>) {
+        self.takeover.observe_offer(segment);
+    }
+
+    fn send_offer(&mut self) {
+        self.path
+            .push_handshake_frame(Frame::Offer(Box::new(self.takeover.build_offer())), 0);
+    }
+
+    pub fn send_hello(&mut self, now: Nanos, hello: Box<Hello>) {
+        self.path.receive_key = hello.key;
+        self.send_offer();
+        self.path.push_handshake_frame(Frame::Hello(hello), 0);
+        self.hello_sent_at = now;
+        (self.state, self.deadline) = match (self.path.is_initiator, self.can_frame()) {
+            (true, _) => (State::AwaitingOffer, now + LEASE_NS),
+            (false, true) => (State::AwaitingFlow, now + RESPONDER_TIMEOUT_NS),
+            (false, false) => (State::AwaitingBind, now + RESPONDER_TIMEOUT_NS),
+        };
+    }
+
+    fn finish_step(&mut self, now: Nanos) {
+        let started_at = std::mem::replace(&mut self.step_started_at, now);
+        self.rtt_ns = self.rtt_ns.min(now.saturating_sub(started_at));
+        if let Some(stream) = self.path.get_stream_mut() {
+            stream.rtt_ns = self.rtt_ns;
+        }
+    }
+
+    /// Reads records from `cursor` until the owner must act. Call it after each input, and again
+    /// after each step, until it returns `None`.
+    pub fn poll_step(
+        &mut self,
+        now: Nanos,
+        cursor: &mut Cursor<'_>,
+        counters: &mut Counters,
+    ) -> Result<Option<Step>, DialFailure> {
+        loop {
+            if let Some(stream) = self.replaced_stream.take() {
+                return Ok(Some(Step::ReleaseStream(stream)));
+            }
+            match self.state {
+                State::AwaitingFlow if !self.can_frame() => return Ok(Some(Step::Finish(None))),
+                State::AwaitingFlow => {
+                    // The kernel socket also receives the first framed segments.
+                    cursor.bytes = &[];
+                    let Some(setup) = self.build_setup(now) else {
+                        return Ok(None);
+                    };
+                    if self.routed_key.replace(setup.key).is_none() {
+                        return Ok(Some(Step::RouteFlow(setup.key)));
+                    }
+                    if !self.path.is_initiator {
+                        return Ok(None);
+                    }
+                    self.start_flow(now, &setup);
+                    continue;
+                }
+                State::Verifying
+                    if self.has_framed_header
+                        && self.verified_record_count >= VERIFICATION_RECORD_COUNT
+                        && self.path.is_flushed() =>
+                {
+                    return Ok(Some(Step::Finish(None)));
+                }
+                _ => {}
+            }
+            // Messages that overtake a lost Bind stay unacknowledged, and are retransmitted.
+            let position = cursor.position;
+            if self.state == State::AwaitingBind
+                && self
+                    .path
+                    .get_flow()
+                    .is_some_and(|flow| position > flow.get_received_position())
+            {
+                return Ok(None);
+            }
+            let Some(mut reader) = self.path.read_record(now, cursor, counters)? else {
+                return Ok(None);
+            };
+            let frame = reader.read_frame();
+            if let Some(step) = self.handle_frame(now, frame, position)? {
+                return Ok(Some(step));
+            }
+        }
+    }
+
+    /// Handles the first frame of the record at `position`. The rest of the record is padding.
+    fn handle_frame(
+        &mut self,
+        now: Nanos,
+        frame: Option<Frame<'_>>,
+        position: u64,
+    ) -> Result<Option<Step>, DialFailure> {
+        Ok(match (self.state, frame) {
+            (State::AwaitingFirstOffer { .. }, Some(Frame::Offer(offer))) => {
+                let has_peer_declined = self.can_frame() && offer.nonce == 0;
+                self.handle_offer(*offer, position)?;
+                self.finish_step(now);
+                Some(Step::SendHello { has_peer_declined })
+            }
+            (State::AwaitingOffer, Some(Frame::Offer(offer))) => {
+                self.handle_offer(*offer, position)?;
+                self.state = State::AwaitingHello;
+                None
+            }
+            (State::AwaitingHello, Some(Frame::Hello(hello))) => {
+                self.path.send_key = hello.key;
+                self.finish_step(now);
+                self.state = State::AwaitingFlow;
+                // A path is bound only within a lease of its hello.
+                let timeout = VERIFICATION_TIMEOUT_NS.max(4 * self.rtt_ns);
+                self.deadline = self.deadline.min(now + timeout);
+                Some(Step::AdmitHello(hello))
+            }
+            (State::AwaitingBind, Some(Frame::Bind(bind))) => Some(Step::Finish(Some(*bind))),
+            (_, Some(Frame::Reject(rejection))) => return Err(PathLoss::Rejected(rejection).into()),
+            (State::Verifying, Some(Frame::Padding)) => {
+                self.verified_record_count = self.verified_record_count.saturating_add(1);
+                None
+            }
+            (State::AwaitingOffer | State::AwaitingBind, Some(Frame::Padding)) => None,
+            // Only version 1 has valid records and no offers.
+            (State::AwaitingFirstOffer { .. } | State::AwaitingOffer, _) => {
+                return Err(DialFailure::VersionMismatch(1));
+            }
+            _ => return Err(PathLoss::ProtocolError.into()),
+        })
+    }
+
+    fn get_stream_positions(&self) -> Option<Positions> {
+        let Carrier::Stream(stream) = &self.path.carrier else {
+            return None;
+        };
+        Some(Positions {
+            sent: stream.get_write_position() as u32,
+            received: stream.read_position as u32,
+        })
+    }
+
+    fn handle_offer(&mut self, offer: Offer, position: u64) -> Result<(), DialFailure> {
+        if !(offer.lowest_version..=offer.highest_version).contains(&VERSION) {
+            return Err(DialFailure::VersionMismatch(offer.highest_version));
+        }
+        let positions = Positions {
+            received: position as u32,
+            ..self.get_stream_positions().unwrap_or_default()
+        };
+        self.takeover
+            .handle_offer(offer, positions, self.path.get_key());
+        Ok(())
+    }
+
+    fn build_setup(&self, now: Nanos) -> Option<FlowSetup> {
+        self.takeover
+            .build_setup(now, self.get_stream_positions()?, self.rtt_ns)
+    }
+
+    fn start_flow(&mut self, now: Nanos, setup: &FlowSetup) {
+        let flow = Carrier::Flow(Flow::new(now, setup));
+        if let Carrier::Stream(stream) = std::mem::replace(&mut self.path.carrier, flow) {
+            self.replaced_stream = Some(stream);
+        }
+        self.first_sequence = setup.local_sequence;
+        self.path.push_handshake_frame(Frame::Padding, 0);
+        self.path
+            .push_handshake_frame(Frame::Padding, setup.send_segment_size);
+        self.state = if self.path.is_initiator {
+            State::Verifying
+        } else {
+            State::AwaitingBind
+        };
+    }
+
+    /// Processes the header of a segment of the routed flow, and returns its payload for `poll_step`.
+    pub fn handle_segment<'a>(
+        &mut self,
+        now: Nanos,
+        segment: &Segment<'a>,
+        records: &mut RecordStore,
+        counters: &mut Counters,
+    ) -> Result<Option<Cursor<'a>>, DialFailure> {
+        if let Some(mut setup) = self.build_setup(now) {
+            let is_near =
+                segment.header.sequence.wrapping_sub(setup.remote_sequence) < START_WINDOW_BYTES;
+            if is_near && segment.has_flag(RST) {
+                return Err(PathLoss::ResetByPeer.into());
+            }
+            if !is_near
+                || segment.payload.is_empty()
+                || segment.header.flags & (ACK | FIN) != ACK
+                || segment.header.acknowledgment != setup.local_sequence
+                || !self.path.is_flushed()
+            {
+                return Ok(None);
+            }
+            self.finish_step(now);
+            setup.rtt_ns = self.rtt_ns;
+            self.start_flow(now, &setup);
+        }
+        let Some(cursor) = self
+            .path
+            .handle_segment(now, segment, records, counters)
+            .map_err(|loss| match self.state {
+                State::Verifying => DialFailure::FramingBlocked,
+                _ => loss.into(),
+            })?
+        else {
+            return Ok(None);
+        };
+        let has_tag = segment.header.window == tag::RECORD_WINDOW;
+        self.has_framed_header |= has_tag || (cursor.bytes.is_empty() && segment.has_flag(PSH));
+        if let Some(flow) = self
+            .path
+            .get_flow_mut()
+            .filter(|_| !cursor.bytes.is_empty())
+        {
+            flow.receives_tags &= has_tag;
+            self.is_ack_due |= !has_tag;
+        }
+        Ok(Some(cursor))
+    }
+
+    pub fn get_deadline(&self) -> Nanos {
+        let prompt_at = match self.state {
+            State::AwaitingFirstOffer { prompt_at } => prompt_at,
+            _ => Nanos::MAX,
+        };
+        self.deadline.min(prompt_at)
+    }
+
+    pub fn handle_timer(&mut self, now: Nanos) -> Result<(), DialFailure> {
+        if let State::AwaitingFirstOffer { prompt_at } = &mut self.state
+            && now >= *prompt_at
+        {
+            *prompt_at = Nanos::MAX;
+            self.path.push_handshake_frame(Frame::Padding, 0);
+        }
+        match self.state {
+            _ if now < self.deadline => Ok(()),
+            State::Connecting => Err(DialFailure::Unanswered),
+            State::Verifying if self.has_framed_header => Err(DialFailure::SegmentTooLarge),
+            State::Verifying | State::AwaitingFlow => Err(DialFailure::FramingBlocked),
+            _ => Err(PathLoss::Stalled.into()),
+        }
+    }
+
+    /// Where the window field is rewritten, sends the ACK that shows that no proxy is on the path.
+    pub fn send_due_ack(&mut self, writer: &mut PacketWriter<'_, impl Output>) {
+        if std::mem::take(&mut self.is_ack_due)
+            && let Some(flow) = self.path.get_flow_mut()
+        {
+            flow.send_ack(writer);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Deriving a flow from the kernel connection that it continues.
+//!
+//! The kernel does not disclose its sequence numbers without a capability, nor the addresses after
+//! NAT. The segment that carries the peer's offer shows both to the device.
+
+use crate::path::{FlowKey, FlowSetup};
+use crate::wire::offer::Offer;
+use crate::wire::packet::{Segment, TIMESTAMP_OPTION_BYTES, Timestamps};
+use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
+use crate::{MILLISECOND, Nanos, TcpParameters};
+
+/// What this side proposes in its offers.
+#[derive(Clone, Copy, Debug)]
+pub struct FramingSettings {
+    /// Unpredictable. 0 declines framing.
+    pub nonce: u64,
+    /// The device's MTU less the IP header and a TCP header without options.
+    pub device_segment_size: usize,
+    /// The largest payload that the dial policy allows.
+    pub segment_limit: usize,
+    pub has_separate_link: bool,
+    pub has_ecn: bool,
+    pub has_tags: bool,
+    pub probe_allowance_ns: Nanos,
+}
+
+/// A count of bytes, or a sequence number, in each direction.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Positions {
+    pub sent: u32,
+    pub received: u32,
+}
+
+/// The headers of the segment that carried the peer's offer.
+#[derive(Clone, Copy)]
+struct Observation {
+    key: FlowKey,
+    sequences: Positions,
+    /// The peer's TSval and TSecr.
+    timestamps: Option<(u32, u32)>,
+}
+
+pub(super) struct Takeover {
+    settings: FramingSettings,
+    parameters: TcpParameters,
+    /// Precedes every segment whose timestamp the peer's offer can echo.
+    started_at: Nanos,
+    /// The peer's latest offer, and the stream positions at its start.
+    peer_offer: Option<(Offer, Positions)>,
+    observation: Option<Observation>,
+}
+
+impl Takeover {
+    pub fn new(now: Nanos, settings: FramingSettings) -> Self {
+        Self {
+            settings,
+            parameters: TcpParameters::default(),
+            started_at: now,
+            peer_offer: None,
+            observation: None,
+        }
+    }
+
+    pub fn set_parameters(&mut self, parameters: TcpParameters) {
+        self.parameters = parameters;
+    }
+
+    pub fn decline_framing(&mut self) {
+        self.settings.nonce = 0;
+    }
+
+    /// Returns whether neither side has declined framing so far.
+    pub fn is_possible(&self) -> bool {
+        self.settings.nonce != 0 && self.peer_offer.is_none_or(|(offer, _)| offer.nonce != 0)
+    }
+
+    fn get_segment_size(&self) -> usize {
+        let option_bytes = if self.parameters.has_timestamps {
+            TIMESTAMP_OPTION_BYTES
+        } else {
+            0
+        };
+        let peer_size = self
+            .peer_offer
+            .map_or(usize::MAX, |(offer, _)| offer.segment_size.into());
+        (self
+            .settings
+            .device_segment_size
+            .saturating_sub(option_bytes))
+        .min(self.settings.segment_limit)
+        .min(self.parameters.segment_size)
+        .min(peer_size)
+        .clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+    }
+
+    pub fn build_offer(&self) -> Offer {
+        Offer {
+            lowest_version: VERSION,
+            highest_version: VERSION,
+            has_separate_link: self.settings.has_separate_link,
+            has_ecn: self.settings.has_ecn,
+            window_scale: self.parameters.receive_window_scale,
+            segment_size: self.get_segment_size() as u16,
+            nonce: self.settings.nonce,
+            echoed_nonce: self.peer_offer.map_or(0, |(offer, _)| offer.nonce),
+        }
+    }
+
+    /// Records an offer that was read at `positions` of the stream with `stream_key`.
+    pub fn handle_offer(&mut self, offer: Offer, positions: Positions, stream_key: FlowKey) {
+        self.peer_offer = Some((offer, positions));
+        if offer.has_separate_link || self.settings.has_separate_link {
+            // No device sees the kernel's segments, and no middlebox compares the flow with them.
+            self.settings.has_separate_link = true;
+            self.observation = Some(Observation {
+                key: stream_key,
+                sequences: Positions {
+                    sent: positions.sent.wrapping_add(self.settings.nonce as u32),
+                    received: positions.received.wrapping_add(offer.nonce as u32),
+                },
+                timestamps: self.parameters.has_timestamps.then_some((1, 1)),
+            });
+        }
+    }
+
+    /// Records the segment in which the device received an offer that echoes this side's nonce.
+    pub fn observe_offer(&mut self, segment: &Segment<'_>) {
+        self.observation.get_or_insert(Observation {
+            key: FlowKey::from_segment(segment),
+            sequences: Positions {
+                sent: segment.header.acknowledgment,
+                received: segment.header.sequence,
+            },
+            timestamps: segment.get_timestamps(),
+        });
+    }
+
+    /// Returns the flow that continues the stream from `end`, once the offer has been read and observed.
+    pub fn build_setup(&self, now: Nanos, end: Positions, rtt_ns: Nanos) -> Option<FlowSetup> {
+        let (offer, start) = self.peer_offer.filter(|_| self.is_possible())?;
+        let Observation {
+            key,
+            sequences,
+            timestamps,
+        } = self.observation?;
+        // The flow's clock must not be behind any timestamp that the kernel has sent.
+        let elapsed_ms = (now.saturating_sub(self.started_at) / MILLISECOND + 1) as u32;
+        Some(FlowSetup {
+            key,
+            local_sequence: sequences
+                .sent
+                .wrapping_add(end.sent.wrapping_sub(start.sent)),
+            remote_sequence: sequences
+                .received
+                .wrapping_add(end.received.wrapping_sub(start.received)),
+            send_segment_size: self.get_segment_size(),
+            receive_segment_size: self.get_segment_size(),
+            // The two differ behind a middlebox that rewrites the option.
+            window_scale: self
+                .parameters
+                .send_window_scale
+                .min(offer.window_scale)
+                .min(WINDOW_SCALE),
+            sack_permitted: self.parameters.has_sack,
+            uses_ecn: self.settings.has_ecn && offer.has_ecn,
+            timestamps: timestamps.map(|(remote, echoed)| Timestamps {
+                local: echoed.wrapping_add(elapsed_ms),
+                remote,
+            }),
+            rtt_ns,
+            receives_tags: self.settings.has_tags,
+            probe_allowance_ns: self.settings.probe_allowance_ns,
+            arrival_engine: 0,
+        })
+    }
+}

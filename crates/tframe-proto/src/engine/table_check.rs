@@ -1,0 +1,69 @@
+//! The test dials of `TableCheck`.
+
+use super::Engine;
+use super::subflow::{Subflow, SubflowTable};
+use crate::Nanos;
+use crate::connection::{DialFailure, DialPlan, DialPurpose, PathUsage};
+use crate::event::SubflowId;
+use crate::timeouts::MAX_FIRST_CONNECT_TIMEOUT_NS;
+
+impl Engine {
+    pub(super) fn begin_table_check(&mut self, now: Nanos) {
+        let paths = self.subflows.iter().filter_map(get_idle_usage);
+        self.handshakes
+            .table_check
+            .handle_unanswered_dial(now, paths);
+    }
+
+    pub(super) fn start_test_dial(&mut self, now: Nanos) {
+        let id = self
+            .handshakes
+            .table_check
+            .begin_test(|usage| is_unused(&self.subflows, usage));
+        if let Some(id) = id
+            && let Some(address) = self
+                .subflows
+                .get(id.index)
+                .and_then(|subflow| subflow.dialer.address)
+        {
+            let plan = DialPlan {
+                purpose: DialPurpose::TableCheck,
+                local_port: None,
+                segment_limit: None,
+                keeps_ephemeral_port: false,
+                connect_timeout_ns: MAX_FIRST_CONNECT_TIMEOUT_NS,
+            };
+            self.begin_dial(now, id, address, plan);
+        }
+    }
+
+    pub(super) fn finish_test_dial(&mut self, now: Nanos, result: DialFailure) {
+        let usage = self
+            .handshakes
+            .table_check
+            .finish_test(now, result != DialFailure::Unanswered);
+        if let Some((id, _)) = usage.filter(|&usage| is_unused(&self.subflows, usage)) {
+            self.close_idle_path(now, id.index);
+        }
+    }
+}
+
+/// Returns the usage of an idle path that this side opened and that the peer does not depend on.
+fn get_idle_usage(subflow: &Subflow) -> Option<PathUsage<SubflowId>> {
+    let (session, dialer) = (&subflow.session, &subflow.dialer);
+    let can_close = session.get_path()?.is_initiator
+        && dialer.address.is_some()
+        && !dialer.is_behind_nat
+        && !subflow.protects_name
+        && subflow.is_idle();
+    can_close.then(|| {
+        (
+            subflow.id,
+            session.get_sent_count() + session.get_received_count(),
+        )
+    })
+}
+
+fn is_unused(subflows: &SubflowTable, usage: PathUsage<SubflowId>) -> bool {
+    subflows.get(usage.0.index).and_then(get_idle_usage) == Some(usage)
+}
