@@ -1,29 +1,30 @@
 //! Next hops for the packets that bypass the kernel's IP layer.
 //!
 //! Each device has a [`RouteCache`], which one resolver thread per endpoint keeps equal to the
-//! kernel's routing and neighbour tables. A packet without a known next hop goes through the
+//! kernel's routing and neighbour tables. A flow's first packet makes one route query. A packet
+//! without a known next hop goes through the
 //! kernel's IP layer instead of waiting, which also makes the kernel resolve the neighbour.
 
 mod resolver;
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
 use tframe_proto::{Ipv4Key, Ipv4Map, Nanos, Packet};
 
+use self::resolver::{Resolver, lock_resolver};
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::{PacketHead, sys};
 
 /// Destinations tracked by the resolver. At this count it forgets them all.
 const MAX_DESTINATIONS: usize = 65_536;
-const MAX_QUEUED_REQUESTS: usize = 1024;
 const KERNEL_PATH_BUFFER_BYTES: usize = 8 << 20;
 const PROBE_INTERVAL_NS: Nanos = 1_000_000_000;
 
@@ -37,22 +38,51 @@ pub(crate) struct NextHop {
     is_stale: bool,
 }
 
+/// What a route depends on. Routing rules and multipath hashes may use the ports.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Destination {
+    ip: IpAddr,
+    port: u16,
+    source_port: u16,
+}
+
+impl Destination {
+    #[inline]
+    fn from_packet(packet: &PacketHead<'_>) -> Option<Self> {
+        let tcp_offset = headers::IpLayout::for_address(packet.destination).header_bytes;
+        let ports = u32::from_be_bytes(*packet.headers.get(tcp_offset..)?.first_chunk()?);
+        Some(Self {
+            ip: packet.destination,
+            port: ports as u16,
+            source_port: (ports >> 16) as u16,
+        })
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Update {
-    Set(IpAddr, Option<NextHop>),
+    Set(Destination, Option<NextHop>),
     Clear,
 }
 
 struct Signals {
     /// Wakes the resolver thread.
     wake_event: OwnedFd,
+    is_closed: AtomicBool,
     /// Updates published so far. Reading it is cheaper than polling an empty channel.
     update_count: AtomicU64,
 }
 
+impl Signals {
+    fn wake_thread(&self) {
+        // This fails only if the counter is at its maximum, which also wakes the thread.
+        let _ = rustix::io::write(&self.wake_event, &1_u64.to_ne_bytes());
+    }
+}
+
 /// The engines' end of the resolver thread, which exits when this is dropped.
 struct ResolverHandle {
-    requests: Option<SyncSender<IpAddr>>,
+    state: Arc<Mutex<Resolver>>,
     signals: Arc<Signals>,
     /// Raw IP sockets, through which the kernel routes a packet. Packets to dead neighbours wait
     /// in the kernel and fill a socket's buffer, so `probe_socket` takes only one packet per
@@ -61,33 +91,16 @@ struct ResolverHandle {
     bulk_socket: Socket,
 }
 
-impl ResolverHandle {
-    /// Returns whether the request was queued.
-    fn request_next_hop(&self, destination: IpAddr) -> bool {
-        let is_queued = self
-            .requests
-            .as_ref()
-            .is_some_and(|requests| requests.try_send(destination).is_ok());
-        self.wake_thread();
-        is_queued
-    }
-
-    fn wake_thread(&self) {
-        // This fails only if the counter is at its maximum, which also wakes the thread.
-        let _ = rustix::io::write(&self.signals.wake_event, &1_u64.to_ne_bytes());
-    }
-}
-
 impl Drop for ResolverHandle {
     fn drop(&mut self) {
-        self.requests = None;
-        self.wake_thread();
+        self.signals.is_closed.store(true, Ordering::Release);
+        self.signals.wake_thread();
     }
 }
 
-/// One device's copy of the next hops. No method blocks.
+/// One device's copy of the next hops.
 pub(crate) struct RouteCache {
-    next_hops: FxHashMap<IpAddr, Option<NextHop>>,
+    next_hops: FxHashMap<Destination, Option<NextHop>>,
     /// The IPv4 entries of `next_hops` that packets use, in a faster map.
     usable_next_hops: Ipv4Map<NextHop>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
@@ -106,14 +119,14 @@ impl RouteCache {
         let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let signals = Arc::new(Signals {
             wake_event: wake_event.context("create an eventfd")?,
+            is_closed: AtomicBool::new(false),
             update_count: AtomicU64::new(0),
         });
-        let (request_sender, requests) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
         let (subscribers, updates): (_, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
-        resolver::start_thread(source, requests, signals.clone(), subscribers)
+        let state = resolver::start_thread(source, signals.clone(), subscribers)
             .context("start the route resolver")?;
         let resolver = Arc::new(ResolverHandle {
-            requests: Some(request_sender),
+            state,
             signals,
             probe_socket,
             bulk_socket,
@@ -157,25 +170,28 @@ impl RouteCache {
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
     #[inline]
     pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<NextHop> {
-        build_ipv4_key(&packet.destination)
+        let destination = Destination::from_packet(packet)?;
+        build_ipv4_key(&destination)
             .and_then(|key| self.usable_next_hops.get(key))
-            .or_else(|| self.find_published_next_hop(packet))
+            .or_else(|| self.find_published_next_hop(destination, packet))
     }
 
-    fn find_published_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<NextHop> {
-        let Some(entry) = self.next_hops.get_mut(&packet.destination) else {
-            if self.resolver.request_next_hop(packet.destination) {
-                self.next_hops.insert(packet.destination, None);
-            }
-            return None;
-        };
-        let next_hop = entry.as_mut()?;
+    fn find_published_next_hop(
+        &mut self,
+        destination: Destination,
+        packet: &PacketHead<'_>,
+    ) -> Option<NextHop> {
+        if !self.next_hops.contains_key(&destination) {
+            lock_resolver(&self.resolver.state).track_destination(destination);
+            self.apply_updates();
+        }
+        let next_hop = self.next_hops.get_mut(&destination)?.as_mut()?;
         if next_hop.is_stale && packet.segment_size.is_none() {
             next_hop.is_stale = false;
             return None;
         }
         if !next_hop.is_stale
-            && let Some(key) = build_ipv4_key(&packet.destination)
+            && let Some(key) = build_ipv4_key(&destination)
         {
             self.usable_next_hops.insert(key, *next_hop);
         }
@@ -212,9 +228,13 @@ impl RouteCache {
 }
 
 #[inline]
-fn build_ipv4_key(address: &IpAddr) -> Option<Ipv4Key> {
-    match address {
-        IpAddr::V4(address) => Some(Ipv4Key::new(address.to_bits(), 0, 0)),
+fn build_ipv4_key(destination: &Destination) -> Option<Ipv4Key> {
+    match destination.ip {
+        IpAddr::V4(address) => Some(Ipv4Key::new(
+            address.to_bits(),
+            destination.port,
+            destination.source_port,
+        )),
         IpAddr::V6(_) => None,
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use netlink_packet_core::NetlinkPayload;
@@ -19,7 +20,7 @@ use netlink_packet_route::route::{
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::{MAX_DESTINATIONS, NextHop, Signals, Update};
+use super::{Destination, MAX_DESTINATIONS, NextHop, Signals, Update};
 use crate::headers::IpLayout;
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
 use crate::netlink::{self, Netlink};
@@ -35,7 +36,7 @@ struct Neighbour {
     is_stale: bool,
 }
 
-struct Resolver {
+pub(super) struct Resolver {
     source: SocketAddr,
     netlink: Netlink,
     notifications: netlink_sys::Socket,
@@ -44,17 +45,16 @@ struct Resolver {
     interfaces: Vec<Interface>,
     neighbours: HashMap<NeighbourKey, Neighbour>,
     /// `None` for a destination that has no route, or a route that only the kernel can use.
-    routes: HashMap<IpAddr, Option<NeighbourKey>>,
+    routes: HashMap<Destination, Option<NeighbourKey>>,
     is_outdated: bool,
 }
 
-/// Starts the thread in the caller's network namespace. It exits when `requests` is disconnected.
+/// Starts the thread in the caller's network namespace. It exits when `signals` is closed.
 pub(super) fn start_thread(
     source: SocketAddr,
-    requests: Receiver<IpAddr>,
     signals: Arc<Signals>,
     subscribers: Vec<Sender<Update>>,
-) -> io::Result<()> {
+) -> io::Result<Arc<Mutex<Resolver>>> {
     let notifications = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
     notifications.bind_auto()?;
     notifications.set_nonblocking(true)?;
@@ -83,36 +83,54 @@ pub(super) fn start_thread(
         is_outdated: false,
     };
     resolver.reload_tables()?;
+    let descriptor = resolver.notifications.as_fd().try_clone_to_owned()?;
+    let resolver = Arc::new(Mutex::new(resolver));
+    let shared = resolver.clone();
     let thread = std::thread::Builder::new().name("tframe-routes".into());
-    thread.spawn(move || resolver.run(&requests)).map(drop)
+    thread.spawn(move || follow_changes(&shared, &descriptor))?;
+    Ok(resolver)
+}
+
+pub(super) fn lock_resolver(resolver: &Mutex<Resolver>) -> MutexGuard<'_, Resolver> {
+    resolver.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd) {
+    // Reading the tables needs no capability, and the application cannot drop this thread's.
+    let _ = crate::drop_capabilities();
+    let signals = lock_resolver(shared).signals.clone();
+    while !signals.is_closed.load(Ordering::Acquire) {
+        let mut resolver = lock_resolver(shared);
+        resolver.read_notifications();
+        let previous = if resolver.is_outdated {
+            resolver.reload_tables()
+        } else {
+            Ok(Vec::new())
+        };
+        resolver.is_outdated = previous.is_err();
+        let retry_timeout = RETRY_INTERVAL
+            .try_into()
+            .ok()
+            .filter(|_| resolver.is_outdated);
+        drop(resolver);
+        // Each query takes the lock separately, so that an engine does not wait for all of them.
+        for (destination, previous_next_hop) in previous.unwrap_or_default() {
+            let mut resolver = lock_resolver(shared);
+            let next_hop = resolver.resolve_destination(destination);
+            if next_hop != previous_next_hop {
+                resolver.publish(Update::Set(destination, next_hop));
+            }
+        }
+        let mut descriptors = [
+            PollFd::new(&signals.wake_event, PollFlags::IN),
+            PollFd::new(notifications, PollFlags::IN),
+        ];
+        let _ = poll(&mut descriptors, retry_timeout.as_ref());
+        let _ = rustix::io::read(&signals.wake_event, &mut [0; 8]);
+    }
 }
 
 impl Resolver {
-    fn run(mut self, requests: &Receiver<IpAddr>) {
-        // Reading the tables needs no capability, and the application cannot drop this thread's.
-        let _ = crate::drop_capabilities();
-        loop {
-            let _ = rustix::io::read(&self.signals.wake_event, &mut [0; 8]);
-            self.read_notifications();
-            if self.is_outdated {
-                self.is_outdated = self.reload_tables().is_err();
-            }
-            loop {
-                match requests.try_recv() {
-                    Ok(destination) => self.track_destination(destination),
-                    Err(TryRecvError::Empty) => break,
-                    Err(TryRecvError::Disconnected) => return,
-                }
-            }
-            let retry_timeout = RETRY_INTERVAL.try_into().ok().filter(|_| self.is_outdated);
-            let mut descriptors = [
-                PollFd::new(&self.signals.wake_event, PollFlags::IN),
-                PollFd::new(&self.notifications, PollFlags::IN),
-            ];
-            let _ = poll(&mut descriptors, retry_timeout.as_ref());
-        }
-    }
-
     fn read_notifications(&mut self) {
         loop {
             let datagram = match self.notifications.recv_from_full() {
@@ -161,8 +179,8 @@ impl Resolver {
         }
     }
 
-    /// Reads all tables again and publishes the next hops that have changed.
-    fn reload_tables(&mut self) -> io::Result<()> {
+    /// Reads the interfaces and neighbours again, and returns the previous next hops.
+    fn reload_tables(&mut self) -> io::Result<Vec<(Destination, Option<NextHop>)>> {
         let interfaces = Interface::dump(&self.netlink)?;
         let neighbours = self.netlink.dump(RouteNetlinkMessage::GetNeighbour(
             NeighbourMessage::default(),
@@ -181,16 +199,16 @@ impl Resolver {
                 self.neighbours.insert(key, neighbour);
             }
         }
-        for (destination, previous_next_hop) in previous {
-            let next_hop = self.resolve_destination(destination);
-            if next_hop != previous_next_hop {
-                self.publish(Update::Set(destination, next_hop));
-            }
-        }
-        Ok(())
+        Ok(previous)
     }
 
-    fn track_destination(&mut self, destination: IpAddr) {
+    /// Publishes the next hop of `destination`, now and after each change.
+    pub(super) fn track_destination(&mut self, destination: Destination) {
+        // The kernel may just have resolved the neighbour, for the flow's handshake.
+        self.read_notifications();
+        if self.is_outdated {
+            self.signals.wake_thread();
+        }
         if self.routes.len() >= MAX_DESTINATIONS {
             self.routes.clear();
             self.publish(Update::Clear);
@@ -199,7 +217,7 @@ impl Resolver {
         self.publish(Update::Set(destination, next_hop));
     }
 
-    fn resolve_destination(&mut self, destination: IpAddr) -> Option<NextHop> {
+    fn resolve_destination(&mut self, destination: Destination) -> Option<NextHop> {
         let route = self.query_route(destination);
         self.routes.insert(destination, route);
         self.build_next_hop(route)
@@ -213,14 +231,17 @@ impl Resolver {
         self.signals.update_count.fetch_add(1, Ordering::Release);
     }
 
-    fn query_route(&self, destination: IpAddr) -> Option<NeighbourKey> {
+    fn query_route(&self, destination: Destination) -> Option<NeighbourKey> {
         let mut query = RouteMessage::default();
-        let prefix_length = if destination.is_ipv4() { 32 } else { 128 };
-        query.header.address_family = netlink::get_family(destination);
+        let prefix_length = if destination.ip.is_ipv4() { 32 } else { 128 };
+        query.header.address_family = netlink::get_family(destination.ip);
         query.header.destination_prefix_length = prefix_length;
         query.header.source_prefix_length = prefix_length;
         query.attributes = vec![
-            RouteAttribute::Destination(destination.into()),
+            RouteAttribute::Destination(destination.ip.into()),
+            RouteAttribute::IpProtocol(netlink_packet_route::IpProtocol::Tcp),
+            RouteAttribute::Dport(destination.port),
+            RouteAttribute::Sport(destination.source_port),
             RouteAttribute::Source(self.source.ip().into()),
         ];
         if let SocketAddr::V6(source) = self.source {
@@ -236,11 +257,11 @@ impl Resolver {
             return None;
         };
         match route.header.kind {
-            RouteType::Local => return Some((LOOPBACK_INDEX, destination)),
+            RouteType::Local => return Some((LOOPBACK_INDEX, destination.ip)),
             RouteType::Unicast => {}
             _ => return None,
         }
-        let (mut interface_index, mut neighbour) = (None, destination);
+        let (mut interface_index, mut neighbour) = (None, destination.ip);
         for attribute in route.attributes {
             match attribute {
                 RouteAttribute::Oif(index) => interface_index = Some(index),

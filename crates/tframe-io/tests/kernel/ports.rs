@@ -221,3 +221,60 @@ fn baseline_counters_match_the_transfer() {
     let (sent_bytes, retransmitted_bytes) = tframe_io::get_tcp_byte_counts(&client).unwrap();
     assert_eq!(sent_bytes - retransmitted_bytes, 1234);
 }
+
+#[test]
+fn silent_close_does_not_reach_the_peer_and_needs_no_capability() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    configure_interface("eth0", IPV6[0], 1500);
+    peer.run(|| configure_interface("eth0", IPV6[1], 1500))
+        .unwrap();
+    let reserve = |address| Ports::reserve((parse_address(address), 0).into(), 0).unwrap();
+    let remote_ports = [IPV4[1], IPV6[1]].map(|address| peer.run(|| reserve(address)).unwrap());
+    let local_ports = [IPV4[0], IPV6[0], "127.0.0.1", "::1"].map(reserve);
+    tframe_io::drop_capabilities().unwrap();
+    for ports in remote_ports.iter().chain(&local_ports) {
+        let client = TcpStream::connect(ports.get_address()).unwrap();
+        let (mut server, _) = wait_until(|| ports.accept_stream().unwrap());
+        close_stream(client, CloseMode::Silent);
+        // A later connection's packets follow those of the close.
+        let _later = TcpStream::connect(ports.get_address()).unwrap();
+        assert_eq!(
+            server.read(&mut [0]).map_err(|error| error.kind()),
+            Err(ErrorKind::WouldBlock),
+            "{ports:?}"
+        );
+    }
+}
+
+#[test]
+fn ipsec_policies_are_read_and_followed() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let change_policy = |arguments: &str| {
+        let status = std::process::Command::new("ip")
+            .args(["xfrm", "policy"])
+            .args(arguments.split(' '))
+            .status();
+        assert!(status.expect("iproute2 is installed").success());
+    };
+    change_policy("add dst 10.0.0.0/8 dir out priority 9 tmpl proto esp mode transport");
+    let ports = Ports::reserve("127.0.0.1:7000".parse().unwrap(), 1).unwrap();
+    let is_covered = |local_port, remote: &str| {
+        ports.get_ipsec_policies().unwrap().read_changes();
+        ports.has_ipsec_policy(local_port, (parse_address(remote), 9).into())
+    };
+    assert!(is_covered(7000, "10.1.2.3") && !is_covered(7000, "192.0.2.1"));
+    change_policy("add dst 10.1.0.0/16 dir out priority 1");
+    assert!(!is_covered(7000, "10.1.2.3") && is_covered(7000, "10.2.2.3"));
+    change_policy("delete dst 10.1.0.0/16 dir out");
+    assert!(is_covered(7000, "10.1.2.3"));
+    change_policy("add src 192.0.2.0/24 proto udp dir in action block");
+    change_policy("add src 192.0.2.0/24 proto tcp dport 7000 dir in action block");
+    assert!(is_covered(7000, "192.0.2.1") && !is_covered(7001, "192.0.2.1"));
+    change_policy("flush");
+    assert!(!is_covered(7000, "10.1.2.3"));
+}
