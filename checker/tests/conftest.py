@@ -18,11 +18,16 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--device", choices=["auto", "packet", "xdp"], default="auto", help="the endpoints' device"
     )
+    parser.addoption(
+        "--guests", type=Path, help="run the guest tests alone, with this output of guests/prepare"
+    )
     parser.addoption("--seed", type=int, default=1, help="seed of loads, faults and impairments")
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     def is_selected(item: pytest.Item) -> bool:
+        if (item.get_closest_marker("guest") is None) != (config.option.guests is None):
+            return False
         is_soak = item.get_closest_marker("soak") is not None
         if is_soak or config.option.soak_minutes:
             return is_soak and config.option.soak_minutes > 0
@@ -32,6 +37,13 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
 
     config.hook.pytest_deselected(items=[item for item in items if not is_selected(item)])
     items[:] = filter(is_selected, items)
+
+
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    if "kernel" in metafunc.fixturenames:
+        directory = metafunc.config.option.guests
+        kernels = sorted(directory.resolve().glob("kernels/*")) if directory else []
+        metafunc.parametrize("kernel", kernels, ids=[f"linux_{kernel.name}_" for kernel in kernels])
 
 
 @pytest.fixture
@@ -74,5 +86,7 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
                 terminalreporter.line(f"{report.nodeid.removeprefix('tests/')} {value}")
     seed, device = terminalreporter.config.option.seed, terminalreporter.config.option.device
     mode = "full" if terminalreporter.config.option.full else "quick"
+    if terminalreporter.config.option.guests:
+        mode = "guests --full"
     for report in terminalreporter.stats.get("failed", []):
         terminalreporter.line(f"replay: checker/run {mode} --seed {seed} --device {device} '{report.nodeid}'")

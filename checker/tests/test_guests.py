@@ -1,0 +1,200 @@
+"""Each device on distribution kernels and real NIC drivers. Emulation shows that it works, not how fast."""
+
+import socket
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from tframe_checker.guest import NIC_MODELS, Guest, connect_interfaces, replace_host
+from tframe_checker.lab import Lab, Pair
+from tframe_checker.load import Destination, by_address, by_name
+from tframe_checker.namespace import Namespace
+from tframe_checker.network import PORT, Host, Network
+from tframe_checker.process import PipeProcess
+from tframe_checker.record import CONFIRMED_FRAMED, Outcome
+from tframe_checker.segment import ACK, PSH
+
+pytestmark = pytest.mark.guest
+
+LENGTHS = (9, 100, 1024, 1025, 1400, 1500, 9000, 65_536, 300_001, 4 << 20)
+TIMEOUT_MS = 120_000
+# A kernel TCP service in the guest, which stands for the host's other traffic.
+OTHER_PORT = 8080
+# The source port of segments that belong to no flow.
+FILLER_PORT = 9
+
+
+def create_pair(client: PipeProcess, server: PipeProcess) -> Pair:
+    return Pair(client, server, by_address(server), by_name(client))
+
+
+def exchange_mixed_sizes(lab: Lab, pair: Pair, expected: Outcome) -> None:
+    lab.wait_for_path(pair, expected, 60)
+    lengths = [*LENGTHS, *range(200, 1000, 4)]
+    indices = [
+        lab.cluster.send(*direction, length, TIMEOUT_MS)
+        for length in lengths
+        for direction in pair.directions
+    ]
+    assert {lab.cluster.wait_for_outcome(index) for index in indices} == {expected}
+
+
+def check_device(lab: Lab, network: Network, guest: Guest, server: PipeProcess) -> None:
+    """Checks framing, fallback, and the guest's other traffic while server is paused and after its death."""
+    client_host, guest_host = network.hosts[:2]
+    pair = create_pair(lab.cluster.start_process("client", client_host), server)
+    exchange_mixed_sizes(lab, pair, CONFIRMED_FRAMED)
+    exchange_mixed_sizes(lab, pair, lab.select_path(network, "fallback"))
+    network.clear_rules("block")
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 60)
+
+    guest.run_command(f"busybox httpd -p {OTHER_PORT} -h /run")
+    guest.signal_process(server, "STOP")
+    send_framed_segments(client_host, server.host, 12_000)
+    # Enough connections to reach every receive queue.
+    assert all(client_host.namespace.can_connect(guest_host.address, OTHER_PORT, 30) for _ in range(16))
+    server.kill()
+    guest.signal_process(server, "KILL")
+    assert all(client_host.namespace.can_connect(guest_host.address, OTHER_PORT, 30) for _ in range(16))
+    lab.cluster.check_promises(allow_failures=True)
+
+
+def send_framed_segments(source: Host, destination: Host, count: int) -> None:
+    """Sends what many peers would send to a paused endpoint: more segments than its rings hold."""
+    addresses = socket.inet_aton(source.address) + socket.inet_aton(destination.address)
+    with source.namespace.enter(), socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_TCP) as sender:
+        header = struct.pack("!HHIIBBH", FILLER_PORT, PORT, 1, 1, 5 << 4, ACK | PSH, 0x83FF)
+        checksum = -int.from_bytes(addresses + struct.pack("!HH", socket.IPPROTO_TCP, 20) + header) % 0xFFFF
+        for _ in range(count):
+            sender.sendto(header + struct.pack("!HH", checksum, 0), (destination.address, 0))
+            time.sleep(0.0002)
+
+
+@pytest.mark.parametrize(
+    ("model", "device"),
+    [
+        pytest.param(model, device, marks=() if model == "virtio" else pytest.mark.full)
+        for model in NIC_MODELS
+        for device in ("packet", "xdp")
+    ],
+)
+def test_kernel_device(lab: Lab, kernel: Path, model: str, device: str) -> None:
+    network = create_network(lab, 2)
+    guest = replace_host(lab, kernel, network, network.hosts[1:], model)
+    server = guest.start_process("server", network.hosts[1], f'device = "{device}"\nengines = 2')
+    lab.figures["is_zero_copy"] = "zc:1" in guest.run_command("ss --xdp --extended")
+    check_device(lab, network, guest, server)
+
+
+def create_network(lab: Lab, host_count: int) -> Network:
+    """Returns a network whose firewall passes the segments of `send_framed_segments`."""
+    network = lab.create_network(host_count)
+    network.set_rules("filler", f"tcp sport {FILLER_PORT} notrack", hook="prerouting priority raw")
+    return network
+
+
+def build_bond(mode: str) -> str:
+    return f"""ip link set eth0 down; ip link add upper type bond mode {mode} miimon 100
+        ip link set eth0 master upper; ip link set eth1 master upper"""
+
+
+# Commands that create the interface `upper` on each of two guests. They may use {local} and {remote},
+# the guests' addresses on eth0.
+UPPER_INTERFACES = {
+    "vlan": "ip link add link eth0 upper type vlan id 7",
+    "bridge": "ip link add upper type bridge; ip link set eth0 master upper",
+    "vxlan": "ip link add upper type vxlan id 7 dstport 4789 dev eth0 remote {remote}",
+    "ipip": "ip link add upper type ipip local {local} remote {remote}",
+    "netem": "ip link add link eth0 upper type macvlan; tc qdisc add dev eth0 root netem delay 2ms 1ms loss 1%",
+    "jumbo": "ip link set eth1 name upper mtu 9000",
+    "bond_failover": build_bond("active-backup"),
+    "bond_xor": build_bond("balance-xor xmit_hash_policy layer3+4"),
+    "bond_lacp": build_bond("802.3ad lacp_rate fast xmit_hash_policy layer3+4"),
+}
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param(kind, marks=() if kind == "bond_failover" else pytest.mark.full)
+        for kind in UPPER_INTERFACES
+    ],
+)
+def test_upper_interface(lab: Lab, binary: Path, kernel: Path, kind: str) -> None:
+    namespace = Namespace()
+    lab.resources.callback(namespace.close)
+    hosts = [Host(index, namespace) for index in (1, 2)]
+    guests = [Guest(lab, kernel, namespace, [(f"{side}{port}", "virtio") for port in "01"]) for side in "ab"]
+    for port in "01":
+        connect_interfaces(namespace, f"a{port}", f"b{port}")
+    for guest, host in zip(guests, hosts, strict=True):
+        local, remote = (f"10.89.0.{index}" for index in (host.index, 3 - host.index))
+        guest.wait_for_boot()
+        guest.run_ip(f"address add {local}/24 dev eth0", "link set eth0 up")
+        guest.run_command("set -e; " + UPPER_INTERFACES[kind].format(local=local, remote=remote))
+        guest.run_ip(f"address add {host.address}/16 dev upper", "link set upper up")
+    guests[0].wait_for_reply(hosts[1].address)
+
+    if cause := {"bond": "is a bond", "jumbo": "MTU is 9000"}.get(kind.split("_")[0]):
+        error = guests[0].run_command(f"""echo 'device = "xdp"' >/run/xdp.toml
+            ! {binary} pipe --bind {hosts[0].address}:{PORT} --config /run/xdp.toml""")
+        assert cause in error
+    pair = create_pair(
+        *(guest.start_process(f"node{host.index}", host) for guest, host in zip(guests, hosts, strict=True))
+    )
+    exchange_mixed_sizes(lab, pair, CONFIRMED_FRAMED)
+    if kind.startswith("bond"):
+        for guest in guests:
+            guest.run_ip("link set eth0 down")
+        guests[0].wait_for_reply(hosts[1].address)
+        exchange_mixed_sizes(lab, pair, CONFIRMED_FRAMED)
+    lab.cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("mode", ["masquerading", "gatewaying"])
+def test_ipvs_balancer(lab: Lab, kernel: Path, mode: str) -> None:
+    """The balancer has a link to each side. With direct routing, replies take a third link."""
+    cables, client_side, server_side = namespaces = [Namespace() for _ in range(3)]
+    for namespace in namespaces:
+        lab.resources.callback(namespace.close)
+    hosts = client_host, server_host = Host(0, client_side), Host(1, server_side)
+    service = "10.88.9.9"
+    guest = Guest(lab, kernel, cables, [("tap0", "virtio"), ("tap1", "virtio")])
+    guest.wait_for_boot()
+    for host in hosts:
+        cables.run_ip(
+            f"link add v{host.index} type veth peer name host0 netns {host.namespace.path}",
+            f"link set v{host.index} up",
+        )
+        connect_interfaces(cables, f"tap{host.index}", f"v{host.index}")
+        host.namespace.run_ip(
+            "link set lo up",
+            f"address add {host.address}/24 dev host0",
+            "link set host0 up",
+            f"route add default via {host.gateway}",
+        )
+        guest.run_ip(f"address add {host.gateway}/24 dev eth{host.index}", f"link set eth{host.index} up")
+    guest.run_command(f"""set -e; echo 1 >/proc/sys/net/ipv4/ip_forward; ip address add {service} dev lo
+        modprobe ip_vs; ipvsadm --add-service --tcp-service {service}:{PORT}
+        ipvsadm --add-server --tcp-service {service}:{PORT} --real-server {server_host.address} --{mode}""")
+    if mode == "gatewaying":
+        server_side.run_ip(
+            f"link add direct type veth peer name direct netns {client_side.path}",
+            f"address add {service} dev lo",
+        )
+        for host in hosts:
+            host.namespace.run_ip(f"address add 10.89.0.{host.index + 1}/24 dev direct", "link set direct up")
+        server_side.run_ip(f"route add {client_host.address} via 10.89.0.1")
+    client = lab.cluster.start_process("client", client_host)
+    server = lab.cluster.start_process(
+        "server", server_host, bound_address=service if mode == "gatewaying" else server_host.address
+    )
+    exchange_mixed_sizes(
+        lab,
+        Pair(client, server, Destination(f"{service}:{PORT}", "server"), by_name(client)),
+        CONFIRMED_FRAMED,
+    )
+    lab.cluster.check_promises(allow_failures=True)
