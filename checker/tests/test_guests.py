@@ -1,5 +1,6 @@
 """Each device on distribution kernels and real NIC drivers. Emulation shows that it works, not how fast."""
 
+import re
 import socket
 import struct
 import time
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tframe_checker.guest import NIC_MODELS, Guest, connect_interfaces, replace_host
+from tframe_checker.guest import Guest, connect_interfaces, replace_host
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Destination, by_address, by_name
 from tframe_checker.namespace import Namespace
@@ -76,7 +77,7 @@ def send_framed_segments(source: Host, destination: Host, count: int) -> None:
     ("model", "device"),
     [
         pytest.param(model, device, marks=() if model == "virtio" else pytest.mark.full)
-        for model in NIC_MODELS
+        for model in ("virtio", "e1000e", "vmxnet3")
         for device in ("packet", "xdp")
     ],
 )
@@ -85,6 +86,18 @@ def test_kernel_device(lab: Lab, kernel: Path, model: str, device: str) -> None:
     guest = replace_host(lab, kernel, network, network.hosts[1:], model)
     server = guest.start_process("server", network.hosts[1], f'device = "{device}"\nengines = 2')
     lab.figures["is_zero_copy"] = "zc:1" in guest.run_command("ss --xdp --extended")
+    check_device(lab, network, guest, server)
+
+
+@pytest.mark.full
+def test_dedicated_xdp_queue(lab: Lab, kernel: Path) -> None:
+    network = create_network(lab, 2)
+    guest = replace_host(lab, kernel, network, network.hosts[1:], "virtio_rss")
+    guest.run_command("ethtool --set-rxfh-indir eth0 weight 1 0")
+    server = guest.start_process("server", network.hosts[1], 'device = "xdp"')
+    assert re.findall(r"eth0:q\d", guest.run_command("ss --xdp")) == ["eth0:q1"]
+    # This NIC has no steering rules, so the RSS table takes their place.
+    guest.run_command("ethtool --set-rxfh-indir eth0 weight 0 1")
     check_device(lab, network, guest, server)
 
 

@@ -28,11 +28,11 @@ class NicModel:
     queue_count: int = 1
 
 
+# The platform's DMA interface is a condition of zero-copy AF_XDP.
+VIRTIO_OPTIONS = "virtio-net-pci,mq=on,vectors=10,iommu_platform=on,disable-legacy=on"
 NIC_MODELS = {
-    # The platform's DMA interface is a condition of zero-copy AF_XDP.
-    "virtio": NicModel(
-        "virtio_net", "virtio-net-pci,mq=on,rss=on,vectors=10,iommu_platform=on,disable-legacy=on", 2
-    ),
+    "virtio": NicModel("virtio_net", VIRTIO_OPTIONS, 2),
+    "virtio_rss": NicModel("virtio_net", f"{VIRTIO_OPTIONS},rss=on", 2),
     "e1000e": NicModel("e1000e", "e1000e"),
     "vmxnet3": NicModel("vmxnet3", "vmxnet3"),
 }

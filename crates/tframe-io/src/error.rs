@@ -41,7 +41,7 @@ pub enum Error {
     UnsupportedInterface(String),
     /// The XDP device was requested and cannot be used.
     #[error(
-        "cannot use AF_XDP on {interface} ({cause}); it needs CAP_BPF, 5 MiB of locked memory per \
+        "cannot use AF_XDP on {interface} ({cause}); it needs CAP_BPF, about 10 MiB of locked memory per \
          queue, and an Ethernet interface without another XDP user; or choose the packet device"
     )]
     XdpUnavailable {

@@ -8,6 +8,7 @@ use crate::sys;
 
 const GET_SETTINGS: u32 = 0x01;
 const GET_DRIVER: u32 = 0x03;
+const GET_RING_LENGTHS: u32 = 0x10;
 const GET_TRANSMIT_CHECKSUM: u32 = 0x16;
 const GET_TSO: u32 = 0x1e;
 const GET_FLAGS: u32 = 0x25;
@@ -118,4 +119,9 @@ pub(crate) fn get_receive_queue_count(interface: &str) -> Option<usize> {
 pub(crate) fn get_rss_table(interface: &str) -> Option<Vec<u32>> {
     let words = run_command(interface, GET_RSS_TABLE, MAX_RSS_ENTRIES as u32).ok()?;
     words[2..].get(..words[1] as usize).map(<[u32]>::to_vec)
+}
+
+pub(crate) fn get_receive_ring_length(interface: &str) -> Option<u32> {
+    // `rx_pending` of `ethtool_ringparam`.
+    Some(run_command(interface, GET_RING_LENGTHS, 0).ok()?[5])
 }

@@ -50,7 +50,6 @@ pub struct Interface {
     /// The bond or bridge that takes the packets that arrive here.
     controller_index: Option<u32>,
     pub(crate) is_on_pci_bus: bool,
-    pub(crate) has_queue_discipline: bool,
     /// The interface below a VLAN or MACVLAN, if it is in the same namespace.
     lower_index: Option<u32>,
 }
@@ -215,7 +214,6 @@ impl Interface {
             kind: None,
             controller_index: None,
             is_on_pci_bus: false,
-            has_queue_discipline: false,
             lower_index: None,
         };
         let mut is_lower_foreign = false;
@@ -232,7 +230,6 @@ impl Interface {
                     let limit = (size as usize).saturating_sub(BURST_MARGIN_BYTES);
                     interface.max_burst_bytes = interface.max_burst_bytes.min(limit);
                 }
-                LinkAttribute::Qdisc(name) => interface.has_queue_discipline = name != "noqueue",
                 LinkAttribute::Controller(index) => interface.controller_index = Some(index),
                 LinkAttribute::ParentDevBusName(bus) => interface.is_on_pci_bus = bus == "pci",
                 LinkAttribute::Link(index) => interface.lower_index = Some(index),

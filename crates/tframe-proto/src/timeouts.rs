@@ -13,6 +13,8 @@ pub const CLOCK_RATE_DIVISOR: u64 = 50;
 pub const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / CLOCK_RATE_DIVISOR;
 /// The interval between tokens on a busy session.
 pub const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
+/// A session's first token gives the offset of the peer's clock only this soon after the handshake began.
+pub const MAX_FIRST_TOKEN_DELAY_NS: Nanos = 10 * MILLISECOND;
 /// A message whose sender does not renew its lease for this long is refused.
 pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
 

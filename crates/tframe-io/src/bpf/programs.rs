@@ -113,6 +113,7 @@ pub(crate) fn load_redirect(
     selector: &Selector,
     sockets: &Map<4>,
     max_frame_bytes: usize,
+    takes_tagged_segments: bool,
 ) -> io::Result<Program> {
     let (mut code, mut other, mut fits) =
         (Assembler::default(), Label::default(), Label::default());
@@ -123,9 +124,15 @@ pub(crate) fn load_redirect(
     let tcp_offset = ETHERNET_HEADER_BYTES + layout.header_bytes;
     require_length(&mut code, tcp_offset + tcp::OPTIONS, &mut other);
     code.load(BPF_H, R0, PACKET, ETHERNET_HEADER_BYTES - 2)
-        .jump(JUMP_IF_NOT_EQUAL, R0, layout.ethertype.to_be(), &mut other)
-        .load(BPF_B, R0, PACKET, tcp_offset + tcp::WINDOW)
-        .jump(BPF_JSET, R0, tcp::TAG_SLOT, &mut other);
+        .jump(JUMP_IF_NOT_EQUAL, R0, layout.ethertype.to_be(), &mut other);
+    if !takes_tagged_segments {
+        code.load(BPF_B, R0, PACKET, tcp_offset + tcp::WINDOW).jump(
+            BPF_JSET,
+            R0,
+            tcp::TAG_SLOT,
+            &mut other,
+        );
+    }
     match_framed_packet(&mut code, selector, ETHERNET_HEADER_BYTES, &mut other);
     code.load_map(R1, &sockets.0)
         .load(BPF_W, R2, CONTEXT, XDP_QUEUE_INDEX)

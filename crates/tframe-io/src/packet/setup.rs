@@ -18,7 +18,7 @@ use crate::filter::{self, Selector};
 use crate::headers::{ETHERNET_HEADER_BYTES, IpLayout};
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
 use crate::route::RouteCache;
-use crate::xdp::XdpPath;
+use crate::xdp::{XdpGroup, XdpPath};
 use crate::{DeviceChoice, DeviceInfo, DeviceKind};
 
 /// The largest jumbo frame. It limits the segment size on the loopback interface.
@@ -179,35 +179,12 @@ impl Setup {
         choice: &DeviceChoice,
         engine_count: usize,
     ) -> Result<Vec<XdpPath>, Error> {
-        if *choice == DeviceChoice::Xdp {
-            let unavailable = |cause| Error::XdpUnavailable {
-                interface: self.interface.name.clone(),
-                cause,
-            };
-            if self.interface.link_layer == LinkLayer::Ip {
-                return Err(unavailable(io::Error::other("it has no Ethernet header")));
-            }
-            let paths =
-                XdpPath::open_group(&self.interface, engine_count, true).map_err(unavailable)?;
-            let (link, mode) = XdpPath::attach_program(&paths, &self.interface, &self.selector)
-                .map_err(unavailable)?;
-            self.attachments.links.push(link);
-            self.features
-                .push(format!("AF_XDP for slot 0 in {mode} mode"));
-            return Ok(paths);
+        if *choice != DeviceChoice::Xdp {
+            return Ok((0..engine_count).map(|_| XdpPath::default()).collect());
         }
-        let paths = match choice {
-            // AF_XDP bypasses the queueing discipline, which the machine's other traffic shares.
-            DeviceChoice::Auto
-                if self.interface.is_veth() && !self.interface.has_queue_discipline =>
-            {
-                self.report_feature(
-                    "AF_XDP transmit",
-                    XdpPath::open_group(&self.interface, engine_count, false),
-                )
-            }
-            _ => None,
-        };
-        Ok(paths.unwrap_or_else(|| (0..engine_count).map(|_| XdpPath::default()).collect()))
+        let group = XdpGroup::open(&self.interface, &self.selector, engine_count)?;
+        self.attachments.links.push(group.program_link);
+        self.features.push(group.description);
+        Ok(group.paths)
     }
 }

@@ -1,30 +1,26 @@
-//! The `AF_XDP` path for single slot-0 segments. It has no offloads, so the rest of the traffic
+//! The `AF_XDP` path for single segments. It has no offloads, so the rest of the traffic
 //! stays on the packet socket.
 
+mod setup;
 mod socket;
 
-use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::time::Duration;
+use std::os::fd::{AsFd, BorrowedFd};
 
+pub(crate) use self::setup::XdpGroup;
 use self::socket::{MAX_FRAME_BYTES, XdpSocket};
-use crate::bpf::{Hook, Map, programs};
-use crate::filter::Selector;
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::interface::Interface;
 use crate::route::NextHop;
-use crate::{LentPacket, PacketBatch, PacketHead, sys};
+use crate::{LentPacket, PacketBatch, PacketHead};
 
 const BATCH_PACKETS: u32 = 32;
-/// The kernel frees a queue shortly after the exit of the process that was bound to it.
-const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One engine's sockets. It transmits on the first one. The default has none and carries nothing.
 #[derive(Default)]
 pub(crate) struct XdpPath {
     sockets: Vec<XdpSocket>,
     interface_index: u32,
-    is_receiver: bool,
+
     /// Whether a local sender's packets can arrive with the checksum left to offload.
     is_virtual: bool,
     has_queued_frames: bool,
@@ -32,74 +28,16 @@ pub(crate) struct XdpPath {
 }
 
 impl XdpPath {
-    /// Binds the interface's queues, in turn, for `engine_count` engines.
-    pub(crate) fn open_group(
-        interface: &Interface,
-        engine_count: usize,
-        is_receiver: bool,
-    ) -> io::Result<Vec<Self>> {
-        let mut paths: Vec<_> = (0..engine_count)
-            .map(|_| Self {
-                interface_index: interface.index,
-                is_receiver,
-                is_virtual: !interface.is_on_pci_bus,
-                ..Self::default()
-            })
-            .collect();
-        let queue_count = interface.receive_queue_count.min(if is_receiver {
-            usize::MAX
-        } else {
-            engine_count
-        });
-        let timeout = if is_receiver {
-            BIND_TIMEOUT
-        } else {
-            Duration::ZERO
-        };
-        for queue in 0..queue_count {
-            let open = || XdpSocket::open(interface.index, queue as u32, is_receiver);
-            let socket = sys::retry_on_error(io::ErrorKind::ResourceBusy, timeout, open)?;
-            paths[queue % engine_count].sockets.push(socket);
+    fn new(interface: &Interface) -> Self {
+        Self {
+            interface_index: interface.index,
+            is_virtual: !interface.is_on_pci_bus,
+            ..Self::default()
         }
-        Ok(paths)
-    }
-
-    /// Attaches the program that feeds `paths`. Returns its link and the name of the mode.
-    pub(crate) fn attach_program(
-        paths: &[Self],
-        interface: &Interface,
-        selector: &Selector,
-    ) -> io::Result<(OwnedFd, &'static str)> {
-        let sockets = Map::create_socket_array(interface.receive_queue_count as u32)?;
-        for (engine, path) in paths.iter().enumerate() {
-            for (queue, socket) in (engine as u32..).step_by(paths.len()).zip(&path.sockets) {
-                sockets.set_value(queue.to_ne_bytes(), Some(socket.as_fd().as_raw_fd() as u32))?;
-            }
-        }
-        let program = programs::load_redirect(selector, &sockets, MAX_FRAME_BYTES)?;
-        let attach = |hook, mode| {
-            program
-                .attach(interface.index, hook)
-                .map(|link| (link, mode))
-        };
-        if paths[0].sockets[0].is_zero_copy {
-            return attach(Hook::NativeXdp, "zero-copy");
-        }
-        // A native program on a veth interface turns off segmentation offload at its peer.
-        if !interface.is_veth() {
-            match attach(Hook::NativeXdp, "native copy") {
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
-                result => return result,
-            }
-        }
-        attach(Hook::GenericXdp, "generic copy")
     }
 
     #[inline]
     pub(crate) fn receive(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
-        if !self.is_receiver {
-            return 0;
-        }
         let mut packet_count = 0;
         for socket in &mut self.sockets {
             socket.receive(2 * BATCH_PACKETS, |frames| {
@@ -170,10 +108,7 @@ impl XdpPath {
     }
 
     pub(crate) fn list_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.sockets
-            .iter()
-            .filter(|_| self.is_receiver)
-            .map(XdpSocket::as_fd)
+        self.sockets.iter().map(XdpSocket::as_fd)
     }
 
     /// Returns the packets dropped when sending and when receiving.

@@ -16,7 +16,11 @@ const FRAME_BYTES: usize = 2048;
 /// The kernel reserves 256 bytes at the start of a received frame.
 pub(super) const MAX_FRAME_BYTES: usize = FRAME_BYTES - 256;
 const TRANSMIT_FRAMES: u32 = 512;
-const RECEIVE_FRAMES: u32 = 2048;
+const RECEIVE_RING_LENGTH: u32 = 2048;
+/// Frames that a driver may hold besides those in its ring.
+const SPARE_FRAMES: u32 = 256;
+/// Packets that one system call takes from the driver.
+const BUSY_POLL_BUDGET: libc::c_int = 64;
 
 /// A ring that this process either only produces to or only consumes from.
 struct Ring<T> {
@@ -124,21 +128,30 @@ pub(super) struct XdpSocket {
     transmit: Ring<xdp_desc>,
     completed: Ring<u64>,
     free_frames: Vec<u64>,
+    is_busy_polling: bool,
     pub(super) is_zero_copy: bool,
     pub(super) dropped_packets: u64,
 }
 
 impl XdpSocket {
-    /// Binds a socket to a queue. Unless it `is_receiver`, it only transmits, in copy mode, which
-    /// changes nothing about the interface. A receiver is zero-copy if the driver supports that.
-    pub(super) fn open(interface_index: u32, queue: u32, is_receiver: bool) -> io::Result<Self> {
+    /// Binds a socket to a queue, in zero-copy mode if the driver supports that. On a queue that
+    /// `is_dedicated`, the caller's thread runs the driver.
+    pub(super) fn open(
+        interface_index: u32,
+        queue: u32,
+        hardware_ring_length: u32,
+        is_dedicated: bool,
+    ) -> io::Result<Self> {
         let socket = rustix::net::socket_with(
             AddressFamily::XDP,
             SocketType::RAW,
             SocketFlags::CLOEXEC,
             None,
         )?;
-        let receive_frames = if is_receiver { RECEIVE_FRAMES } else { 1 };
+        // A zero-copy queue receives all its traffic into these frames. When a paused process leaves
+        // the receive ring full, enough must remain for the driver.
+        let receive_frames = RECEIVE_RING_LENGTH + hardware_ring_length + SPARE_FRAMES;
+        let fill_length = receive_frames.next_power_of_two();
         let memory_bytes = (TRANSMIT_FRAMES + receive_frames) as usize * FRAME_BYTES;
         let frames = Mapping::map_anonymous(memory_bytes)?;
         let registration = libc::xdp_umem_reg {
@@ -151,8 +164,8 @@ impl XdpSocket {
         };
         sys::set_option(&socket, SOL_XDP, libc::XDP_UMEM_REG, registration)?;
         for (option, length) in [
-            (libc::XDP_UMEM_FILL_RING, receive_frames),
-            (libc::XDP_RX_RING, receive_frames),
+            (libc::XDP_UMEM_FILL_RING, fill_length),
+            (libc::XDP_RX_RING, RECEIVE_RING_LENGTH),
             (libc::XDP_TX_RING, TRANSMIT_FRAMES),
             (libc::XDP_UMEM_COMPLETION_RING, TRANSMIT_FRAMES),
         ] {
@@ -168,13 +181,13 @@ impl XdpSocket {
                 &socket,
                 libc::XDP_UMEM_PGOFF_FILL_RING,
                 offsets.fr,
-                receive_frames,
+                fill_length,
             )?,
             received: Ring::map(
                 &socket,
                 libc::XDP_PGOFF_RX_RING as u64,
                 offsets.rx,
-                receive_frames,
+                RECEIVE_RING_LENGTH,
             )?,
             transmit: Ring::map(
                 &socket,
@@ -191,13 +204,22 @@ impl XdpSocket {
             free_frames: addresses.by_ref().take(TRANSMIT_FRAMES as usize).collect(),
             socket,
             frames,
+            is_busy_polling: is_dedicated,
             is_zero_copy: false,
             dropped_packets: 0,
         };
         addresses.for_each(|address| this.fill.push(address));
         this.fill.publish();
-        let mut flags = SocketAddrXdpFlags::XDP_USE_NEED_WAKEUP;
-        flags.set(SocketAddrXdpFlags::XDP_COPY, !is_receiver);
+        if is_dedicated {
+            for (option, value) in [
+                (libc::SO_PREFER_BUSY_POLL, 1),
+                (libc::SO_BUSY_POLL, 1),
+                (libc::SO_BUSY_POLL_BUDGET, BUSY_POLL_BUDGET),
+            ] {
+                sys::set_option(&this.socket, libc::SOL_SOCKET, option, value)?;
+            }
+        }
+        let flags = SocketAddrXdpFlags::XDP_USE_NEED_WAKEUP;
         rustix::net::bind(
             &this.socket,
             &SocketAddrXdp::new(flags, interface_index, queue),
@@ -214,7 +236,7 @@ impl XdpSocket {
     }
 
     pub(super) fn is_half_full(&self) -> bool {
-        self.received.count_available() > RECEIVE_FRAMES / 2
+        self.received.count_available() > RECEIVE_RING_LENGTH / 2
     }
 
     /// Passes at most `max_frames` Ethernet frames to `handler` and returns their number.
@@ -248,7 +270,9 @@ impl XdpSocket {
             self.received.release();
             self.fill.publish();
         }
-        if self.is_zero_copy && self.fill.needs_wakeup() {
+        if (self.is_busy_polling && frame_count == available_count)
+            || (self.is_zero_copy && self.fill.needs_wakeup())
+        {
             let _ = rustix::net::recv(&self.socket, &mut [0_u8; 0], RecvFlags::DONTWAIT);
         }
         frame_count as usize

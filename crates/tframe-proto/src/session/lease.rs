@@ -9,7 +9,7 @@
 
 use super::shared_lease::SharedLease;
 use crate::collections::StoredRecord;
-use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, TOKEN_INTERVAL_NS};
+use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, MAX_FIRST_TOKEN_DELAY_NS, TOKEN_INTERVAL_NS};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
 use crate::{MICROSECOND, Nanos};
 
@@ -58,8 +58,14 @@ impl Lease {
         *self = Self {
             valid_until: self.valid_until.max(valid_until),
             shared: self.shared.take(),
+            clock_offset_ns: self.clock_offset_ns,
             ..Self::default()
         };
+    }
+
+    /// Forgets the offset, because the next path may lead to another clock.
+    pub fn forget_peer_clock(&mut self) {
+        self.clock_offset_ns = None;
     }
 
     pub fn set_shared(&mut self, shared: SharedLease) {
@@ -71,7 +77,7 @@ impl Lease {
         self.valid_until
     }
 
-    /// Converts a time on the peer's clock to this endpoint's, if a token has arrived on the path.
+    /// Converts a time on the peer's clock to this endpoint's, if the offset is known.
     #[inline(always)]
     pub fn convert_peer_time(&self, peer_clock_us: u64) -> Option<Nanos> {
         Some(
@@ -153,7 +159,7 @@ impl Lease {
     /// lower bound prevails, because `latest` may have been read before a pause.
     fn bound_offset(&mut self, peer_clock_us: u64, earliest: i64, latest: Nanos) {
         let peer_clock = convert_to_nanos(peer_clock_us);
-        let offset = self.clock_offset_ns.unwrap_or(i64::MAX);
+        let offset = self.clock_offset_ns.unwrap_or(i64::MIN);
         self.clock_offset_ns = Some(
             offset
                 .min(latest as i64 - peer_clock)
@@ -163,7 +169,13 @@ impl Lease {
 
     /// Returns the echo to send at once, if the token is urgent.
     pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) -> Option<Frame<'static>> {
-        self.bound_offset(value, 0, now);
+        // The first token was sent after the handshake began. A late one may have waited anywhere.
+        if self.clock_offset_ns.is_some()
+            || now + LEASE_NS < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
+        {
+            self.clock_offset_ns.get_or_insert(i64::MAX);
+            self.bound_offset(value, 0, now);
+        }
         if self
             .peer_token
             .as_ref()
@@ -240,14 +252,28 @@ mod tests {
     fn a_delayed_token_does_not_move_the_offset() {
         let mut lease = Lease::default();
         assert_eq!(lease.convert_peer_time(0), None);
+        lease.restart(10 * SECOND + LEASE_NS);
         lease.handle_token(10 * SECOND, 1_000_000, false);
+        lease.restart(14 * SECOND + LEASE_NS);
         lease.handle_token(14 * SECOND, 2_000_000, false);
         assert_eq!(lease.convert_peer_time(3_000_000), Some(12 * SECOND));
     }
 
     #[test]
+    fn a_first_token_that_may_have_waited_does_not_set_the_offset() {
+        let mut lease = Lease::default();
+        lease.restart(10 * SECOND + LEASE_NS);
+        let now = 10 * SECOND + 200 * MILLISECOND;
+        lease.handle_token(now, 1_000_000, false);
+        assert_eq!(lease.convert_peer_time(1_000_000), None);
+        lease.handle_echo(now + MILLISECOND, now / MICROSECOND, 1_200_000);
+        assert_eq!(lease.convert_peer_time(1_000_000), Some(10 * SECOND));
+    }
+
+    #[test]
     fn an_echo_corrects_the_offset_after_the_peers_clock_has_stopped() {
         let mut lease = Lease::default();
+        lease.restart(10 * SECOND + LEASE_NS);
         lease.handle_token(10 * SECOND, 1_000_000, false);
         lease.handle_echo(30 * SECOND + MILLISECOND, 30_000_000, 2_000_000);
         assert_eq!(lease.convert_peer_time(3_000_000), Some(31 * SECOND));

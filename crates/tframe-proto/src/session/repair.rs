@@ -64,6 +64,7 @@ impl Session {
     #[must_use]
     pub fn restart(&mut self, records: &mut RecordStore) -> Vec<Failure> {
         self.inbox = Inbox::default();
+        self.lease.forget_peer_clock();
         self.received_count = 0;
         self.oversized_replies.clear();
         self.unconfirmed_replies = 0;

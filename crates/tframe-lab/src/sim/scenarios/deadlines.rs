@@ -45,7 +45,7 @@ impl Overload {
             };
             Some(time + (self.get_transfer_ns() / load) as Nanos).filter(|&time| time < end)
         };
-        std::iter::successors(Some(0), get_next_time)
+        std::iter::successors(Some(OVERLOAD_START_NS * 9 / 10), get_next_time)
             .map(|time| create_row(time, random.u32(1..=self.sender_count), 0, self.length))
             .collect()
     }
@@ -124,7 +124,7 @@ impl Overload {
 pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
     let sender_counts = options.choose_scale(&[8][..], &[1, 200]);
     let factors = options.choose_scale(&[2][..], &[2, 10]);
-    let timeouts = options.choose_scale(&[1000][..], &[50, 500, 5000]);
+    let timeouts = options.choose_scale(&[500][..], &[50, 500, 5000]);
     iproduct!(
         [false, true],
         [1000, 64 << 10, 4 << 20],
