@@ -14,9 +14,9 @@ from tframe_checker.measurements import ResourceMonitor
 from tframe_checker.network import PORT
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, RawSession, encode_frame
+from tframe_checker.record import CONFIRMED_FRAMED
 from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
 
-FRAMED_SYN_WINDOW = 0xF7A3
 SYN_OPTIONS = bytes.fromhex("020405b4 01010402 01030307")
 MEMORY_LIMIT_MIB = 64
 
@@ -30,8 +30,8 @@ def check_bounded_memory(lab: Lab, monitor: ResourceMonitor, initial_bytes: int)
     assert peak_mib - initial_bytes / 2**20 < MEMORY_LIMIT_MIB
 
 
-@pytest.mark.parametrize("is_framed", [True, False], ids=["framed", "plain"])
-def test_syn_flood_costs_bounded_memory(lab: Lab, is_framed: bool) -> None:
+@pytest.mark.parametrize("flags", [SYN, SYN | PSH], ids=["plain", "push"])
+def test_syn_flood_costs_bounded_memory(lab: Lab, flags: int) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     pair = lab.start_pair(network)
     late_client = cluster.start_process("late", network.hosts[2])
@@ -44,7 +44,6 @@ def test_syn_flood_costs_bounded_memory(lab: Lab, is_framed: bool) -> None:
     network.set_rules("untracked_in", "ip daddr 10.89.0.0/16 notrack", hook="prerouting priority -300")
     network.set_rules("untracked_out", "ip saddr 10.89.0.0/16 notrack", hook="output priority -300")
     generator, address = random.Random(cluster.seed), pair.server.host.address
-    flags, window = (SYN | PSH, FRAMED_SYN_WINDOW) if is_framed else (SYN, 64240)
     syn_count = 1_000_000 if lab.is_full else 60_000
     with network.router.enter(), socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
         for number in range(syn_count):
@@ -59,14 +58,14 @@ def test_syn_flood_costs_bounded_memory(lab: Lab, is_framed: bool) -> None:
                 sequence,
                 0,
                 flags,
-                window,
+                64240,
                 SYN_OPTIONS,
             )
             raw.sendto(syn.serialize(), (address, 0))
             if number == syn_count * 3 // 4:
                 index = cluster.send(late_client, by_address(pair.server), 100)
     lab.figures["syns"] = syn_count
-    cluster.wait_for_outcome(index)
+    assert cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
     lab.figures["new_peer_s"] = cluster.record.outcome_times[index] - cluster.record.submit_times[index]
     check_bounded_memory(lab, monitor, initial_bytes)
     cluster.check_promises()
@@ -99,7 +98,7 @@ def test_forged_lengths_on_kernel_connections_cost_bounded_memory(lab: Lab) -> N
 def encode_announcement(generator: random.Random, number: int) -> bytes:
     """Returns an announcement, often with a forged length, and sometimes one of the message's chunks."""
     length = generator.choice((1025, 5000, MAX_BYTES, MAX_BYTES, MAX_BYTES + 1, MAX_INTEGER))
-    frames = encode_frame(ANNOUNCE, number, length, generator.getrandbits(1))
+    frames = encode_frame(ANNOUNCE, number, MAX_INTEGER, length, generator.getrandbits(1))
     if length <= MAX_BYTES and generator.random() < 0.2:
         frames += encode_frame(CHUNK, number, generator.choice((0, length - 10)), 10) + bytes(10)
     return frames
@@ -118,7 +117,8 @@ def test_announcement_flood_costs_bounded_memory(lab: Lab) -> None:
     for peer_index in range(20):
         with network.router.enter():
             connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
-        session = RawSession(lab.resources.enter_context(connection), f"announcer{peer_index}")
+        session = RawSession(lab.resources.enter_context(connection))
+        session.run_handshake(f"announcer{peer_index}")
         with suppress(ConnectionError):
             for first in range(0, 100_000 if lab.is_full else 10_000, 500):
                 # Odd peers leave gaps between message numbers, which fragments the deduplication state.
@@ -163,11 +163,12 @@ def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
         with network.hosts[host_index].namespace.enter():
             connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
         with connection, suppress(ConnectionError, TimeoutError):
-            RawSession(connection, pair.client.name, int(str(pair.client.incarnation.identifier), 16))
+            session = RawSession(connection)
+            session.run_handshake(
+                pair.client.name, incarnation=int(str(pair.client.incarnation.identifier), 16)
+            )
             indices.append(cluster.send(pair.server, pair.to_client, 100))
-            connection.settimeout(0.1)
-            while chunk := connection.recv(65536):
-                received += chunk
+            received += session.read_until_idle(0.1)
         cluster.run_for(0.1)
     assert [index for index in indices if base64.b64decode(encode_payload(index, 100)) in received] == []
     if is_paused:
@@ -175,3 +176,14 @@ def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     lab.check_delivery(pair.server, pair.to_client, pair.client)
     lab.check_delivery(pair.client, pair.to_server, pair.server)
     cluster.check_promises()
+
+
+def test_false_claim_of_another_port_is_ignored_unless_claims_are_trusted(lab: Lab) -> None:
+    network = lab.create_network()
+    pair = lab.start_pair(network, "trust_address_claims = false")
+    with pair.server.host.namespace.enter():
+        connection = socket.create_connection((pair.client.host.address, PORT), timeout=5)
+    RawSession(lab.resources.enter_context(connection)).run_handshake("claimant", claimed_port=PORT)
+    lab.cluster.wait_until(lambda: pair.client.events, 5, "`connected` line")
+    lab.check_delivery(pair.client, pair.to_server, pair.server)
+    lab.check_all_framed()

@@ -13,7 +13,8 @@ from tframe_checker.network import HOST_INTERFACE, PORT, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.record import CONFIRMED_FRAMED
 
-SEGMENT_BYTES = 1460
+# An MTU of 1,500 less the IP and TCP headers and the timestamp option.
+SEGMENT_BYTES = 1448
 
 
 def create_nat_network(lab: Lab) -> Network:
@@ -98,9 +99,16 @@ def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> No
     message = base64.b64decode(encode_payload(index, MAX_BYTES))
     tagged = "tcp.window_size_value >= 0x8400 && tcp.flags.syn == 0 && tcp.len > 0"
     rows = read_capture(paths[0], tagged, "tcp.seq", "tcp.window_size_value", "tcp.payload")
+    # The handshake's bytes precede position 0.
+    framed = f"tcp.window_size_value >= 0x8000 && tcp.len > 0 && tcp.dstport == {PORT}"
+    first_sequence = int(read_capture(paths[0], framed, "tcp.seq")[0][0])
     segment_index, covered, burst_lengths = 0, set[int](), []
     for relative_sequence, window, payload_hex in rows:
-        position, phase, payload = int(relative_sequence) - 1, int(window) & 1023, bytes.fromhex(payload_hex)
+        position, phase, payload = (
+            int(relative_sequence) - first_sequence,
+            int(window) & 1023,
+            bytes.fromhex(payload_hex),
+        )
         # The header gives the index modulo 1024; the nearest such index to the previous one is meant.
         segment_index += (position // SEGMENT_BYTES + phase - segment_index + 512) % 1024 - 512
         offset = segment_index * SEGMENT_BYTES

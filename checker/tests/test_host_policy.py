@@ -107,12 +107,16 @@ def test_new_ipsec_policy_ends_the_flow(lab: Lab, policy: str) -> None:
     assert policy.endswith("_in") or network.get_hit_count("clear_text") == 0
 
 
-def test_new_firewall_rule_applies_when_the_pair_reconnects(lab: Lab) -> None:
+@pytest.mark.parametrize("cause", ["lost_flow", "command"])
+def test_new_firewall_rule_applies_when_the_pair_reconnects(lab: Lab, cause: str) -> None:
     network, cluster = lab.create_network(), lab.cluster
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
     set_firewall_rule("input", f"ip saddr {CLIENT} drop", pair.server.host, True)
-    network.router.run_command("conntrack --flush")
+    if cause == "command":
+        cluster.run_pipe_command(pair.server, command="reconnect")
+    else:
+        network.router.run_command("conntrack --flush")
     load = cluster.add_load(Load(pair.client, [pair.to_server], 50, timeouts_ms=(700,)))
     cluster.run_for(1.2)
     lab.check_undelivered(load.indices)

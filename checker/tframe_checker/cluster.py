@@ -333,6 +333,7 @@ class Cluster:
                 outcome = Outcome(event, fields["path"])
             else:
                 outcome = Outcome(event, fields["reason"], fields["delivery"])
+                process.last_error = fields.get("error", "")
             if record.add_outcome(process.incarnation, fields["id"], outcome, now):
                 process.outstanding_count -= 1
                 process.outstanding_bytes -= record.lengths[fields["id"]]

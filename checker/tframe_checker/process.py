@@ -41,6 +41,8 @@ class PipeProcess:
         self.outstanding_bytes = 0
         # Output lines other than deliveries and outcomes.
         self.events: list[dict[str, Any]] = []
+        # The explanation of the latest failed send.
+        self.last_error = ""
         self.is_reading = True
         self.is_stopped = False
         self.is_closing = False

@@ -1,12 +1,14 @@
-"""The initiator's side of a fallback connection, for sending frames that a correct peer never would."""
+"""One side of a fallback connection, for sending frames that a correct peer never would."""
 
 import ipaddress
 import socket
 import struct
+from contextlib import suppress
 
 import xxhash
 
-ANNOUNCE, CHUNK, HELLO, BIND = 5, 9, 23, 24
+VERSION = 2
+PADDING, ANNOUNCE, CHUNK, HELLO, BIND, OFFER = 0, 5, 9, 23, 24, 128
 MAX_INTEGER = (1 << 62) - 1
 MASK = (1 << 64) - 1
 
@@ -18,6 +20,16 @@ def encode_integers(*values: int) -> bytes:
 
 def encode_frame(frame_type: int, *fields: int) -> bytes:
     return bytes([frame_type]) + encode_integers(*fields)
+
+
+def encode_offer(version: int) -> bytes:
+    """Returns an offer that declines framing."""
+    body = struct.pack("!BBBBHQQ", version, version, 0, 0, 1448, 0, 0)
+    return bytes([OFFER, len(body)]) + body
+
+
+def encode_address(ip: str, port: int) -> bytes:
+    return ipaddress.IPv6Address(f"::ffff:{ip}").packed + port.to_bytes(2)
 
 
 def skip_integers(data: bytes, count: int) -> bytes:
@@ -32,26 +44,32 @@ def mix_bits(value: int) -> int:
     return value ^ value >> 31
 
 
-def encode_ip(address: str) -> bytes:
-    return ipaddress.IPv6Address(f"::ffff:{address}").packed
-
-
 class RawSession:
-    """Completes the handshake on a connected socket."""
+    """Reads and writes records on a connected socket."""
 
-    def __init__(self, connection: socket.socket, name: str, incarnation: int | None = None) -> None:
+    def __init__(self, connection: socket.socket) -> None:
         self._connection, self._key, self._position = connection, 0, 0
-        self._read_record()
-        local_ip, local_port = connection.getsockname()
-        # Version range, features, session, epoch, segment size, window scale and size verification.
-        hello = encode_integers(1, 1, 0, 0, 0, 65535, 0, 0) + struct.pack("!QQ", 1, incarnation or local_port)
-        hello += encode_ip(local_ip) + local_port.to_bytes(2) + encode_ip(connection.getpeername()[0])
-        hello += encode_integers(len(name)) + name.encode()
+
+    def run_handshake(self, name: str, *, incarnation: int = 0, claimed_port: int = 0) -> None:
+        """Acts as the initiator. With claimed_port, states that peers have reached it at that port."""
+        self.read_record()
+        local_ip, local_port = self._connection.getsockname()
+        # Features, epoch, key, incarnation and fencing token.
+        hello = encode_integers(0, 0) + struct.pack("!QQQ", 1, incarnation or local_port, 0)
+        hello += encode_address(local_ip, claimed_port or local_port)
+        hello += encode_address(*self._connection.getpeername())
+        # The name, with no subflow request and no credentials.
+        hello += encode_integers(len(name)) + name.encode() + encode_integers(0, 0)
+        self.send_record(encode_offer(VERSION))
         self.send_record(encode_frame(HELLO, len(hello)) + hello)
-        answer = self._read_record()
-        assert answer[0] == HELLO, f"expected a hello, got {answer!r}"
-        self._key = int.from_bytes(skip_integers(answer[1:], 9)[:8])
-        self.send_record(encode_frame(BIND, 1 << 30, 1 << 30))
+        while (answer := self.read_record())[0] == OFFER:
+            pass
+        if answer[0] != HELLO:
+            raise ConnectionRefusedError(f"expected a hello, got {answer!r}")
+        self._key = int.from_bytes(skip_integers(answer[1:], 3)[:8])
+        # Epoch, reached flag, session, age, mask flag and secret. The numbers exceed any that are in use.
+        bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0) + bytes(range(16))
+        self.send_record(encode_frame(BIND, len(bind)) + bind)
 
     def _read_exactly(self, length: int) -> bytes:
         data = b""
@@ -61,8 +79,17 @@ class RawSession:
             data += part
         return data
 
-    def _read_record(self) -> bytes:
+    def read_record(self) -> bytes:
         return self._read_exactly(int.from_bytes(self._read_exactly(2)) - 2)[1:-8]
+
+    def read_until_idle(self, timeout_s: float) -> bytes:
+        """Returns the frames that arrive until the connection closes or is idle for timeout_s."""
+        frames = b""
+        self._connection.settimeout(timeout_s)
+        with suppress(ConnectionError, TimeoutError):
+            while True:
+                frames += self.read_record()
+        return frames
 
     def send_record(self, frames: bytes) -> None:
         record = struct.pack("!HB", len(frames) + 11, 0) + frames

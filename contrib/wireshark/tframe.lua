@@ -1,26 +1,27 @@
 -- Wireshark dissector for tframe. docs/protocol.md specifies the wire format.
 --
 -- Framed flows are decoded by a post-dissector, because Wireshark's TCP dissector withholds
--- retransmitted and out-of-order segments from the protocols above it. Fallback connections are
--- byte streams, and are decoded as an ordinary TCP protocol.
+-- retransmitted and out-of-order segments from the protocols above it. Handshakes and fallback
+-- connections are byte streams, and are decoded as an ordinary TCP protocol.
 
 local tframe = Proto("tframe", "tframe")
 local fallback = Proto("tframe_tcp", "tframe on kernel TCP")
 tframe.prefs.ports = Pref.range("Ports", "7000", "Ports of endpoints whose handshake is not in the capture", 65535)
 
-local SYN_WINDOW, MARKER, PHASE_COUNT = 0xf7a3, 0x8000, 1024
+local MARKER, PHASE_COUNT = 0x8000, 1024
 local HEADER_BYTES, CHECKSUM_BYTES = 3, 8
-local PADDING, HELLO, GRANT, FIRST_EXTENSION = 0, 23, 11, 0x80
+local PADDING, HELLO, GRANT, OFFER = 0, 23, 11, 0x80
+local OFFER_PREFIX = "\0\35\0\128"
 
 -- The name and fields of each frame type. A field is a variable-length integer unless `readers`
--- has an entry for it.
+-- has an entry for it. A nested list is a flag, and fields that are present only if it is set.
 local frame_layouts = {
-    [1] = { "Message", "number", "data" },
-    [2] = { "Request", "number", "timeout_us", "data" },
+    [1] = { "Message", "number", "deadline_us", "data" },
+    [2] = { "Request", "number", "deadline_us", "data" },
     [3] = { "Reply", "number", "request", "data" },
     [4] = { "Probe", "number", "data" },
-    [5] = { "Announce", "number", "length", "unscheduled" },
-    [6] = { "AnnounceRequest", "number", "timeout_us", "length", "unscheduled" },
+    [5] = { "Announce", "number", "deadline_us", "length", "unscheduled" },
+    [6] = { "AnnounceRequest", "number", "deadline_us", "length", "unscheduled" },
     [7] = { "AnnounceReply", "number", "request", "length", "unscheduled" },
     [8] = { "AnnounceProbe", "number", "length", "unscheduled" },
     [9] = { "Chunk", "number", "offset", "data" },
@@ -31,19 +32,28 @@ local frame_layouts = {
     [14] = { "Query", "number", "count" },
     [15] = { "Missing", "number", "count" },
     [16] = { "Refuse", "number", "refusal" },
-    [17] = { "Floor", "number" },
+    [17] = { "Resolved", "number" },
     [18] = { "Token", "token", "urgent" },
-    [19] = { "Echo", "token" },
+    [19] = { "Echo", "token", "clock_us" },
     [20] = { "Closing" },
     [21] = { "Drained" },
     [22] = { "Goodbye" },
     [HELLO] = {
-        "Hello", "body_length", "version", "version_count", "features", "session", "epoch",
-        "segment_size", "window_scale", "verify_size", "key", "incarnation", "address", "port",
-        "observed_address", "name",
+        "Hello", "body_length", "features", "epoch", "key", "incarnation", "fencing_token", "address",
+        "port", "recipient_address", "recipient_port", "name",
+        { "has_request", "expected_incarnation", "subflow" },
+        { "has_credentials", "session", "age_ns", "masked", "secret" },
     },
-    [24] = { "Bind", "session", "epoch" },
+    [24] = { "Bind", "body_length", "epoch", "reached", "session", "age_ns", "masked", "secret" },
     [25] = { "Reject", "rejection" },
+    [32] = { "Reached" },
+    [34] = { "Ping" },
+    [35] = { "Pong" },
+    [48] = { "HoldingTime", "holding_ns" },
+    [OFFER] = {
+        "Offer", "body_length", "lowest_version", "highest_version", "offer_flags", "window_scale",
+        "segment_size", "nonce", "echoed_nonce",
+    },
 }
 local extension_layout = { "Extension", "data" }
 
@@ -65,18 +75,32 @@ local fields = {
     data = ProtoField.bytes("tframe.data", "Data"),
     name = ProtoField.string("tframe.name", "Name"),
     address = ProtoField.ipv6("tframe.address", "Address"),
-    observed_address = ProtoField.ipv6("tframe.observed_address", "Observed address"),
-    port = ProtoField.uint16("tframe.port", "Port"),
-    key = ProtoField.uint64("tframe.key", "Checksum key", base.HEX),
-    incarnation = ProtoField.uint64("tframe.incarnation", "Incarnation", base.HEX),
-    message_checksum = ProtoField.uint64("tframe.message_checksum", "Message checksum", base.HEX),
+    recipient_address = ProtoField.ipv6("tframe.recipient_address", "Recipient address"),
+    secret = ProtoField.bytes("tframe.secret", "Secret"),
 }
-for _, layout in pairs(frame_layouts) do
-    for index = 2, #layout do
+
+-- The length in bytes and the display base of each fixed-length integer.
+local fixed_integers = {
+    lowest_version = { 1 }, highest_version = { 1 }, offer_flags = { 1, base.HEX }, window_scale = { 1 },
+    segment_size = { 2 }, port = { 2 }, recipient_port = { 2 }, fencing_token = { 8 },
+    key = { 8, base.HEX }, incarnation = { 8, base.HEX }, expected_incarnation = { 8, base.HEX },
+    subflow = { 8, base.HEX }, nonce = { 8, base.HEX }, echoed_nonce = { 8, base.HEX },
+    message_checksum = { 8, base.HEX },
+}
+
+local function declare_fields(layout, first_index)
+    for index = first_index, #layout do
         local name = layout[index]
-        local label = name:gsub("_", " "):gsub("^%l", string.upper)
-        fields[name] = fields[name] or ProtoField.uint64("tframe." .. name, label)
+        if type(name) == "table" then
+            declare_fields(name, 1)
+        elseif not fields[name] then
+            local label = name:gsub("_", " "):gsub("^%l", string.upper)
+            fields[name] = ProtoField.uint64("tframe." .. name, label, (fixed_integers[name] or {})[2] or base.DEC)
+        end
     end
+end
+for _, layout in pairs(frame_layouts) do
+    declare_fields(layout, 2)
 end
 tframe.fields = fields
 
@@ -85,7 +109,7 @@ local invalid_record = ProtoExpert.new("tframe.invalid", "Truncated or invalid r
 tframe.experts = { invalid_record }
 
 local tcp = {}
-for _, name in ipairs({ "stream", "seq_raw", "window_size_value", "flags", "payload" }) do
+for _, name in ipairs({ "stream", "seq_raw", "window_size_value", "flags", "len", "payload" }) do
     tcp[name] = Field.new("tcp." .. name)
 end
 
@@ -125,8 +149,9 @@ end
 
 local function create_fixed_reader(length)
     return function(tree, field, bytes, offset)
-        tree:add(field, bytes:range(offset, length))
-        return offset + length
+        local range = bytes:range(offset, length)
+        tree:add(field, range)
+        return offset + length, length <= 8 and range:uint64():tonumber() or nil
     end
 end
 
@@ -134,12 +159,26 @@ local readers = {
     data = add_prefixed,
     name = add_prefixed,
     address = create_fixed_reader(16),
-    observed_address = create_fixed_reader(16),
-    port = create_fixed_reader(2),
-    key = create_fixed_reader(8),
-    incarnation = create_fixed_reader(8),
-    message_checksum = create_fixed_reader(8),
+    recipient_address = create_fixed_reader(16),
+    secret = create_fixed_reader(16),
 }
+for name, format in pairs(fixed_integers) do
+    readers[name] = create_fixed_reader(format[1])
+end
+
+-- Adds the field or the nested list `entry`, stores its values, and returns the offset after it.
+local function dissect_field(tree, entry, bytes, offset, values)
+    if type(entry) == "string" then
+        offset, values[entry] = (readers[entry] or add_integer)(tree, fields[entry], bytes, offset)
+        return offset
+    end
+    for index, name in ipairs(entry) do
+        if index == 1 or values[entry[1]] % 2 == 1 then
+            offset = dissect_field(tree, name, bytes, offset, values)
+        end
+    end
+    return offset
+end
 
 -- Adds the frame at `offset`, appends its values to `frames`, and returns the offset after it.
 local function dissect_frame(tree, bytes, offset, frames)
@@ -148,12 +187,11 @@ local function dissect_frame(tree, bytes, offset, frames)
     if frame_type == PADDING then
         offset = offset + #bytes:raw(offset):match("^\0*")
     else
-        local layout = frame_type >= FIRST_EXTENSION and extension_layout or assert(frame_layouts[frame_type])
+        local layout = frame_type > OFFER and extension_layout or assert(frame_layouts[frame_type])
         local values = { type = frame_type, label = layout[1] }
         offset = offset + 1
         for index = 2, #layout do
-            local name = layout[index]
-            offset, values[name] = (readers[name] or add_integer)(item, fields[name], bytes, offset)
+            offset = dissect_field(item, layout[index], bytes, offset, values)
         end
         if values.body_length then
             -- Later versions may add fields after the name.
@@ -238,37 +276,40 @@ local function is_listed_port(port)
     return false
 end
 
-local function is_framed(pinfo)
-    return get_direction(tcp.stream().value, pinfo.src, pinfo.src_port).base ~= nil
-        or tcp.window_size_value().value >= MARKER
+-- Returns the state of the packet's direction and of the opposite one.
+local function get_directions(pinfo)
+    local stream = tcp.stream().value
+    return get_direction(stream, pinfo.src, pinfo.src_port), get_direction(stream, pinfo.dst, pinfo.dst_port)
+end
+
+local function starts_with_offer(bytes)
+    return bytes:len() >= #OFFER_PREFIX and bytes:raw(0, #OFFER_PREFIX) == OFFER_PREFIX
+end
+
+-- A connection becomes a flow after the hellos, if both sides' last offers have a nonce.
+local function is_framed(pinfo, payload)
+    local direction, opposite = get_directions(pinfo)
+    if has_flag(tcp.flags().value, 0x02) or payload and starts_with_offer(payload) then
+        return false
+    elseif direction.offer and opposite.offer then
+        return direction.offer.nonce ~= 0 and opposite.offer.nonce ~= 0
+            and pinfo.number > (direction.hello_number or math.huge)
+    end
+    return tcp.window_size_value().value >= MARKER
+        and (is_listed_port(pinfo.src_port) or is_listed_port(pinfo.dst_port))
 end
 
 function tframe.dissector(_, pinfo, root)
-    if not (tcp.stream() and tcp.flags() and tcp.window_size_value()) then
+    local payload = tcp.payload() and tcp.payload().range:tvb()
+    if not (tcp.stream() and tcp.flags() and tcp.window_size_value() and is_framed(pinfo, payload)) then
         return
     end
-    local stream, flags, window = tcp.stream().value, tcp.flags().value, tcp.window_size_value().value
-    local direction = get_direction(stream, pinfo.src, pinfo.src_port)
-    if has_flag(flags, 0x02) then
-        if window == SYN_WINDOW or has_flag(flags, 0x08) then
-            if not pinfo.visited then
-                direction.base, direction.position = tcp.seq_raw().value + 1, 0
-            end
-            -- Keeps the dissector of another protocol on this port away from the payload.
-            pinfo.conversation = fallback
-            pinfo.cols.protocol = "tframe"
-            root:add(tframe, "tframe, framed handshake")
-        end
-        return
-    end
-    if not (direction.base or window >= MARKER and (is_listed_port(pinfo.src_port) or is_listed_port(pinfo.dst_port))) then
-        return
-    end
+    local direction, opposite = get_directions(pinfo)
+    local window = tcp.window_size_value().value
     pinfo.cols.protocol = "tframe"
-    if not tcp.payload() then
+    if not payload then
         return
     end
-    local payload = tcp.payload().range:tvb()
     local tag = math.max(window - MARKER, 0)
     local slot, phase = math.floor(tag / PHASE_COUNT), tag % PHASE_COUNT
     derived[pinfo.number] = derived[pinfo.number] or locate_segment(direction, tcp.seq_raw().value, slot, phase)
@@ -292,10 +333,8 @@ function tframe.dissector(_, pinfo, root)
         return
     end
     for _, frame in ipairs(dissect_records(tree, payload, pinfo)) do
-        if frame.type == HELLO then
-            direction.segment_size = frame.segment_size
-        elseif frame.type == GRANT then
-            local grants = get_direction(stream, pinfo.dst, pinfo.dst_port).grants
+        if frame.type == GRANT then
+            local grants = opposite.grants
             local known = grants[frame.granted_slot]
             if not (known and known.number == frame.number and known.limit > frame.limit) then
                 grants[frame.granted_slot] = frame
@@ -304,20 +343,36 @@ function tframe.dissector(_, pinfo, root)
     end
 end
 
+-- Remembers what the decoding of a flow needs. Its position 0 is the first byte after the hello.
+local function record_handshake_frame(frame, pinfo)
+    local direction, opposite = get_directions(pinfo)
+    if frame.type == OFFER then
+        direction.offer = frame
+        direction.segment_size, opposite.segment_size = frame.segment_size, frame.segment_size
+    elseif frame.type == HELLO then
+        direction.hello_number = pinfo.number
+        direction.base, direction.position = tcp.seq_raw().value + tcp.len().value, 0
+    end
+end
+
 function fallback.dissector(bytes, pinfo, root)
-    if not is_framed(pinfo) then
+    if not is_framed(pinfo, bytes) then
         pinfo.cols.protocol = "tframe/TCP"
         dissect_tcp_pdus(bytes, root, 2, get_record_length, function(record)
-            dissect_records(root:add(tframe, record:range()), record, pinfo)
+            for _, frame in ipairs(dissect_records(root:add(tframe, record:range()), record, pinfo)) do
+                if not pinfo.visited then
+                    record_handshake_frame(frame, pinfo)
+                end
+            end
             return record:len()
         end)
     end
     return bytes:len()
 end
 
--- The accepting side starts a fallback connection with a record of one padding byte.
+-- The accepting side starts every connection with an offer.
 fallback:register_heuristic("tcp", function(bytes, pinfo, root)
-    if bytes:len() ~= 12 or bytes:raw(0, 4) ~= "\0\12\0\0" then
+    if not starts_with_offer(bytes) then
         return false
     end
     pinfo.conversation = fallback

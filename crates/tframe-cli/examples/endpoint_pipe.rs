@@ -51,7 +51,10 @@ fn main() -> anyhow::Result<()> {
 
 fn submit_lines(endpoint: &Endpoint, runtime: &Handle, unresolved: &Arc<()>) {
     for line in common::read_lines() {
-        let endpoint = endpoint.with_timeout(Duration::from_millis(line.timeout_ms));
+        let mut endpoint = endpoint.with_timeout(Duration::from_millis(line.timeout_ms));
+        if line.fail_fast {
+            endpoint = endpoint.with_fail_fast();
+        }
         let unresolved = unresolved.clone();
         runtime.spawn(async move {
             common::print_outcome(line.id, send_message(&endpoint, &line).await);

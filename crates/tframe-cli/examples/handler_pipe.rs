@@ -82,8 +82,11 @@ impl Application {
         if lines.is_empty() {
             return false;
         }
+        let is_fail_fast = lines[0].fail_fast;
+        poller.set_fail_fast(is_fail_fast);
         let mut batch = poller.begin_batch();
         for line in lines {
+            assert_eq!(line.fail_fast, is_fail_fast, "fail_fast varies in a batch");
             let options = SendOptions {
                 tag: line.id,
                 timeout_ns: line.timeout_ms * 1_000_000,

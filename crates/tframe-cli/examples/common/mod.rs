@@ -33,6 +33,8 @@ pub struct SendLine {
     #[serde(deserialize_with = "decode_base64")]
     pub data: Bytes,
     pub timeout_ms: u64,
+    #[serde(default)]
+    pub fail_fast: bool,
 }
 
 impl SendLine {
