@@ -272,4 +272,5 @@ def test_failover_between_two_replicas(lab: Lab, fault: str, limit_ms: int, appl
     lab.figures.update(
         queries=len(latencies_ms), retries=len(retries), p99_ms=get_percentile(latencies_ms, 0.99)
     )
+    lab.figures["worst_query"] = record.describe_message(load.indices[latencies_ms.index(max(latencies_ms))])
     lab.check_target("worst_ms", max(latencies_ms), limit_ms)
