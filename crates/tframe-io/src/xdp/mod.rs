@@ -23,6 +23,7 @@ pub(crate) struct XdpPath {
 
     /// Whether a local sender's packets can arrive with the checksum left to offload.
     is_virtual: bool,
+    is_receive_only: bool,
     has_queued_frames: bool,
     checksum_failures: u64,
 }
@@ -75,7 +76,10 @@ impl XdpPath {
             return false;
         };
         let length = ETHERNET_HEADER_BYTES + packet.headers.len() + packet.payload_bytes;
-        if next_hop.interface_index != self.interface_index || length > MAX_FRAME_BYTES {
+        if self.is_receive_only
+            || next_hop.interface_index != self.interface_index
+            || length > MAX_FRAME_BYTES
+        {
             return false;
         }
         self.has_queued_frames = true;

@@ -74,10 +74,16 @@ impl XdpGroup {
         }
 
         let is_zero_copy = paths[0].sockets[0].is_zero_copy;
+        // virtio_net maps the header of zero-copy transmissions from static memory, whose physical address
+        // is wrong in a module. The device then rejects every packet on some boots.
+        if is_zero_copy && interface.get_driver_name().as_deref() == Some("virtio_net") {
+            paths
+                .iter_mut()
+                .for_each(|path| path.is_receive_only = true);
+        }
         // In copy mode, tagged segments are cheaper on the packet socket, where they are coalesced.
         let program = programs::load_redirect(selector, &sockets, MAX_FRAME_BYTES, is_zero_copy)?;
-        let native_link = if interface.is_veth() {
-            // A native program would turn off segmentation offload at the interface's peer.
+        let native_link = if interface.uses_generic_xdp() {
             Err(io::ErrorKind::Unsupported.into())
         } else {
             program.attach(interface.index, Hook::NativeXdp)
@@ -110,13 +116,18 @@ impl XdpGroup {
 }
 
 impl Interface {
+    /// Generic mode takes any MTU. On veth, a native program would turn off the peer's segmentation offload.
+    fn uses_generic_xdp(&self) -> bool {
+        self.is_veth() || self.index == LOOPBACK_INDEX
+    }
+
     /// Returns why the XDP device cannot run on this interface, if it cannot.
     pub fn find_xdp_obstacle(&self) -> Option<String> {
         if self.link_layer == LinkLayer::Ip {
             Some("it has no Ethernet header".into())
         } else if self.get_driver_name().as_deref() == Some("bonding") {
             Some("it is a bond, whose packets arrive on the queues of its members".into())
-        } else if self.mtu > MAX_MTU && self.index != LOOPBACK_INDEX {
+        } else if self.mtu > MAX_MTU && !self.uses_generic_xdp() {
             Some(format!(
                 "its MTU is {}, and the limit is {MAX_MTU}",
                 self.mtu
