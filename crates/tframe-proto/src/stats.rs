@@ -78,6 +78,8 @@ define_counters! {
     flows_stalled,
     /// Idle paths closed for the flow budget, or because a firewall's table seems full.
     paths_evicted,
+    /// Further subflows opened to a peer, for more cores or to pass a firewall's queue.
+    extra_subflows_opened,
     /// Dials that got no answer at all, as when a firewall's table is full or the peer is down.
     dials_unanswered,
     /// Sessions that moved to kernel TCP.

@@ -48,6 +48,17 @@ pub const CLAIM_WAIT_NS: Nanos = 50 * MILLISECOND;
 /// However short their timeout, bytes may queue in the network for this long.
 pub const MIN_DRAIN_TIME_NS: Nanos = 4 * MILLISECOND;
 
+// Extra subflows.
+
+/// A dial for an extra subflow is repeated only within this time.
+pub const EXTRA_ATTEMPT_NS: Nanos = 5 * MILLISECOND;
+/// An extra subflow that has not connected by then is abandoned.
+pub const EXTRA_DIAL_NS: Nanos = LEASE_NS;
+/// The interval between checks of an extra subflow's use, and between failed dials to one peer.
+pub const EXTRA_CHECK_NS: Nanos = SECOND;
+/// An unused extra subflow counts against the limit for as long as a firewall keeps a closed entry.
+pub const EXTRA_LINGER_NS: Nanos = 10 * SECOND;
+
 // Liveness of a path.
 
 /// Time without cumulative progress after which a flow is replaced. A shorter pause of the peer

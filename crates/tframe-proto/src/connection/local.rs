@@ -1,6 +1,6 @@
 //! What this endpoint states about itself in a handshake, and whom it refuses to talk to.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use hashlink::LinkedHashSet;
 use rustc_hash::FxBuildHasher;
@@ -10,7 +10,7 @@ use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
 use crate::wire::frame::MAX_INTEGER;
-use crate::wire::hello::{Credentials, Hello, SubflowNumber};
+use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
 
 /// Peers that are remembered to have reported a successor of this endpoint.
 const MAX_FENCES: usize = 1 << 16;
@@ -40,7 +40,11 @@ impl HelloPair {
         match initiator.request {
             Some(request) if request.incarnation == responder.incarnation => request.number,
             _ if self.is_direct() => SubflowNumber::PRIMARY,
-            _ => SubflowNumber::new_indirect(initiator.key),
+            _ => {
+                let hash =
+                    Secret(initiator.incarnation.into()).derive(&[&self.encode_dialled_address()]);
+                SubflowNumber::new_indirect(hash.0 as u64)
+            }
         }
     }
 
@@ -67,20 +71,22 @@ impl HelloPair {
             && !is_default_name(&initiator.name, initiator.incarnation)
     }
 
+    fn encode_dialled_address(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_address(&mut bytes, self.order_by_role().0.recipient_address);
+        bytes
+    }
+
     /// Returns the mask for the secret that one side states. It is valid for this handshake alone.
     fn derive_mask(&self, recipient_secret: Secret, is_from_initiator: bool) -> u128 {
         let (initiator, responder) = self.order_by_role();
-        let dialled_ip = match initiator.recipient_address.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
+
         let mask = recipient_secret.derive(&[
             &[is_from_initiator.into()],
             &initiator.key.to_be_bytes(),
             &responder.key.to_be_bytes(),
             &self.select_subflow().to_be_bytes(),
-            &dialled_ip.octets(),
-            &initiator.recipient_address.port().to_be_bytes(),
+            &self.encode_dialled_address(),
         ]);
         mask.0
     }

@@ -6,6 +6,7 @@ mod dialer;
 mod failure;
 mod fallback;
 mod handshake;
+mod extras;
 mod incarnation;
 mod limiter;
 mod local;
@@ -22,6 +23,8 @@ pub use dialer::{
 };
 pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};
+
+pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::format_default_name;
 pub use limiter::DialLimiter;
 pub use registry::{

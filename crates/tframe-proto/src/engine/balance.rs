@@ -25,6 +25,34 @@ const BACKLOG_PACKETS: u64 = 16;
 /// An engine that had a backlog for half of a check interval counts as saturated for this long.
 const SATURATION_NS: Nanos = 20 * MILLISECOND;
 
+/// An engine is busy if consecutive polls have this many packets for half of a check interval, as
+/// they do from about two thirds of its capacity.
+const BUSY_PACKETS: u64 = 2;
+/// Fewer packets in a check interval are batches from a NIC that delays its interrupts.
+const MIN_BUSY_PACKETS: u64 = 128;
+
+/// The time between consecutive polls that both had at least `MIN_PACKETS`.
+#[derive(Default)]
+struct BatchTime<const MIN_PACKETS: u64> {
+    polled_at: Option<Nanos>,
+    total_ns: Nanos,
+}
+
+impl<const MIN_PACKETS: u64> BatchTime<MIN_PACKETS> {
+    fn record_poll(&mut self, now: Nanos, batch_length: u64) {
+        let previous_time = self.polled_at.take();
+        if batch_length >= MIN_PACKETS {
+            self.total_ns += now.saturating_sub(previous_time.unwrap_or(now));
+            self.polled_at = Some(now);
+        }
+    }
+
+    /// Starts the next check interval, and returns whether the time was over half of the last.
+    fn finish_interval(&mut self) -> bool {
+        std::mem::take(&mut self.total_ns) > CHECK_INTERVAL_NS / 2
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Balancer {
     total_work: u64,
@@ -36,10 +64,10 @@ pub(super) struct Balancer {
     check_at: Nanos,
     /// Packets received up to the last poll.
     packet_count: u64,
-    /// The time of the last poll, if it had `BACKLOG_PACKETS`.
-    backlogged_at: Option<Nanos>,
-    /// Time with a backlog since the last check.
-    backlog_ns: Nanos,
+    /// Packets received up to the last check.
+    checked_packet_count: u64,
+    backlog_time: BatchTime<BACKLOG_PACKETS>,
+    busy_time: BatchTime<BUSY_PACKETS>,
 }
 
 impl Balancer {
@@ -60,11 +88,21 @@ impl Balancer {
 
     fn record_poll(&mut self, now: Nanos, packet_count: u64) {
         let batch_length = packet_count - std::mem::replace(&mut self.packet_count, packet_count);
-        let previous_time = self.backlogged_at.take();
-        if batch_length >= BACKLOG_PACKETS {
-            self.backlog_ns += now.saturating_sub(previous_time.unwrap_or(now));
-            self.backlogged_at = Some(now);
-        }
+        self.backlog_time.record_poll(now, batch_length);
+        self.busy_time.record_poll(now, batch_length);
+    }
+
+    /// Starts the next check interval, and returns whether the engine was busy in the last.
+    fn finish_busy_interval(&mut self) -> bool {
+        let packet_count = self.packet_count
+            - std::mem::replace(&mut self.checked_packet_count, self.packet_count);
+        self.busy_time.finish_interval() && packet_count >= MIN_BUSY_PACKETS
+    }
+
+    /// Returns the peer that causes most of this engine's work, which no move can then relieve.
+    fn find_dominant_peer(&self) -> Option<u32> {
+        let (index, &work) = (0..).zip(&self.peer_work).max_by_key(|&(_, work)| work)?;
+        (2 * work > self.peer_work.iter().sum()).then_some(index)
     }
 
     pub fn add_forwarding_work(&mut self, bytes: usize) {
@@ -91,17 +129,12 @@ impl Engine {
             .with_registry(|registry| registry.get_subflow_counts().to_vec());
         counts[self.index] -= 1;
         let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len());
-        let emptiest = (0..counts.len())
-            .min_by_key(|&engine| counts[engine])
-            .unwrap_or(0);
-        self.move_peer(
-            id.index,
-            if counts[arrival_engine] <= limit {
-                arrival_engine
-            } else {
-                emptiest
-            },
-        );
+        let sibling_counts = self.count_parallel_siblings(id);
+        let best = (0..counts.len()).min_by_key(|&engine| {
+            let is_preferred = engine == arrival_engine && counts[engine] <= limit;
+            (sibling_counts[engine], !is_preferred, counts[engine])
+        });
+        self.move_peer(id.index, best.unwrap_or(0));
     }
 
     #[inline]
@@ -111,8 +144,13 @@ impl Engine {
             self.balancer
                 .record_poll(now, self.counters.packets_received);
             if now >= self.balancer.check_at {
-                if std::mem::take(&mut self.balancer.backlog_ns) > CHECK_INTERVAL_NS / 2 {
+                if self.balancer.backlog_time.finish_interval() {
                     self.group.set_saturated_until(now + SATURATION_NS);
+                }
+                if self.balancer.finish_busy_interval()
+                    && let Some(index) = self.balancer.find_dominant_peer()
+                {
+                    self.split_subflow(now, index);
                 }
                 self.balancer.check_at = now + CHECK_INTERVAL_NS;
                 self.check_balance(now);

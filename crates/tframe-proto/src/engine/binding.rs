@@ -7,7 +7,7 @@ use super::{Engine, Route};
 use crate::collections::ExportedRecords;
 use crate::connection::{
     Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult, DialState,
-    Notices, Registry, Verdict,
+    ExtraMonitor, Notices, Registry, Verdict,
 };
 use crate::event::SubflowId;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
@@ -175,7 +175,8 @@ impl Engine {
 
     fn judge_binding(&mut self, now: Nanos, binding: &Binding, notices: &mut Notices) -> Verdict {
         let (id, kind) = (binding.admission.subflow, binding.path.get_kind());
-        if self.subflows.activate(id).is_none() {
+        if self.subflows.activate(id).is_none() || self.is_extra_needless(&binding.admission, kind)
+        {
             return Verdict::Reject(Rejection::Retry);
         }
         if binding.path.get_flow().is_some() && self.is_subflow_forced_tcp(id) {
@@ -239,6 +240,12 @@ impl Engine {
         let Some(subflow) = self.subflows.activate(id) else {
             return;
         };
+        if let Some(role) = hellos.select_subflow().get_extra_role()
+            && subflow.identity.is_none()
+        {
+            subflow.extra = Some(ExtraMonitor::new(now, role).into());
+            self.counters.extra_subflows_opened += 1;
+        }
         subflow.peer = admission.peer;
         subflow.protects_name = hellos.protects_name();
         subflow

@@ -395,6 +395,8 @@ impl Engine {
             }
             Some(Frame::Closing) => {
                 if session.handle_closing() {
+                    self.group
+                        .with_registry(|registry| registry.retire_extras(subflow.id));
                     subflow.report_event(PeerEvent::Closing, &mut self.events);
                 }
             }

@@ -133,6 +133,16 @@ impl Engine {
         for handoff in buffer.drain(..) {
             match handoff {
                 Handoff::Command(target, command) => self.route_command(now, target, command),
+                Handoff::SubmitExtra(id, target, submission, data) => {
+                    let is_usable = self.subflows.find(id).is_some()
+                        && self.group.find_containing_set(id).is_some();
+                    let target = if is_usable {
+                        Target::Subflow(id)
+                    } else {
+                        target
+                    };
+                    self.route_command(now, target, Command::Submit(submission, data));
+                }
                 Handoff::Outcome(event, charge) => self.events.push_outcome(event, charge),
                 Handoff::Packet(packet, arrival_engine) => {
                     self.handle_forwarded_packet(now, &packet, arrival_engine)

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use super::Engine;
-use super::group::{Command, Target};
+use super::group::{Command, Handoff, Target};
+use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Submission, Ticket};
 use crate::wire::frame::{Refusal, Role};
 use crate::{Destination, MICROSECOND, MessageId, Nanos, Payload, SendError, SendOptions};
@@ -150,6 +151,13 @@ impl Engine {
             _ => self.resolve_target(now, self.convert_destination(destination)?)?,
         };
         let session = request.map_or(0, |request| request.session);
+        let primary = id;
+        let id = match self.group.find_set(id) {
+            Some(set) if request.is_none() => {
+                set.select_subflow(self.index, length <= SHORT_MESSAGE_BYTES)
+            }
+            _ => id,
+        };
 
         let peer = self.subflows.activate(id);
         match &peer {
@@ -161,7 +169,7 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
-        let charge = self.send_budget.reserve(id.index, length, is_reply);
+        let charge = self.send_budget.reserve(primary.index, length, is_reply);
         if charge.is_none() {
             self.counters.messages_refused += 1;
             return Err(SendError::Backpressure);
@@ -191,9 +199,14 @@ impl Engine {
                 let target = match destination {
                     Destination::Address(address) => Target::Address(address),
                     Destination::Peer(peer) if !is_reply => Target::Peer(peer),
-                    _ => Target::Subflow(id),
+                    _ => Target::Subflow(primary),
                 };
-                self.route_command(now, target, Command::Submit(submission, data));
+                match self.group.find_subflow_owner(id).filter(|_| id != primary) {
+                    Some(owner) => self
+                        .group
+                        .post_handoff(owner, Handoff::SubmitExtra(id, target, submission, data)),
+                    None => self.route_command(now, target, Command::Submit(submission, data)),
+                }
             }
         }
         Ok(())

@@ -7,6 +7,7 @@ mod binding;
 mod delivery;
 mod dial;
 mod events;
+mod extras;
 mod flow_table;
 mod frames;
 mod grants;
@@ -200,7 +201,7 @@ impl Engine {
         let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
-        let deadline = peer.get_deadline();
+        let (id, deadline) = (peer.id, peer.get_deadline());
         if now < deadline {
             return self.peer_timers.arm(index, deadline);
         }
@@ -226,6 +227,8 @@ impl Engine {
         ) {
             self.handle_path_loss(now, index, loss);
         }
+        self.bypass_hole(now, id);
+        self.handle_extra_timer(now, id);
         self.handle_dial_timer(now, index);
     }
 

@@ -177,12 +177,15 @@ impl Engine {
     }
 
     /// Returns the index of the engine that owns `destination`. Sending there avoids a hand-off.
+    /// If several engines share the destination's messages, it returns them in turn.
     pub fn get_owner(&mut self, destination: Destination<'_>) -> Option<usize> {
         let id = match self.convert_destination(destination).ok()? {
             Target::Address(address) => self.group.find_address(address)?,
             target => self.resolve_target(self.polled_at, target).ok()?,
         };
-        if self.subflows.find(id).is_some() {
+        if let Some(set) = self.group.find_set(id) {
+            Some(set.select_engine())
+        } else if self.subflows.find(id).is_some() {
             Some(self.index)
         } else {
             self.group.find_subflow_owner(id)

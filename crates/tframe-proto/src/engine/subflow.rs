@@ -8,7 +8,7 @@ use super::events::EventQueues;
 use super::held::HeldMessages;
 use crate::Nanos;
 use crate::collections::{RecordStore, prefetch_bytes, prefetch_element};
-use crate::connection::Dialer;
+use crate::connection::{Dialer, ExtraMonitor};
 use crate::event::{
     Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SubflowId,
 };
@@ -46,6 +46,7 @@ pub struct Subflow {
     /// When the last path ended.
     pub disconnected_at: Nanos,
     pub dialer: Dialer,
+    pub extra: Option<Box<ExtraMonitor>>,
     /// The kind of the session's last path.
     pub path_kind: Option<PathKind>,
 }
@@ -65,6 +66,7 @@ impl Subflow {
             protects_name: false,
             disconnected_at: 0,
             dialer,
+            extra: None,
             path_kind: None,
         }
     }
@@ -75,6 +77,11 @@ impl Subflow {
             .get_deadline()
             .min(self.held.get_deadline())
             .min(self.dialer.get_deadline())
+            .min(
+                self.extra
+                    .as_ref()
+                    .map_or(Nanos::MAX, |extra| extra.get_deadline()),
+            )
     }
 
     /// Returns whether closing the path would interrupt nothing.
@@ -179,8 +186,13 @@ impl Subflow {
         }
     }
 
+    /// Extra subflows come and go without the application knowing.
     pub fn report_event(&self, event: PeerEvent, events: &mut EventQueues) {
-        if let Some(identity) = self.identity.clone() {
+        if let Some(identity) = self
+            .identity
+            .clone()
+            .filter(|_| self.extra.is_none() || event == PeerEvent::Superseded)
+        {
             events.push_outcome(
                 Event::Peer {
                     peer: self.peer,

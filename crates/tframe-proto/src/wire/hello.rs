@@ -4,6 +4,15 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use super::frame::{MAX_INTEGER, Reader, write_bytes, write_integer};
 
+/// Why a pair has a subflow besides its primary one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExtraRole {
+    /// It takes a share of all messages, on another core and network path.
+    Parallel,
+    /// It takes all short messages, so that they do not share a flow with long ones.
+    ShortOnly,
+}
+
 /// Distinguishes the subflows between two incarnations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SubflowNumber(u64);
@@ -13,12 +22,24 @@ impl SubflowNumber {
     pub const PRIMARY: Self = Self(0);
 
     /// Returns a number for a connection that was dialled at any other address.
-    pub fn new_indirect(random: u64) -> Self {
-        Self(random | 1)
+    pub fn new_indirect(address_hash: u64) -> Self {
+        Self(address_hash | 1)
+    }
+
+    pub fn new_extra(random: u64, role: ExtraRole) -> Self {
+        Self(random << 3 | (role as u64) << 2 | 2)
+    }
+
+    pub fn get_extra_role(self) -> Option<ExtraRole> {
+        match self.0 & 7 {
+            2 => Some(ExtraRole::Parallel),
+            6 => Some(ExtraRole::ShortOnly),
+            _ => None,
+        }
     }
 
     pub fn is_extra(self) -> bool {
-        self != Self::PRIMARY && self.0 & 1 == 0
+        self.get_extra_role().is_some()
     }
 
     pub fn to_be_bytes(self) -> [u8; 8] {
@@ -79,7 +100,7 @@ pub struct Bind {
     pub credentials: Credentials,
 }
 
-fn write_address(buffer: &mut Vec<u8>, address: SocketAddr) {
+pub fn write_address(buffer: &mut Vec<u8>, address: SocketAddr) {
     buffer.extend_from_slice(&match address.ip() {
         IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
         IpAddr::V6(ip) => ip.octets(),

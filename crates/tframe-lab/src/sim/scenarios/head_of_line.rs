@@ -36,6 +36,8 @@ fn list_latency_figures(report: &SimReport) -> Vec<Figure> {
         Figure::require_short_delivered(report),
         Figure::from_short_p99(report),
         Figure::new("short p99.9, µs", latency.p999),
+        Figure::new("short p50, µs", latency.p50),
+        Figure::from_counter(report, "extra_subflows_opened"),
     ]
 }
 

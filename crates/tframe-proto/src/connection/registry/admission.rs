@@ -70,6 +70,13 @@ impl Registry {
         }
         self.check_hellos(&hellos)?;
         let mut admission = self.assign_subflow(hellos, None, engine)?;
+        if admission.is_new
+            && admission.hellos.select_subflow().is_extra()
+            && !self.extras.begin_attempt(now)
+        {
+            self.remove_subflow(admission.subflow);
+            return Err(AdmissionError::Rejected(Rejection::Retry));
+        }
         admission.hellos.local.credentials = Some(self.build_credentials(now, &admission));
         Ok(admission)
     }
@@ -148,9 +155,11 @@ impl Registry {
             Some(dialer) => Some(self.get_entry(dialer).ok_or(RETRY)?.clone()),
             None => None,
         };
-        // A subflow that has a connection, or is an extra one, has no use for another endpoint.
+        // A subflow that has a connection, or is a new extra one, has no use for another endpoint.
         if let Some(entry) = &dialer_entry
-            && (entry.connection.is_some() || entry.key.is_some_and(|key| key.number.is_extra()))
+            && (entry.connection.is_some()
+                || (entry.remote_session.is_none()
+                    && entry.key.is_some_and(|key| key.number.is_extra())))
             && existing.map(|(_, id)| id) != dialer
         {
             return Err(RETRY);

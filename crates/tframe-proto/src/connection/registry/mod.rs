@@ -5,6 +5,7 @@
 
 mod addresses;
 mod admission;
+mod extras;
 #[cfg(test)]
 mod model;
 mod peers;
@@ -96,6 +97,7 @@ pub struct Registry {
     max_peers: usize,
     trusts_claims: bool,
     peers: peers::PeerTable,
+    extras: extras::Extras,
     entries: Slab<Entry>,
     /// By engine.
     subflow_counts: Vec<usize>,
@@ -124,6 +126,7 @@ impl Registry {
             trusts_claims: config.trust_address_claims,
             subflow_counts: vec![0; config.engine_count.max(1)],
             peers: peers::PeerTable::default(),
+            extras: extras::Extras::default(),
             entries: Slab::new(),
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
@@ -263,6 +266,7 @@ impl Registry {
         self.set_connection(id, None);
         self.clear_key(id);
         self.release_address(id);
+        self.extras.remove_subflow(id);
         self.disconnected.remove(&id);
         self.unannounced.remove(&id);
         self.subflow_counts[self.entries.remove(id.index as usize).engine] -= 1;
@@ -285,6 +289,7 @@ impl Registry {
     }
 
     fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
+        self.retire_extras(id);
         let previous =
             std::mem::replace(&mut self.entries[id.index as usize].connection, connection);
         let count_protected = |connection: Option<Connection>| {

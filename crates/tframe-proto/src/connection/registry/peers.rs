@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use crate::Nanos;
 use crate::connection::incarnation::is_default_name;
 use crate::connection::succession::Succession;
 use crate::event::{PeerId, SubflowId};
@@ -24,6 +25,8 @@ pub struct Peer {
     /// Those of the incumbent, and those of candidates that have not been accepted.
     pub subflows: SmallVec<[SubflowId; 2]>,
     pub is_forced_tcp: bool,
+    /// No extra subflow is dialled before this time.
+    pub next_extra_at: Nanos,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +75,7 @@ impl PeerTable {
             succession: Succession::default(),
             subflows: SmallVec::new(),
             is_forced_tcp: false,
+            next_extra_at: 0,
         });
         let id = PeerId {
             index: index as u32,

@@ -82,9 +82,14 @@ impl Registry {
             .ok_or(Rejection::Retry)?;
 
         let entry = &self.entries[id.index as usize];
+        // Only the peer's own address may use a connection that was not dialled there.
+        let needs_own_connection = !hellos.is_direct() && admission.dialer != Some(id);
         let is_better = |active: Connection| match completion.bind {
             Some(bind) => (bind.epoch, hellos.remote.incarnation) > active.rank,
-            None => (active.kind, completion.kind) == (PathKind::Tcp, PathKind::Framed),
+            None => {
+                needs_own_connection
+                    || (active.kind, completion.kind) == (PathKind::Tcp, PathKind::Framed)
+            }
         };
         let session_order = entry
             .remote_session
@@ -106,6 +111,9 @@ impl Registry {
             }
             None => Some(self.open_outgoing(now, admission, completion.kind, notices)),
         };
+        if session_order.is_none() && hellos.select_subflow().is_extra() {
+            self.join_primary(id, admission.peer, notices);
+        }
         self.disconnected.remove(&id);
         self.invalidate_preference(admission.peer);
         let disconnected = self

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::held::HeldMessage;
 use super::subflow::Subflow;
 use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
-use crate::connection::{Binding, DialResult, Notice, Registry};
+use crate::connection::{Binding, DialResult, Notice, Registry, SubflowSet};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::session::{Charge, Submission};
@@ -55,6 +55,8 @@ pub enum Command {
 
 pub enum Handoff {
     Command(Target, Command),
+    /// A message for this extra subflow, or for the target if the subflow has been retired.
+    SubmitExtra(SubflowId, Target, Submission, Bytes),
     Outcome(Event, Option<Charge>),
     /// A packet whose checksum has been verified, and the engine at which it arrived.
     Packet(Bytes, usize),
@@ -99,6 +101,8 @@ pub struct Group {
     cache_version: u64,
     flow_cache_version: u64,
     peer_cache: FxHashMap<PeerId, SubflowId>,
+    /// The primary subflows that have extra ones.
+    sets: Vec<(SubflowId, SubflowSet)>,
     address_cache: FxHashMap<SocketAddr, SubflowId>,
     ipv4_cache: Ipv4Map<SubflowId>,
     owner_cache: FxHashMap<SubflowId, usize>,
@@ -127,6 +131,7 @@ impl Group {
             cache_version: 0,
             flow_cache_version: 0,
             peer_cache: FxHashMap::default(),
+            sets: Vec::new(),
             address_cache: FxHashMap::default(),
             ipv4_cache: Ipv4Map::default(),
             owner_cache: FxHashMap::default(),
@@ -164,12 +169,32 @@ impl Group {
     fn refresh_caches(&mut self) {
         let version = self.shared.version.load(Acquire);
         if version != self.cache_version {
-            self.cache_version = version;
-            self.address_cache.clear();
-            self.ipv4_cache.clear();
-            self.owner_cache.clear();
-            self.peer_cache.clear();
+            self.clear_caches(version);
         }
+    }
+
+    #[cold]
+    fn clear_caches(&mut self, version: u64) {
+        self.cache_version = version;
+        self.address_cache.clear();
+        self.ipv4_cache.clear();
+        self.owner_cache.clear();
+        self.peer_cache.clear();
+        self.sets = lock(&self.shared.directory).registry.list_sets();
+    }
+
+    /// Returns the set of a subflow that a lookup has just returned.
+    #[inline(always)]
+    pub fn find_set(&mut self, primary: SubflowId) -> Option<&mut SubflowSet> {
+        Some(&mut self.sets.iter_mut().find(|(id, _)| *id == primary)?.1)
+    }
+
+    pub fn find_containing_set(&mut self, member: SubflowId) -> Option<&SubflowSet> {
+        self.refresh_caches();
+        self.sets
+            .iter()
+            .map(|(_, set)| set)
+            .find(|set| set.contains(member))
     }
 
     #[inline(always)]

@@ -109,6 +109,16 @@ impl Flow {
         self.sender.get_rtt()
     }
 
+    /// Returns whether a firewall seems to hold short messages behind lost long data.
+    pub fn is_blocked_by_hole(&self) -> bool {
+        self.sack_permitted && self.sender.is_blocked_by_hole()
+    }
+
+    /// Returns whether earlier losses looked as they do behind such a firewall.
+    pub fn has_hidden_losses(&self) -> bool {
+        self.sack_permitted && self.sender.has_hidden_losses()
+    }
+
     pub fn get_retransmitted_bytes(&self) -> u64 {
         self.sender.get_retransmitted_bytes()
     }

@@ -36,6 +36,10 @@ pub(super) struct Recovery {
     next_reduction_at: [Nanos; 2],
     /// By class, the window to restore if all logged repairs were needless.
     undo_windows: [Option<LossWindow>; 2],
+    /// Whether the peer has reported data above a hole.
+    has_reported_hole: bool,
+    /// Whether a repair has turned out to be needed.
+    has_confirmed_loss: bool,
 }
 
 impl Sender {
@@ -52,6 +56,8 @@ impl Sender {
         release_record: &mut dyn FnMut(RecordId),
     ) {
         let duplicate = find_duplicate_block(position, sack_blocks);
+        self.get_recovery().has_reported_hole |=
+            sack_blocks.iter().any(|block| block.start > position);
         let mut was_duplicate_acknowledged = true;
         let mut sampled_span: Option<Span> = None;
         for range in std::iter::once(&(0..position)).chain(sack_blocks) {
@@ -89,6 +95,27 @@ impl Sender {
             self.undo_repair(now, block, was_duplicate_acknowledged);
         }
         self.detect_losses(now);
+    }
+
+    /// Returns whether probes go unanswered while short messages follow unacknowledged long data, on
+    /// a path that has never delivered anything above a hole.
+    pub fn is_blocked_by_hole(&self) -> bool {
+        self.timer.get_timeout_count() >= CONGESTION_TIMEOUT_COUNT
+            && self
+                .recovery
+                .as_ref()
+                .is_some_and(|recovery| !recovery.has_reported_hole)
+            && self
+                .get_first_span()
+                .is_some_and(|span| span.class == Class::Long)
+            && self.scoreboard.get_in_flight(Class::Short) > 0
+    }
+
+    /// Returns whether data has been lost, and nothing above a hole has ever been reported.
+    pub fn has_hidden_losses(&self) -> bool {
+        self.recovery
+            .as_ref()
+            .is_some_and(|recovery| recovery.has_confirmed_loss && !recovery.has_reported_hole)
     }
 
     /// Reverts the effects of a needless repair of `range`, and makes the next one less likely.
@@ -174,6 +201,7 @@ impl Sender {
             .repairs
             .remove_confirmed(cutoff, self.acknowledged_position)
         {
+            recovery.has_confirmed_loss = true;
             recovery.undo_windows = [None; 2];
             recovery.rack.narrow_windows();
             self.timer.halve_allowance();
