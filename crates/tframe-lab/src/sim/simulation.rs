@@ -237,18 +237,25 @@ impl Simulation {
             .filter(|&(_, source, _)| source == index)
             .map(|(time, _, peer)| (START_NS + time, peer));
         if !self.is_cold {
-            // One side of each pair connects, and the sides alternate.
+            // One side of each pair connects, and the sides alternate. The other side then verifies
+            // the address, if it still has to.
             let step_ns =
                 (CONNECT_INTERVAL.end - CONNECT_INTERVAL.start) / u64::from(endpoint_count);
-            program.connections = (1..endpoint_count)
-                .rev()
-                .map(|offset| {
-                    (
-                        CONNECT_INTERVAL.start + u64::from(offset) * step_ns,
-                        (index + offset) % endpoint_count,
-                    )
+            let list_connections = |is_first: bool| {
+                (1..endpoint_count).rev().filter_map(move |offset| {
+                    let peer = (index + offset) % endpoint_count;
+                    let delay_ns = u64::from(offset) * step_ns;
+                    let time = if is_first {
+                        CONNECT_INTERVAL.start + delay_ns
+                    } else {
+                        CONNECT_INTERVAL.end + delay_ns / 4
+                    };
+                    (is_first == ((index < peer) == (index + peer).is_multiple_of(2)))
+                        .then_some((time, peer))
                 })
-                .filter(|&(_, peer)| (index < peer) == (index + peer).is_multiple_of(2))
+            };
+            program.connections = list_connections(false)
+                .chain(list_connections(true))
                 .filter(|&(_, peer)| {
                     self.workloads
                         .iter()

@@ -51,9 +51,11 @@ impl StartTime {
         *self.compute_bounds(drift_divisor).end() >= i128::from(other.asked_at)
     }
 
-    /// Returns the most likely start.
-    pub fn estimate_time(&self) -> i128 {
-        i128::from(self.asked_at.midpoint(self.answered_at)) - i128::from(self.age_ns)
+    /// Returns whether this handshake took so much longer than `other` that a retry should be faster.
+    pub fn is_less_precise(&self, other: &Self) -> bool {
+        let [own, other] =
+            [self, other].map(|start| start.answered_at.saturating_sub(start.asked_at));
+        own > 2 * other + crate::MILLISECOND
     }
 
     /// Keeps the more precise of two measurements of one start.

@@ -39,7 +39,13 @@ impl HelloPair {
         let (initiator, responder) = self.order_by_role();
         match initiator.request {
             Some(request) if request.incarnation == responder.incarnation => request.number,
-            _ if self.is_direct() => SubflowNumber::PRIMARY,
+            _ if self.is_direct() => {
+                let is_initiator_lower = initiator.incarnation < responder.incarnation;
+                SubflowNumber::new_primary(
+                    [is_initiator_lower, !is_initiator_lower]
+                        .map(|side| self.uses_bound_address(side)),
+                )
+            }
             _ => {
                 let hash =
                     Secret(initiator.incarnation.into()).derive(&[&self.encode_dialled_address()]);
@@ -48,17 +54,46 @@ impl HelloPair {
         }
     }
 
-    /// Returns whether the initiator dialled the address that the responder states.
-    pub fn is_direct(&self) -> bool {
+    /// Returns whether one side has an advertised address and the other sees its bound one, as two
+    /// endpoints behind the same NAT do.
+    pub fn uses_bound_address(&self, is_initiator: bool) -> bool {
         let (initiator, responder) = self.order_by_role();
-        let [dialled, stated] = [initiator.recipient_address, responder.address];
+        if is_initiator {
+            let source_ip = responder.recipient_address.ip();
+            source_ip != initiator.address.ip() && source_ip == initiator.bound_address.ip()
+        } else {
+            !self.was_dialled(responder.address) && self.was_dialled(responder.bound_address)
+        }
+    }
+
+    /// Returns the one of a side's stated addresses that applies to the other side.
+    fn get_stated_address(&self, is_initiator: bool) -> SocketAddr {
+        let hello = if is_initiator == self.is_initiator {
+            &self.local
+        } else {
+            &self.remote
+        };
+        if self.uses_bound_address(is_initiator) {
+            hello.bound_address
+        } else {
+            hello.address
+        }
+    }
+
+    fn was_dialled(&self, address: SocketAddr) -> bool {
+        let dialled = self.order_by_role().0.recipient_address;
         // An IPv6 scope is not on the wire.
-        (dialled.ip(), dialled.port()) == (stated.ip(), stated.port())
+        (dialled.ip(), dialled.port()) == (address.ip(), address.port())
+    }
+
+    /// Returns whether the initiator dialled an address that the responder states.
+    pub fn is_direct(&self) -> bool {
+        self.was_dialled(self.get_stated_address(false))
     }
 
     pub fn get_remote_location(&self) -> Location {
         Location {
-            stated_address: self.remote.address,
+            stated_address: self.get_stated_address(!self.is_initiator),
             observed_ip: self.local.recipient_address.ip(),
         }
     }
@@ -67,7 +102,7 @@ impl HelloPair {
     /// name, because the responder has no other way to challenge it.
     pub fn protects_name(&self) -> bool {
         let (initiator, responder) = self.order_by_role();
-        initiator.address.ip() != responder.recipient_address.ip()
+        self.get_stated_address(true).ip() != responder.recipient_address.ip()
             && !is_default_name(&initiator.name, initiator.incarnation)
     }
 
@@ -116,6 +151,7 @@ pub struct LocalIdentity {
     incarnation: u64,
     fencing_token: u64,
     address: SocketAddr,
+    bound_address: SocketAddr,
     started_at: Nanos,
     /// The secret for each peer derives from this one, and so survives forgetting the peer.
     root_secret: Secret,
@@ -131,6 +167,7 @@ impl LocalIdentity {
             incarnation: config.incarnation,
             fencing_token: config.fencing_token.unwrap_or(0),
             address: config.advertised_address.unwrap_or(config.address),
+            bound_address: config.address,
             started_at: now,
             root_secret,
             epoch: 0,
@@ -147,6 +184,7 @@ impl LocalIdentity {
             fencing_token: self.fencing_token,
             epoch: self.epoch,
             address: self.address,
+            bound_address: self.bound_address,
             recipient_address,
             name: self.name.clone(),
             request: None,

@@ -3,10 +3,10 @@
 mod binding;
 mod closing;
 mod dialer;
+mod extras;
 mod failure;
 mod fallback;
 mod handshake;
-mod extras;
 mod incarnation;
 mod limiter;
 mod local;

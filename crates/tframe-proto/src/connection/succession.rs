@@ -30,9 +30,9 @@ pub enum Ruling {
     Challenge,
     /// The incumbent still has time to answer.
     Wait,
-    /// The incumbent has answered, or may be the younger one.
+    /// The incumbent has answered.
     NameInUse,
-    /// The candidate is older than an incarnation that was accepted.
+    /// The candidate is not younger than an incarnation that was accepted.
     Superseded,
 }
 
@@ -72,16 +72,21 @@ impl Succession {
         let is_absent = reachability == Reachability::Forgotten
             || (reachability == Reachability::Disconnected
                 && incumbent.location == candidate.location);
-        match self.order_candidate(&candidate, &incumbent, is_absent) {
-            Some(Ordering::Less) => {
+        let order = self.order_candidate(&candidate, &incumbent);
+        if order != Some(Ordering::Less)
+            && !is_absent
+            && let Some(ruling) = self.challenge_incumbent(now)
+        {
+            return ruling;
+        }
+        // Refusing a likely successor of a silent incumbent would lock the name for good.
+        match order.or_else(|| candidate.start.compare(&incumbent.start, u64::MAX)) {
+            None if candidate.start.is_less_precise(&incumbent.start) => return Ruling::Wait,
+            None | Some(Ordering::Less) => {
                 self.add_superseded_id(candidate.id);
                 return Ruling::Superseded;
             }
-            None => return Ruling::NameInUse,
             Some(_) => {}
-        }
-        if !is_absent && let Some(ruling) = self.challenge_incumbent(now) {
-            return ruling;
         }
         if !self.lease.revoke(now) {
             return Ruling::Wait;
@@ -95,13 +100,14 @@ impl Succession {
         Ruling::Successor
     }
 
+    /// Returns `None` if drift could account for the difference in age.
+    ///
     /// Returns `Equal` if the candidate has the incumbent's identifier and not its secret. Then
     /// either may be the impostor, and the one that answers keeps the name.
     fn order_candidate(
         &self,
         candidate: &Incarnation,
         incumbent: &Incarnation,
-        is_absent: bool,
     ) -> Option<Ordering> {
         let (start, incumbent_start) = (&candidate.start, &incumbent.start);
         if candidate.id == incumbent.id {
@@ -117,9 +123,7 @@ impl Succession {
             // The candidate holds the exclusive bind that the incumbent held then.
             Some(Ordering::Greater)
         } else {
-            let is_likely_younger = start.estimate_time() > incumbent_start.estimate_time();
-            let order = start.compare(incumbent_start, AGE_DRIFT_DIVISOR);
-            order.or((is_absent && is_likely_younger).then_some(Ordering::Greater))
+            start.compare(incumbent_start, AGE_DRIFT_DIVISOR)
         }
     }
 
@@ -278,11 +282,28 @@ mod tests {
     }
 
     #[test]
-    fn start_within_the_drift_waits_until_the_incumbent_is_forgotten() {
-        let candidate = create_incarnation(2, 2, 50 * SECOND + 10 * MILLISECOND);
-        let rulings = [Disconnected, Forgotten]
-            .map(|reachability| create_succession().judge_candidate(NOW, candidate, reachability));
-        assert_eq!(rulings, [Ruling::NameInUse, Ruling::Successor]);
+    fn start_within_the_drift_is_judged_only_once_the_incumbent_is_silent() {
+        for (offset_ms, expected) in [
+            (10, Ruling::Successor),
+            (0, Ruling::Superseded),
+            (-10, Ruling::Superseded),
+        ] {
+            let candidate = create_incarnation(2, 2, (50_000 + offset_ms) as u64 * MILLISECOND);
+            assert_eq!(
+                list_rulings(&mut create_succession(), candidate),
+                [Ruling::Challenge, Ruling::Wait, expected]
+            );
+        }
+    }
+
+    #[test]
+    fn slow_handshake_is_repeated_instead_of_guessing() {
+        let mut candidate = create_incarnation(2, 2, 50 * SECOND + 10 * MILLISECOND);
+        candidate.start.asked_at -= 100 * MILLISECOND;
+        assert_eq!(
+            create_succession().judge_candidate(NOW, candidate, Forgotten),
+            Ruling::Wait
+        );
     }
 
     #[test]

@@ -240,6 +240,14 @@ impl Engine {
         let Some(subflow) = self.subflows.activate(id) else {
             return;
         };
+        if subflow.extra.is_some() && subflow.identity.is_some() {
+            // It no longer borrows the address of the primary subflow.
+            subflow.released_address = subflow
+                .dialer
+                .address
+                .filter(|_| !hellos.is_initiator)
+                .map(Box::new);
+        }
         if let Some(role) = hellos.select_subflow().get_extra_role()
             && subflow.identity.is_none()
         {

@@ -370,8 +370,15 @@ impl Engine {
             }
             Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,
             Some(Frame::Missing(numbers)) => {
-                self.counters.messages_resent +=
-                    session.handle_missing(now, numbers, &mut self.records)
+                let id = subflow.id;
+                self.redirect_messages(now, id, numbers.clone());
+                if let Some(subflow) = self.subflows.get_mut(index) {
+                    self.counters.messages_resent +=
+                        subflow
+                            .session
+                            .handle_missing(now, numbers, &mut self.records);
+                }
+                return Ok(());
             }
             Some(Frame::Refuse { number, refusal }) => {
                 self.events.report_failures(

@@ -117,6 +117,14 @@ impl Engine {
                 self.group
                     .with_registry(|registry| registry.set_forced_tcp(id, is_forced));
                 self.enforce_tcp(now, id.index);
+                if !is_forced {
+                    for other in self
+                        .group
+                        .with_registry(|registry| registry.take_forced_subflows(id))
+                    {
+                        self.route_command(now, Target::Subflow(other), Command::ForceTcp(false));
+                    }
+                }
             }
             Command::FinishDial(result) => self.finish_dial(now, id.index, result),
         }

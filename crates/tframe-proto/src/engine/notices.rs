@@ -88,46 +88,77 @@ impl Engine {
             .with_registry(|registry| (registry.get_address(id), registry.find_peer_subflow(peer)));
         let released = std::mem::replace(&mut subflow.address, address)
             .filter(|&previous| Some(previous) != address);
+        if address.is_some() || released.is_some() {
+            subflow.released_address = released.map(Box::new);
+        }
         let has_connected = subflow.identity.is_some();
         if !has_path && preferred.is_some_and(|preferred| preferred != id) {
             self.resubmit_messages(now, id, Target::Peer(peer), |submission| {
                 !submission.is_for_address && !submission.is_reply()
             });
         }
-        let Some(target) = released.map(Target::Address) else {
+        if has_path {
+            return self.redirect_messages(now, id, 0..0);
+        }
+        let Some(released) = released else {
             return;
         };
-        if self.resubmit_messages(now, id, target, |submission| submission.is_for_address)
-            && has_path
-        {
-            // The peer may still verify its claim, which would save a firewall entry.
-            self.route_command(now, target, Command::DelayDial(now + CLAIM_WAIT_NS));
-        }
+
+        self.resubmit_messages(now, id, Target::Address(released), |submission| {
+            submission.is_for_address
+        });
         if !has_connected {
             self.cancel_dial(now, id.index);
             self.forget_subflow(id, FailureReason::Unreachable);
         }
     }
 
-    /// Returns whether `predicate` selected any message.
+    /// Resubmits what a subflow would send, or resend as `missing`, for an address that its
+    /// connection does not hold.
+    pub(super) fn redirect_messages(
+        &mut self,
+        now: Nanos,
+        id: SubflowId,
+        missing: std::ops::Range<u64>,
+    ) {
+        let Some(subflow) = self.subflows.activate(id) else {
+            return;
+        };
+        let Some(target) = subflow
+            .released_address
+            .as_deref()
+            .copied()
+            .map(Target::Address)
+        else {
+            return;
+        };
+        for (submission, data) in subflow
+            .session
+            .take_addressed_messages(missing, &mut self.records)
+        {
+            self.route_command(now, target, Command::Submit(submission, data));
+            // The peer may still verify its claim, which would save a firewall entry.
+            self.route_command(now, target, Command::DelayDial(now + CLAIM_WAIT_NS));
+        }
+    }
+
     fn resubmit_messages(
         &mut self,
         now: Nanos,
         id: SubflowId,
         target: Target,
         predicate: impl Fn(&Submission) -> bool,
-    ) -> bool {
+    ) {
         let Some(subflow) = self.subflows.activate(id) else {
-            return false;
+            return;
         };
         let messages = subflow
             .session
             .take_unseen_messages(&mut self.records, predicate);
-        let has_messages = !messages.is_empty();
+
         for (submission, data) in messages {
             self.route_command(now, target, Command::Submit(submission, data));
         }
-        has_messages
     }
 
     /// Ends the dialling of a subflow at whose address another endpoint has answered.

@@ -8,7 +8,7 @@ use super::subflow::Subflow;
 use crate::connection::{Dialer, Registry};
 use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
-use crate::timeouts::DEPARTURE_NS;
+use crate::timeouts::{DEPARTURE_NS, LEASE_NS};
 use crate::{Destination, FailureReason, Nanos, SendError};
 
 /// Bounds the work for one new subflow when the oldest disconnected ones are still in use.
@@ -76,7 +76,10 @@ impl Engine {
             let is_used = subflow.dialer.is_dialing() || subflow.session.has_unresolved_messages();
             let has_departed =
                 subflow.identity.is_some() && now >= subflow.disconnected_at + DEPARTURE_NS;
-            subflow.session.get_path().is_none() && (!is_used || has_departed)
+            let awaits_bind = subflow.identity.is_none()
+                && subflow.address.is_none()
+                && now < subflow.disconnected_at + LEASE_NS;
+            subflow.session.get_path().is_none() && !awaits_bind && (!is_used || has_departed)
         });
         if !is_evictable {
             return self
@@ -99,7 +102,7 @@ impl Engine {
         });
         let dialer = Dialer::new(now, &mut self.random);
         self.subflows
-            .insert(Box::new(Subflow::new(id, session, dialer)));
+            .insert(Box::new(Subflow::new(now, id, session, dialer)));
     }
 
     /// Returns the subflow that a target refers to. An address gets one if it has none.

@@ -41,9 +41,11 @@ pub struct Subflow {
     pub identity: Option<Arc<PeerIdentity>>,
     /// The address that its unsent messages are for, unless they are for the peer.
     pub address: Option<SocketAddr>,
+    /// The address that sent messages are for, if the current connection does not hold it.
+    pub released_address: Option<Box<SocketAddr>>,
     /// Whether the path must stay open, because nothing else shows that the initiator's name is in use.
     pub protects_name: bool,
-    /// When the last path ended.
+    /// When the last path ended, or else when the subflow was created.
     pub disconnected_at: Nanos,
     pub dialer: Dialer,
     pub extra: Option<Box<ExtraMonitor>>,
@@ -52,7 +54,7 @@ pub struct Subflow {
 }
 
 impl Subflow {
-    pub fn new(id: SubflowId, session: Session, dialer: Dialer) -> Self {
+    pub fn new(now: Nanos, id: SubflowId, session: Session, dialer: Dialer) -> Self {
         Self {
             id,
             peer: PeerId::UNKNOWN,
@@ -63,8 +65,9 @@ impl Subflow {
             held: HeldMessages::default(),
             identity: None,
             address: None,
+            released_address: None,
             protects_name: false,
-            disconnected_at: 0,
+            disconnected_at: now,
             dialer,
             extra: None,
             path_kind: None,

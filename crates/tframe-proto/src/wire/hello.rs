@@ -18,8 +18,15 @@ pub enum ExtraRole {
 pub struct SubflowNumber(u64);
 
 impl SubflowNumber {
-    /// The subflow of a connection that was dialled at the responder's stated address.
-    pub const PRIMARY: Self = Self(0);
+    /// Returns the number for a connection between the own addresses of both sides. `uses_bound` says
+    /// for each, lower incarnation first, whether that is its bound and not its advertised address.
+    pub fn new_primary(uses_bound: [bool; 2]) -> Self {
+        Self(u64::from(uses_bound[0]) << 3 | u64::from(uses_bound[1]) << 4)
+    }
+
+    pub fn is_primary(self) -> bool {
+        self.0 & 7 == 0
+    }
 
     /// Returns a number for a connection that was dialled at any other address.
     pub fn new_indirect(address_hash: u64) -> Self {
@@ -81,6 +88,7 @@ pub struct Hello {
     pub epoch: u64,
     /// The sender's advertised address, or else its bound one.
     pub address: SocketAddr,
+    pub bound_address: SocketAddr,
     /// The address that the initiator dialled, or the source address that the responder sees.
     pub recipient_address: SocketAddr,
     pub name: String,
@@ -151,6 +159,7 @@ impl Hello {
             body.extend_from_slice(&field.to_be_bytes());
         }
         write_address(&mut body, self.address);
+        write_address(&mut body, self.bound_address);
         write_address(&mut body, self.recipient_address);
         write_bytes(&mut body, self.name.as_bytes());
         write_integer(&mut body, self.request.is_some().into());
@@ -174,6 +183,7 @@ impl Hello {
             incarnation: read_u64(body)?,
             fencing_token: read_u64(body)?,
             address: read_address(body)?,
+            bound_address: read_address(body)?,
             recipient_address: read_address(body)?,
             name: str::from_utf8(body.read_bytes()?)
                 .ok()

@@ -105,6 +105,7 @@ impl Pair {
                         fencing_token: 0,
                         epoch: 0,
                         address: get_address(side),
+                        bound_address: ([192, 0, 2, 1], 7000).into(),
                         recipient_address: get_address(1 - side),
                         name: side.to_string(),
                         request: None,

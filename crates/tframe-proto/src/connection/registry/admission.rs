@@ -62,7 +62,7 @@ impl Registry {
             is_initiator: false,
         };
         if hellos.is_direct() {
-            self.record_reached(now, notices);
+            self.record_reached(now, &hellos, notices);
             if (hello.incarnation, &hello.name) == (hellos.local.incarnation, &hellos.local.name) {
                 // The next attempt needs no connection.
                 return Err(AdmissionError::Rejected(Rejection::Retry));
@@ -175,7 +175,10 @@ impl Registry {
             .as_ref()
             .is_some_and(|entry| entry.key.is_some());
         let has_room = match known_peer.map_or(0, |peer| self.iter_subflows(peer).count()) {
-            0 => replaces_peer || self.peers.get_active_count() < self.max_peers,
+            0 => {
+                replaces_peer
+                    || self.peers.get_active_count() < self.max_peers + self.get_pending_evictions()
+            }
             subflow_count => existing.is_some() || subflow_count < MAX_SUBFLOWS_PER_PEER,
         };
         if !has_room || (is_new && !self.has_room()) {
@@ -188,8 +191,11 @@ impl Registry {
             self.set_key(id, create_key(peer));
             (peer, id)
         });
-        if dialer_entry.is_some_and(|entry| entry.is_forced_tcp && entry.key.is_none()) {
-            self.set_forced_tcp(subflow, true);
+        if let Some(entry) = dialer_entry.filter(|entry| entry.is_forced_tcp && entry.key.is_none())
+            && let Some(peer) = self.peers.get_mut(peer)
+        {
+            peer.is_forced_tcp = true;
+            peer.forced_address = entry.address;
         }
         Ok(Admission {
             hellos,

@@ -66,10 +66,7 @@ impl Registry {
     pub fn find_connected_primary(&self, peer: PeerId) -> Option<SubflowId> {
         self.find_peer_subflow(peer).filter(|id| {
             let entry = &self.entries[id.index as usize];
-            entry.connection.is_some()
-                && entry
-                    .key
-                    .is_some_and(|key| key.number == SubflowNumber::PRIMARY)
+            entry.connection.is_some() && entry.key.is_some_and(|key| key.number.is_primary())
         })
     }
 

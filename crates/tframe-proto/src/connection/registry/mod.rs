@@ -104,10 +104,8 @@ pub struct Registry {
     addresses: FxHashMap<SocketAddr, SubflowId>,
     /// Subflows without a connection, longest first.
     disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
-    /// Subflows whose connection this endpoint opened, and has not sent `Reached` on.
-    unannounced: LinkedHashSet<SubflowId, FxBuildHasher>,
-    /// When a peer last connected to the address that this endpoint states.
-    reached_at: Option<Nanos>,
+    /// For the advertised address, and for the bound one if it differs.
+    own_addresses: [addresses::OwnAddress; 2],
     eviction_count: usize,
     /// Connections with `protects_name`.
     protected_count: usize,
@@ -130,8 +128,7 @@ impl Registry {
             entries: Slab::new(),
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
-            unannounced: LinkedHashSet::default(),
-            reached_at: None,
+            own_addresses: Default::default(),
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,
@@ -176,10 +173,7 @@ impl Registry {
     pub fn find_peer_subflow(&self, peer: PeerId) -> Option<SubflowId> {
         let candidates = self.iter_accepted(peer).filter_map(|(id, entry)| {
             let number = Some(entry.key?.number).filter(|number| !number.is_extra())?;
-            Some((
-                id,
-                (entry.connection.is_some(), number == SubflowNumber::PRIMARY),
-            ))
+            Some((id, (entry.connection.is_some(), number.is_primary())))
         });
         Some(candidates.max_by_key(|&(_, preference)| preference)?.0)
     }
@@ -216,10 +210,29 @@ impl Registry {
     pub fn set_forced_tcp(&mut self, id: SubflowId, is_forced: bool) {
         if let Some(entry) = self.get_entry_mut(id) {
             entry.is_forced_tcp = is_forced;
+            let address = entry.address;
             if let Some(peer) = entry.key.and_then(|key| self.peers.get_mut(key.peer)) {
                 peer.is_forced_tcp = is_forced;
+                peer.forced_address = address.or(peer.forced_address).filter(|_| is_forced);
             }
         }
+    }
+
+    /// Returns the subflows of the peers that were forced to TCP by the address that `id` now holds.
+    pub fn take_forced_subflows(&mut self, id: SubflowId) -> Vec<SubflowId> {
+        let address = self.get_address(id);
+        let mut subflows = Vec::new();
+        for peer in self.peers.iter_mut() {
+            if peer
+                .forced_address
+                .take_if(|forced| Some(*forced) == address)
+                .is_some()
+            {
+                peer.is_forced_tcp = false;
+                subflows.extend(&peer.subflows);
+            }
+        }
+        subflows
     }
 
     pub fn is_forced_tcp(&self, id: SubflowId) -> bool {
@@ -229,11 +242,15 @@ impl Registry {
         })
     }
 
-    /// Returns whether a subflow can be added. One that another engine is evicting makes room at
-    /// once, up to a second limit.
+    /// Returns whether a subflow can be added.
     fn has_room(&self) -> bool {
         let limit = 2 * self.max_peers + SPARE_SUBFLOWS;
-        self.entries.len() < limit + self.eviction_count.min(SPARE_SUBFLOWS)
+        self.entries.len() < limit + self.get_pending_evictions()
+    }
+
+    /// A subflow that another engine is evicting makes room at once, up to a limit.
+    fn get_pending_evictions(&self) -> usize {
+        self.eviction_count.min(SPARE_SUBFLOWS)
     }
 
     fn add_subflow(&mut self, engine: usize) -> SubflowId {
@@ -268,7 +285,7 @@ impl Registry {
         self.release_address(id);
         self.extras.remove_subflow(id);
         self.disconnected.remove(&id);
-        self.unannounced.remove(&id);
+
         self.subflow_counts[self.entries.remove(id.index as usize).engine] -= 1;
         self.version += 1;
     }
@@ -285,11 +302,13 @@ impl Registry {
         }
         self.set_connection(id, None);
         self.disconnected.insert(id);
-        self.unannounced.remove(&id);
     }
 
     fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
         self.retire_extras(id);
+        for address in &mut self.own_addresses {
+            address.unannounced.remove(&id);
+        }
         let previous =
             std::mem::replace(&mut self.entries[id.index as usize].connection, connection);
         let count_protected = |connection: Option<Connection>| {

@@ -21,10 +21,9 @@ const CLONE: usize = 2;
 
 impl Hash for Registry {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.local, self.reached_at, self.last_session).hash(state);
+        (&self.local, &self.own_addresses, self.last_session).hash(state);
         self.entries.iter().for_each(|entry| entry.hash(state));
         self.peers.iter().for_each(|peer| peer.hash(state));
-        self.unannounced.hash(state);
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Peer {
     /// Those of the incumbent, and those of candidates that have not been accepted.
     pub subflows: SmallVec<[SubflowId; 2]>,
     pub is_forced_tcp: bool,
+    /// The address by which the operator named the peer for that.
+    pub forced_address: Option<std::net::SocketAddr>,
     /// No extra subflow is dialled before this time.
     pub next_extra_at: Nanos,
 }
@@ -75,6 +77,7 @@ impl PeerTable {
             succession: Succession::default(),
             subflows: SmallVec::new(),
             is_forced_tcp: false,
+            forced_address: None,
             next_extra_at: 0,
         });
         let id = PeerId {
@@ -114,7 +117,6 @@ impl PeerTable {
         self.peers.iter().map(|(_, peer)| peer)
     }
 
-    #[cfg(test)]
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.iter_mut().map(|(_, peer)| peer)
     }

@@ -60,6 +60,17 @@ impl Node {
             .find_address(address)
             .or_else(|| registry.add_address(address, 0))
             .unwrap();
+        self.send_hello(now, dialer, address, responder)
+    }
+
+    fn send_hello(
+        &mut self,
+        now: Nanos,
+        dialer: SubflowId,
+        address: SocketAddr,
+        responder: &mut Self,
+    ) -> Result<[Admission; 2], AdmissionError> {
+        let registry = &mut self.registry;
         let sent = registry.build_hello(dialer, address, now + 2 * u64::from(dialer.generation));
         let answer = responder.registry.admit_initiator(
             now,
@@ -99,12 +110,20 @@ impl Node {
         address: SocketAddr,
         responder: &mut Self,
     ) -> Result<[SubflowId; 2], Rejection> {
-        let admissions =
-            self.exchange_hellos(now, address, responder)
-                .map_err(|error| match error {
-                    AdmissionError::Full => Rejection::Retry,
-                    AdmissionError::Rejected(rejection) => rejection,
-                })?;
+        let admissions = self.exchange_hellos(now, address, responder);
+        self.finish_handshake(now, admissions, responder)
+    }
+
+    fn finish_handshake(
+        &mut self,
+        now: Nanos,
+        admissions: Result<[Admission; 2], AdmissionError>,
+        responder: &mut Self,
+    ) -> Result<[SubflowId; 2], Rejection> {
+        let admissions = admissions.map_err(|error| match error {
+            AdmissionError::Full => Rejection::Retry,
+            AdmissionError::Rejected(rejection) => rejection,
+        })?;
         let ids = admissions.each_ref().map(|admission| admission.subflow);
         let bind = match self.judge_handshake(now, now, &admissions[0], None) {
             Verdict::Accept(acceptance) => acceptance.bind,
@@ -364,4 +383,83 @@ fn eviction_takes_departed_peers_before_a_newcomer() {
     assert_eq!(admit(4), Err(AdmissionError::Full));
     let order: Vec<_> = std::iter::from_fn(|| server.registry.begin_eviction()).collect();
     assert_eq!(order, [ids[1], newcomer.subflow]);
+}
+
+#[test]
+fn endpoints_behind_one_nat_share_a_subflow_between_their_bound_addresses() {
+    let [mut first, mut second] = [1, 2].map(|host| {
+        Node::with_config(&format!("{host}"), host, host.into(), |config| {
+            config.advertised_address = Some(get_address(100 + host))
+        })
+    });
+    let [first_id, second_id] = first.connect(NOW, &mut second).unwrap();
+    assert_eq!(
+        second.connect(NOW + 1, &mut first),
+        Ok([second_id, first_id])
+    );
+    assert_eq!(second.registry.get_protected_count(), 0);
+    assert!(!second.registry.was_reached());
+}
+
+#[test]
+fn forwarded_address_needs_its_own_dial_after_the_server_has_reconnected() {
+    let ((mut client, mut server), forwarded) = (create_pair(), get_address(9));
+    let [id, server_id] = client.connect_at(NOW, forwarded, &mut server).unwrap();
+    server.registry.end_connection(server_id, NOW);
+    let admissions = server.send_hello(NOW + 1, server_id, client.address, &mut client);
+    assert_eq!(
+        server.finish_handshake(NOW + 1, admissions, &mut client),
+        Ok([server_id, id])
+    );
+    assert_eq!(client.registry.find_address(forwarded), None);
+    let [admission, _] = client
+        .exchange_hellos(NOW + 2, forwarded, &mut server)
+        .unwrap();
+    assert!(matches!(
+        client.judge_handshake(NOW + 2, NOW + 2, &admission, None),
+        Verdict::Accept(_)
+    ));
+    assert_eq!(client.registry.find_address(forwarded), Some(id));
+}
+
+fn open_extra(
+    client: &mut Node,
+    sibling: SubflowId,
+    random: u64,
+    server: &mut Node,
+) -> Option<SubflowId> {
+    let number = SubflowNumber::new_extra(random, crate::wire::hello::ExtraRole::Parallel);
+    let id = client.registry.add_extra(NOW, sibling, number, 0)?;
+    let admissions = client.send_hello(NOW, id, server.address, server);
+    client
+        .finish_handshake(NOW, admissions, server)
+        .ok()
+        .map(|_| id)
+}
+
+#[test]
+fn extra_subflow_reaches_the_same_incarnation_and_retires_with_the_primary_connection() {
+    let (mut client, mut server) = create_pair();
+    let [primary, _] = client.connect(NOW, &mut server).unwrap();
+    let extra = open_extra(&mut client, primary, 1, &mut server).unwrap();
+    assert!(client.registry.list_sets()[0].1.contains(extra));
+    assert_eq!(
+        open_extra(&mut client, primary, 2, &mut Node::new("other", 2, 3)),
+        None
+    );
+    client.registry.end_connection(primary, NOW);
+    assert_eq!(client.registry.list_sets(), []);
+}
+
+#[test]
+fn accepted_extra_subflows_count_against_the_limit() {
+    let mut server = Node::new("server", 9, 9);
+    let counts = [1, 2].map(|host| {
+        let mut client = Node::new("", host, host.into());
+        let [primary, _] = client.connect(NOW, &mut server).unwrap();
+        (0..20)
+            .filter_map(|random| open_extra(&mut client, primary, random, &mut server))
+            .count()
+    });
+    assert_eq!(counts, [20, 12]);
 }

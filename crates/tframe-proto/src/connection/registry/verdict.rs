@@ -10,7 +10,7 @@ use crate::event::{PathKind, SubflowId};
 use crate::session::SharedLease;
 use crate::timeouts::LEASE_NS;
 use crate::wire::frame::Rejection;
-use crate::wire::hello::{Bind, Credentials, SubflowNumber};
+use crate::wire::hello::{Bind, Credentials};
 
 /// How an admitted handshake ended.
 #[derive(Clone, Copy, Debug)]
@@ -133,7 +133,7 @@ impl Registry {
         let hello = &admission.hellos.remote;
         let previous = (admission.dialer.and_then(|dialer| self.get_entry(dialer)))
             .and_then(|entry| entry.key.filter(|_| entry.remote_session.is_some()))
-            .filter(|key| key.peer != admission.peer && key.number == SubflowNumber::PRIMARY);
+            .filter(|key| key.peer != admission.peer && key.number.is_primary());
         previous.is_some()
             && admission.hellos.is_direct()
             && is_default_name(&hello.name, hello.incarnation)
@@ -211,7 +211,7 @@ impl Registry {
         let hellos = &admission.hellos;
         let address = hellos.local.recipient_address;
         if hellos.is_initiator
-            && (hellos.select_subflow() == SubflowNumber::PRIMARY
+            && (hellos.select_subflow().is_primary()
                 || self.find_address(address) == admission.dialer)
         {
             self.bind_address(admission.subflow, address, notices);
@@ -240,10 +240,7 @@ impl Registry {
                 claim: None,
             }),
         );
-        let is_reached = self.is_reached(now, id);
-        if !is_reached && hellos.select_subflow() == SubflowNumber::PRIMARY {
-            self.unannounced.insert(id);
-        }
+        let is_reached = hellos.select_subflow().is_primary() && self.begin_claim(now, id, hellos);
         Bind {
             epoch,
             is_reached,
@@ -260,10 +257,9 @@ impl Registry {
     ) {
         let (id, hellos) = (admission.subflow, &admission.hellos);
         self.local.advance_epoch(bind.epoch);
-        self.unannounced.remove(&id);
+
         let stated = hellos.get_remote_location().get_dial_address();
-        let claim = stated
-            .filter(|_| self.trusts_claims && hellos.select_subflow() == SubflowNumber::PRIMARY);
+        let claim = stated.filter(|_| self.trusts_claims && hellos.select_subflow().is_primary());
         self.set_connection(
             id,
             Some(Connection {
