@@ -71,9 +71,6 @@ fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
             command += &format!(" {option} {}", names.join(","));
         }
     }
-    if options.identity {
-        command += " --identity";
-    }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");
     }

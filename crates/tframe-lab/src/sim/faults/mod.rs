@@ -41,9 +41,6 @@ pub struct FaultOptions {
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
-    /// Also inject and check faults of identity, addresses and reconnection
-    #[arg(long)]
-    pub identity: bool,
     /// Print the schedule and what each application saw
     #[arg(long)]
     pub verbose: bool,

@@ -73,7 +73,6 @@ pub(super) struct Plan {
     /// When the last fault has ended and every process is ready.
     pub recovery_time: Nanos,
     pub last_probe_time: Nanos,
-    pub checks_identity: bool,
 }
 
 /// Draws from `low..high` so that every order of magnitude is equally likely.
@@ -88,7 +87,7 @@ pub(super) fn draw_choice<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N
 impl Plan {
     pub fn generate(seed: u64, options: &FaultOptions) -> Self {
         let mut rng = Rng::with_seed(derive_seed(seed, 0));
-        let mut all_kinds = draw_kinds(&mut rng, options.identity && seed.is_multiple_of(2));
+        let mut all_kinds = draw_kinds(&mut rng, seed.is_multiple_of(2));
         if !options.only.is_empty() {
             all_kinds = options.only.iter().copied().sorted().dedup().collect();
         }
@@ -126,7 +125,6 @@ impl Plan {
             heal_time,
             names: FxHashMap::default(),
             recovery_time: 0,
-            checks_identity: options.identity,
             last_probe_time: 0,
         };
         processes::add_process_faults(&mut plan, rng.fork());

@@ -17,7 +17,10 @@ fn seeded_schedules_keep_every_promise() {
         assert!(result.delivered_count > 0);
         kinds.extend(result.kinds);
     }
-    assert_eq!(kinds.len(), FaultKind::Containers as usize);
+    assert_eq!(
+        kinds.len(),
+        <FaultKind as clap::ValueEnum>::value_variants().len()
+    );
 }
 
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
@@ -42,10 +45,7 @@ fn a_seed_replays_packet_for_packet() {
 
 #[test]
 fn the_checker_catches_falsified_histories() {
-    let options = FaultOptions {
-        identity: true,
-        ..FaultOptions::default()
-    };
+    let options = FaultOptions::default();
     let plan = (0..)
         .map(|seed| Plan::generate(seed, &options))
         .find(|plan| plan.kinds.is_empty())

@@ -127,14 +127,6 @@ pub(super) fn check_history(plan: &Plan, history: &[Record]) -> SeedResult {
     }
     checker.check_reconnection();
     checker.check_fence_reports();
-    if !plan.checks_identity {
-        checker.violations.retain(|violation| {
-            !matches!(
-                violation.promise,
-                Promise::ReconnectInTime | Promise::Destination | Promise::Fence
-            ) && !violation.detail.starts_with("the receiver has accepted")
-        });
-    }
     let count_trails = |matches: fn(&Trail) -> bool| {
         checker.trails.iter().filter(|trail| matches(trail)).count() as u64
     };
