@@ -145,6 +145,9 @@ pub const MAX_DIAL_BACKOFF_NS: Nanos = 250 * MILLISECOND;
 pub const MAX_REFUSAL_LIFETIME_NS: Nanos = 10 * MILLISECOND;
 /// A dial counts against the limit of concurrent dials for at most this long.
 pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
+/// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to
+/// a dead peer, until its messages time out.
+pub const FLOW_BUDGET_WAIT_NS: Nanos = 200 * MILLISECOND;
 /// A flow that receives for less than this time before it fails counts against framing.
 pub const MIN_FLOW_LIFETIME_NS: Nanos = 20 * MILLISECOND;
 /// The range of the interval at which a session in fallback tries framing.

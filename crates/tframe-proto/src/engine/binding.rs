@@ -206,9 +206,11 @@ impl Engine {
             PathKind::Framed => directory.end_probe(now, id),
             PathKind::Tcp => directory.fallback_count += 1,
         }
-        let is_over_budget = directory.path_count >= self.config.limits.flow_budget;
+        // An initiator has made room before its dial, unless it waited too long for that.
+        let is_over_budget =
+            directory.path_count >= self.config.limits.flow_budget + usize::from(path.is_initiator);
         drop(directory);
-        if is_over_budget && !path.is_initiator {
+        if is_over_budget {
             self.evict_path(now);
         }
         if let Some(bind) = acceptance.bind.filter(|_| path.is_initiator) {

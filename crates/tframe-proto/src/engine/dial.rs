@@ -86,7 +86,10 @@ impl Engine {
             return None;
         }
         // A probe replaces the path that it probes for, and does not evict another.
-        if !is_probe && !self.make_room_for_path(now) {
+        if !is_probe
+            && !self.make_room_for_path(now)
+            && !self.subflows.find(id)?.dialer.may_exceed_budget(now)
+        {
             return None;
         }
         let dialer = &mut self.subflows.find(id)?.dialer;

@@ -10,8 +10,8 @@ use super::fallback::FallbackPolicy;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
-    CONNECT_TIMEOUT_NS, FIRST_CONNECT_TIMEOUT_NS, FORGET_ANONYMOUS_NS, FORGET_NS,
-    MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
+    CONNECT_TIMEOUT_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS,
+    FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
     MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, RESPONDER_DELAY_NS,
 };
 use crate::wire::frame::Rejection;
@@ -116,6 +116,8 @@ pub struct Dialer {
     /// The last dial's effect on messages, which also applies to new ones until this time.
     recent_failure: Option<(MessageFailure, Nanos)>,
     is_failure_due: bool,
+    /// When the flow budget first delayed a dial, since the dialer was last idle.
+    budget_wait_start: Option<Nanos>,
     /// Round trip of the last path, if there was one.
     last_rtt_ns: Option<Nanos>,
 }
@@ -136,6 +138,7 @@ impl Dialer {
             required_until: 0,
             recent_failure: None,
             is_failure_due: false,
+            budget_wait_start: None,
             last_rtt_ns: None,
         }
     }
@@ -221,7 +224,13 @@ impl Dialer {
         }
     }
 
+    /// Returns whether a dial for which the flow budget has no room has waited long enough.
+    pub fn may_exceed_budget(&mut self, now: Nanos) -> bool {
+        now >= *self.budget_wait_start.get_or_insert(now) + FLOW_BUDGET_WAIT_NS
+    }
+
     pub fn set_idle(&mut self, now: Nanos, has_path: bool) {
+        self.budget_wait_start = None;
         let lifetime = if self.last_rtt_ns.is_some() {
             FORGET_NS
         } else {

@@ -188,3 +188,14 @@ fn a_starting_peer_fails_only_fail_fast_messages_and_is_dialled_again() {
     assert!(fixture.dialer.is_required(fixture.dialer.get_deadline()));
     assert_eq!(fixture.fail_dial(DialFailure::FramingBlocked), None);
 }
+
+#[test]
+fn wait_for_the_flow_budget_is_bounded_once_per_path() {
+    let mut fixture = Fixture::new();
+    for start in [SECOND, 2 * SECOND] {
+        let results = [0, FLOW_BUDGET_WAIT_NS - 1, FLOW_BUDGET_WAIT_NS]
+            .map(|delay_ns| fixture.dialer.may_exceed_budget(start + delay_ns));
+        assert_eq!(results, [false, false, true]);
+        fixture.open_path(PathKind::Framed, true);
+    }
+}
