@@ -16,6 +16,7 @@ mod ipsec;
 pub mod netlink;
 mod packet;
 mod ports;
+pub mod queue;
 pub mod ring;
 mod route;
 mod stream;

@@ -3,13 +3,16 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::wire::record::AckPolicy;
 use crate::{Nanos, SECOND};
 
 /// A name known to the endpoint. Valid on all its engines until the peer is forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct PeerId {
     pub(crate) index: u32,
     pub(crate) generation: u32,
@@ -24,14 +27,16 @@ impl PeerId {
 }
 
 /// One session with a peer. Valid on all engines until the subflow is forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct SubflowId {
     pub index: u32,
     pub generation: u32,
 }
 
 /// One incarnation of a peer, as stated in its handshake.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerIdentity {
     /// Stable name. It is text from the peer: escape it on output.
     pub name: String,
@@ -175,7 +180,7 @@ impl SendError {
 }
 
 /// Why a send failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 #[non_exhaustive]
 pub enum FailureReason {
     /// A queue was full.
@@ -231,7 +236,7 @@ impl std::fmt::Display for FailureReason {
 }
 
 /// Whether a failed message reached the receiving application.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
     /// It did not and never will. Sending it again is safe.
     No,
@@ -253,7 +258,7 @@ impl Delivery {
 }
 
 /// How a session is carried.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum PathKind {
     /// A framed flow.
     Framed,
@@ -272,7 +277,7 @@ impl PathKind {
 }
 
 /// Identifies a received message, to reply to it or to confirm it, on any engine.
-#[derive(Clone, Copy, Debug, Eq)]
+#[derive(Clone, Copy, Debug, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MessageId {
     pub(crate) peer: PeerId,
     pub(crate) subflow: SubflowId,
@@ -303,8 +308,23 @@ impl MessageId {
         (self.subflow, self.session, self.number)
     }
 
+    /// Returns a small number that the messages of one subflow share, for use as a table index.
+    #[doc(hidden)]
     #[inline(always)]
-    pub(crate) fn is_reply(&self) -> bool {
+    pub fn get_sender_index(&self) -> u32 {
+        self.subflow.index
+    }
+
+    /// Returns a value that differs between the sessions that have one sender index.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn get_session_key(&self) -> u64 {
+        u64::from(self.subflow.generation) << 32 | u64::from(self.session)
+    }
+
+    /// Returns whether the message is a reply.
+    #[inline(always)]
+    pub fn is_reply(&self) -> bool {
         self.receipt_policy == AckPolicy::Delayed
     }
 
@@ -315,7 +335,7 @@ impl MessageId {
 }
 
 /// The role of a received message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MessageKind {
     /// From `send`.
     OneWay,
@@ -348,7 +368,7 @@ pub struct Message {
 }
 
 /// A change in a peer's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[non_exhaustive]
 pub enum PeerEvent {
     /// The first path of a session is open.

@@ -29,7 +29,7 @@ mod stats;
 mod timeouts;
 pub mod wire;
 
-pub use collections::{BufferPool, Ipv4Key, Ipv4Map};
+pub use collections::{Arena, BufferPool, Ipv4Key, Ipv4Map};
 pub use config::Config;
 pub use congestion::{CongestionControl, Link, Tuning};
 pub use connection::format_default_name;

@@ -68,6 +68,10 @@ define_counters! {
     retransmission_timeouts,
     /// Packets forwarded to the engine that owns their flow.
     packets_forwarded,
+    /// Packets, sends and outcomes that other engines passed to this one.
+    handoffs_received,
+    /// Expired timers of peers.
+    timers_expired,
     /// Peers moved to another engine.
     peers_moved,
     /// Connections dialled.

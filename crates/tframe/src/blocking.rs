@@ -1,5 +1,6 @@
 //! Runs a future on the calling thread.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use tframe_proto::Nanos;
 
+use crate::clock::read_real_time_offset;
+use crate::config::DEFAULT_SPIN_US;
+use crate::driver::{SpinPolicy, ThreadTimes};
 use crate::read_clock;
-
-/// How long a blocked thread polls before it sleeps. Waking a sleeping thread takes about as long.
-const SPIN_NS: Nanos = 50_000;
 
 struct Signal {
     thread: Thread,
@@ -32,14 +33,16 @@ impl Wake for Signal {
 }
 
 thread_local! {
+    static SPIN_POLICY: RefCell<SpinPolicy> =
+        SpinPolicy::new(DEFAULT_SPIN_US * 1000, read_real_time_offset()).into();
     static SIGNAL: (Arc<Signal>, Waker) = {
         let signal = Arc::new(Signal { thread: thread::current(), is_notified: AtomicBool::new(false) });
         (signal.clone(), signal.into())
     };
 }
 
-/// Blocks until `future` completes. The thread polls for 50 µs before it sleeps, so a prompt
-/// reply costs no wake-up. Do not call it from inside a future.
+/// Blocks until `future` completes. While its waits are short and its CPU is free, the thread polls
+/// instead of sleeping, so a prompt reply costs no wake-up. Do not call it from inside a future.
 pub fn block_on<F: Future>(future: F) -> F::Output {
     block_until(future, Nanos::MAX).expect("the clock reached Nanos::MAX")
 }
@@ -53,15 +56,17 @@ pub(crate) fn block_until<F: Future>(future: F, deadline: Nanos) -> Option<F::Ou
                 return Some(output);
             }
             let mut now = read_clock();
-            let spin_deadline = now + SPIN_NS;
+            let spin_deadline =
+                SPIN_POLICY.with_borrow_mut(|policy| policy.begin_wait(now, ThreadTimes::read));
             while now < deadline && !signal.is_notified.load(Ordering::Relaxed) {
                 if now < spin_deadline {
-                    thread::yield_now();
+                    std::hint::spin_loop();
                 } else {
                     thread::park_timeout(Duration::from_nanos(deadline - now));
                 }
                 now = read_clock();
             }
+            SPIN_POLICY.with_borrow_mut(|policy| policy.end_wait(now));
             if now >= deadline {
                 return None;
             }

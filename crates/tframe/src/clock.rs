@@ -17,6 +17,11 @@ pub fn read_clock() -> Nanos {
     tframe_io::get_time()
 }
 
+/// Returns what to add to [`read_clock`] for the real time, on which hosts roughly agree.
+pub(crate) fn read_real_time_offset() -> Nanos {
+    convert_to_nanos(std::time::UNIX_EPOCH.elapsed().unwrap_or_default()).wrapping_sub(read_clock())
+}
+
 /// Converts a duration, limited to about 146 years so that adding a time cannot overflow.
 pub(crate) fn convert_to_nanos(duration: Duration) -> Nanos {
     duration.as_nanos().min(1 << 62) as Nanos
@@ -58,10 +63,9 @@ impl CachedClock {
         self.read() + MAX_READING_AGE_NS
     }
 
-    /// Ends the run and returns the precise time, so that the engine's time never decreases.
+    /// Ends the run. It must precede any other reading, so that the engine's time never decreases.
     #[inline]
-    pub(crate) fn read_precisely(&mut self) -> Nanos {
+    pub(crate) fn discard_reading(&mut self) {
         self.remaining_uses = 0;
-        read_clock()
     }
 }

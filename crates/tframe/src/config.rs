@@ -9,6 +9,7 @@ use serde::Deserialize;
 use tframe_proto::{Limits, Tuning};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
+pub(crate) const DEFAULT_SPIN_US: u64 = 200;
 const MAX_ENGINES: usize = 64;
 
 /// The device that carries framed packets.
@@ -65,7 +66,8 @@ pub struct Config {
     /// occupies a core per engine: turn it on where engines have dedicated cores. See
     /// `journal/library-polling.md`.
     pub busy_poll: bool,
-    /// How long an engine polls without work before it sleeps, in microseconds.
+    /// The longest that an engine polls without work before it sleeps, in microseconds. It polls only
+    /// while its CPU is free and most of its idle time is in waits below a fifth of this.
     pub spin_us: u64,
     /// DSCP of short messages and control traffic. Long data has 0. Set it if the switches give that
     /// class priority and no firewall limits out-of-order segments.
@@ -127,7 +129,7 @@ impl Default for Config {
             cores: Vec::new(),
             link_gbps: None,
             busy_poll: false,
-            spin_us: 200,
+            spin_us: DEFAULT_SPIN_US,
             short_dscp: 0,
             ecn: true,
             tags: true,

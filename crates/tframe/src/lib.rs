@@ -32,7 +32,10 @@ mod bind;
 mod blocking;
 mod clock;
 mod config;
+#[doc(hidden)]
+pub mod driver;
 mod endpoint;
+mod interface;
 mod memory;
 mod metrics;
 mod monitor;

@@ -3,12 +3,14 @@
 mod streams;
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tframe_proto::{Link, Packet, StreamId};
+use tframe_io::{Device, DeviceCounters, LentPacket, PacketBatch, PacketHead};
+use tframe_proto::{Link, StreamId};
 
 use self::streams::MemoryStream;
 use crate::bind::{Attachment, check_arguments, create_pollers};
@@ -130,6 +132,7 @@ impl MemoryNetwork {
             queue: queue.clone(),
             engine_queues: queues.clone(),
             received: PacketList::default(),
+            counters: DeviceCounters::default(),
             streams: FxHashMap::default(),
         };
         let devices: Vec<_> = queues.iter().map(create_device).collect();
@@ -185,23 +188,37 @@ pub(crate) struct MemoryDevice {
     /// The queues of all engines of the endpoint.
     engine_queues: Vec<SharedQueue>,
     received: PacketList,
+    counters: DeviceCounters,
     streams: FxHashMap<StreamId, MemoryStream>,
 }
 
-impl MemoryDevice {
-    pub(crate) fn receive(&mut self, mut handler: impl FnMut(&[u8], bool)) -> usize {
+impl Device for MemoryDevice {
+    fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         std::mem::swap(&mut self.queue.lock().packets, &mut self.received);
         let packet_count = self.received.lengths.len();
-        let mut offset = 0;
-        for length in self.received.lengths.drain(..) {
-            handler(&self.received.bytes[offset..offset + length], true);
-            offset += length;
+        let mut remaining = &self.received.bytes[..];
+        let mut packets = self.received.lengths.drain(..).map(|length| LentPacket {
+            bytes: remaining
+                .split_off(..length)
+                .expect("the lengths add up to the bytes"),
+            is_checksum_verified: true,
+            arrived_at: None,
+        });
+        while packets.len() > 0 {
+            handler(&mut packets);
         }
+        drop(packets);
         self.received.bytes.clear();
+        self.counters.received_packets += packet_count as u64;
         packet_count
     }
 
-    pub(crate) fn send_packet(&self, packet: &Packet<'_>) {
+    fn has_capacity(&mut self) -> bool {
+        true
+    }
+
+    fn send_in_place(&mut self, packet: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
+        self.counters.sent_packets += 1;
         let port_offset = if packet.destination.is_ipv4() { 22 } else { 42 };
         let port =
             u16::from_be_bytes([packet.headers[port_offset], packet.headers[port_offset + 1]]);
@@ -217,12 +234,32 @@ impl MemoryDevice {
         };
         let Queue { packets, waker, .. } = &mut *queue.lock();
         if packets.bytes.len() < QUEUE_BYTES {
-            let payload = packet.payload.as_slice();
             packets.bytes.extend_from_slice(packet.headers);
-            packets.bytes.extend_from_slice(payload);
-            packets.lengths.push(packet.headers.len() + payload.len());
+            let start = packets.bytes.len();
+            packets.bytes.resize(start + packet.payload_bytes, 0);
+            write_payload(&mut packets.bytes[start..]);
+            packets
+                .lengths
+                .push(packet.headers.len() + packet.payload_bytes);
             waker.iter().for_each(Waker::wake_by_ref);
         }
+    }
+
+    fn flush(&mut self) {}
+
+    /// A sender calls the engine's waker.
+    fn prepare_sleep(&mut self) -> bool {
+        true
+    }
+
+    fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        Vec::new()
+    }
+
+    fn steer_flow(&mut self, _remote: SocketAddr, _local_port: u16, _engine: Option<usize>) {}
+
+    fn get_counters(&mut self) -> DeviceCounters {
+        self.counters
     }
 }
 

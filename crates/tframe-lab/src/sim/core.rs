@@ -5,15 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::Wake;
 
-use tframe_fabric::{Burst, Checksum, Delivery, Header};
-use tframe_proto::{Engine, Nanos, Output, Packet, PacketPayload, StreamId};
+use tframe::driver::Driver;
+use tframe_fabric::Delivery;
+use tframe_proto::{Engine, Nanos};
 
 use super::cost::CostTable;
-use super::host::{Nic, Scratch};
-use super::kernel::Kernel;
 
-/// Packets taken from the receive queue in one pass.
-const BATCH_SIZE: usize = 32;
 /// Descriptors of one core's receive queue.
 const RECEIVE_QUEUE_LENGTH: usize = 4096;
 
@@ -33,38 +30,71 @@ impl Wake for EngineWaker {
     }
 }
 
-/// A busy-polling core. Its clock advances by the cost of each operation, and passes through
-/// the driver's loop in which nothing would happen are skipped.
+/// A core that runs the library's driver loop. Its clock advances by the cost of each operation,
+/// and passes in which nothing would happen are skipped.
 pub(super) struct Core {
     pub engine: Engine,
+    pub driver: Driver,
     pub index: usize,
     /// During a pass the current time, and afterwards the end of that pass.
     pub now: Nanos,
     /// Start of the current pass. Passes run whole, so this orders the actions of different cores.
     pub pass_start: Nanos,
+    /// From when the thread sleeps, unless work arrives first.
+    pub sleep_time: Nanos,
     pub costs: CostTable,
-    receive_queue: VecDeque<Delivery>,
+    pub receive_queue: VecDeque<Delivery>,
     /// Consecutive passes that sent and received nothing although the engine had work pending.
     pub idle_pass_count: u32,
+    /// The cost of the engine's timers and hand-offs so far.
+    counted_ns: Nanos,
 }
 
 impl Core {
-    pub fn new(mut engine: Engine, index: usize, costs: CostTable, woken: Arc<AtomicU32>) -> Self {
+    pub fn new(
+        mut engine: Engine,
+        driver: Driver,
+        costs: CostTable,
+        woken: Arc<AtomicU32>,
+    ) -> Self {
+        let index = engine.get_index();
         engine.set_waker(Arc::new(EngineWaker { woken, index }).into());
         Self {
             engine,
+            driver,
             index,
             now: 0,
             pass_start: 0,
+            sleep_time: Nanos::MAX,
             costs,
             receive_queue: VecDeque::new(),
             idle_pass_count: 0,
+            counted_ns: 0,
         }
     }
 
     /// Charges for one send or one delivery.
     pub fn charge_message(&mut self) {
+        self.driver.record_activity(self.now);
         self.now += self.costs.message_ns;
+    }
+
+    /// Charges for the timers and hand-offs that the engine has counted since the last call.
+    pub fn charge_counted_work(&mut self) {
+        let counters = self.engine.get_counters();
+        let total_ns = counters.timers_expired * self.costs.timer_ns
+            + counters.handoffs_received * self.costs.handoff_work_ns;
+        self.now += total_ns - std::mem::replace(&mut self.counted_ns, total_ns);
+    }
+
+    /// Returns when the core runs for work that is ready at `time`.
+    pub fn compute_start_time(&self, time: Nanos) -> Nanos {
+        let delay_ns = if time > self.sleep_time {
+            self.costs.wake_delay_ns
+        } else {
+            0
+        };
+        time.saturating_add(delay_ns).max(self.now)
     }
 
     /// Returns whether the receive queue had room for the packet.
@@ -74,89 +104,5 @@ impl Core {
             self.receive_queue.push_back(delivery);
         }
         has_room
-    }
-
-    pub fn has_packets(&self) -> bool {
-        !self.receive_queue.is_empty()
-    }
-
-    /// Gives one batch of packets to the engine, and shows each to `observe` first. `charge_owner`
-    /// gets the cost to its flow's engine of each packet that is forwarded.
-    pub fn receive_packets(
-        &mut self,
-        scratch: &mut Scratch,
-        mut observe: impl FnMut(&Delivery),
-        mut charge_owner: impl FnMut(&Header, Nanos),
-    ) {
-        let batch_size = self.receive_queue.len().min(BATCH_SIZE);
-        let buffer = &mut scratch.packet_buffer;
-        let mut handle_burst = |burst: &Burst<bytes::Bytes>| {
-            buffer.clear();
-            burst.append_to(buffer, Checksum::Offloaded);
-            let byte_ns = self.costs.get_byte_cost(burst.payload_len);
-            let forwarded_count = self.engine.get_counters().packets_forwarded;
-            self.now += self.costs.forward_packet_ns + byte_ns / 2;
-            self.engine.handle_packet(self.now, buffer, true);
-            if self.engine.get_counters().packets_forwarded == forwarded_count {
-                self.now +=
-                    self.costs.receive_packet_ns - self.costs.forward_packet_ns + byte_ns / 2;
-            } else {
-                charge_owner(&burst.header, self.costs.forwarded_packet_ns + byte_ns);
-            }
-        };
-        for delivery in self.receive_queue.drain(..batch_size) {
-            observe(&delivery);
-            scratch.coalescer.push(delivery.packet, &mut handle_burst);
-        }
-        scratch.coalescer.flush(&mut handle_burst);
-    }
-
-    /// Lets the engine transmit. Returns whether it sent anything.
-    pub fn transmit(&mut self, nic: &mut Nic, kernel: &mut Kernel) -> bool {
-        let mut output = CoreOutput {
-            now: self.now,
-            costs: &self.costs,
-            nic,
-            kernel,
-            has_sent: false,
-        };
-        self.engine.transmit(self.now, &mut output);
-        self.now = output.now;
-        output.has_sent
-    }
-}
-
-struct CoreOutput<'a, 'b> {
-    now: Nanos,
-    costs: &'a CostTable,
-    nic: &'a mut Nic<'b>,
-    kernel: &'a mut Kernel,
-    has_sent: bool,
-}
-
-impl Output for CoreOutput<'_, '_> {
-    fn has_capacity(&mut self) -> bool {
-        self.nic.has_capacity(self.now)
-    }
-
-    fn send_packet(&mut self, packet: Packet<'_>) {
-        let header =
-            Header::parse_headers(packet.headers).expect("the engine writes valid headers");
-        let payload = match packet.payload {
-            PacketPayload::Records(bytes) => self.nic.copy_payload(bytes),
-            PacketPayload::Tagged(bytes) => bytes,
-        };
-        self.now += self.costs.transmit_packet_ns + self.costs.get_byte_cost(payload.len());
-        self.has_sent = true;
-        self.nic
-            .send_packet(self.now, header, payload, packet.segment_size);
-    }
-
-    fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
-        self.now += self.costs.stream_call_ns;
-        let length = self.kernel.write(self.now, stream, bytes, self.nic);
-        self.now += self.costs.get_byte_cost(length);
-        self.has_sent = true;
-        length
     }
 }

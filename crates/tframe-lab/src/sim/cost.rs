@@ -28,10 +28,19 @@ pub struct CostTable {
     pub transmit_packet_ns: u64,
     /// Receiving a packet.
     pub receive_packet_ns: u64,
-    /// Receiving a packet and passing it to another engine, which pays `forwarded_packet_ns`.
+    /// Receiving a segment that continues the previous one, on a device that does not coalesce them.
+    pub receive_segment_ns: u64,
+    /// Receiving a packet and passing it to another engine, which equals `receive_packet_ns`.
     pub forward_packet_ns: u64,
-    /// Processing a packet from another engine.
-    pub forwarded_packet_ns: u64,
+    /// Processing a packet or any other hand-off from another engine.
+    #[serde(rename = "forwarded_packet_ns")]
+    pub handoff_work_ns: u64,
+    /// An expired timer.
+    pub timer_ns: u64,
+    /// Going to sleep and waking up.
+    pub wake_ns: u64,
+    /// Delay until a sleeping thread runs.
+    pub wake_delay_ns: u64,
     /// Accepting a send or delivering a message.
     pub message_ns: u64,
     /// Sending or receiving 1,000 payload bytes.
@@ -50,8 +59,12 @@ impl CostTable {
             poll_ns: 20,
             transmit_packet_ns: 130,
             receive_packet_ns: 180,
-            forward_packet_ns: 100,
-            forwarded_packet_ns: 190,
+            receive_segment_ns: 0,
+            forward_packet_ns: 180,
+            handoff_work_ns: 110,
+            timer_ns: 30,
+            wake_ns: 0,
+            wake_delay_ns: 0,
             message_ns: 50,
             kilobyte_ns: 70,
             stream_call_ns: 7000,
@@ -60,7 +73,7 @@ impl CostTable {
         let add_kernel = |transmit_packet_ns, receive_packet_ns| Self {
             transmit_packet_ns,
             receive_packet_ns,
-            forward_packet_ns: ring.forward_packet_ns + receive_packet_ns - ring.receive_packet_ns,
+            forward_packet_ns: receive_packet_ns,
             kilobyte_ns: 200,
             ..ring
         };
@@ -74,7 +87,11 @@ impl CostTable {
                 transmit_packet_ns: 0,
                 receive_packet_ns: 0,
                 forward_packet_ns: 0,
-                forwarded_packet_ns: 0,
+                handoff_work_ns: 0,
+                receive_segment_ns: 0,
+                timer_ns: 0,
+                wake_ns: 0,
+                wake_delay_ns: 0,
                 message_ns: 0,
                 kilobyte_ns: 0,
                 stream_call_ns: 0,

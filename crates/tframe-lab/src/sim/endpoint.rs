@@ -1,6 +1,7 @@
 //! A process that runs engines and a program, and the faults that can hit it.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,13 +9,15 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+use tframe::driver::{Driver, SpinPolicy};
 use tframe_fabric::{Delivery, DropReason, Network, SERVICE_PORT};
-use tframe_proto::{Action, Config, Counters, Engine, Link, Nanos};
+use tframe_proto::{Config, Counters, Engine, Link, Nanos};
 
 use super::core::Core;
 use super::cost::CostTable;
 use super::host::Nic;
-use super::kernel::{Kernel, StreamEvent};
+use super::kernel::Kernel;
+use super::platform::CorePlatform;
 use super::queueing::Queueing;
 use crate::device_filter::reaches_device;
 
@@ -84,8 +87,10 @@ pub(super) struct EndpointSetup {
     /// `Start` fills in the incarnation, the seed and the dial ports.
     pub config: Config,
     pub costs: CostTable,
-    /// Whether the device obeys [`Action::Steer`].
+    /// Whether the device obeys [`tframe_proto::Action::Steer`].
     pub can_steer: bool,
+    /// See [`tframe::Config::busy_poll`].
+    pub busy_poll: bool,
     /// Whether a pass waits for those of the endpoint's other cores to end. Passes run whole, so a
     /// core that does not wait can take work that another hands over later in virtual time.
     pub serializes_passes: bool,
@@ -113,6 +118,7 @@ impl EndpointSetup {
             config,
             costs: CostTable::new(super::Device::Ring),
             can_steer: false,
+            busy_poll: false,
             serializes_passes: false,
             measured: 0..0,
             endpoint_count: 1,
@@ -142,8 +148,6 @@ pub(super) struct Endpoint<P> {
     wake_times: [Nanos; MAX_ENGINES],
     /// The first of the program's, the kernel's and the controls' times.
     timer: Nanos,
-    /// The cost of the packets that wait in each engine's mailbox.
-    forwarded_ns: [Nanos; MAX_ENGINES],
     is_paused: bool,
     /// Empty while the process is down.
     pub cores: Vec<Core>,
@@ -171,7 +175,6 @@ impl<P: Program> Endpoint<P> {
         Self {
             wake_times: [Nanos::MAX; MAX_ENGINES],
             timer: 0,
-            forwarded_ns: [0; MAX_ENGINES],
             is_paused: false,
             cores: Vec::new(),
             program,
@@ -205,13 +208,17 @@ impl<P: Program> Endpoint<P> {
         self.wake_times.into_iter().fold(self.timer, Nanos::min)
     }
 
-    /// Makes the cores in `set` run at `time`, or when they finish their current pass.
-    fn wake_cores(&mut self, mut set: u32, time: Nanos) {
+    /// Makes the cores in `set` run for work that is ready at `time`.
+    fn wake_cores(&mut self, set: u32, time: Nanos) {
+        self.schedule_passes(set, |core| core.compute_start_time(time));
+    }
+
+    fn schedule_passes(&mut self, mut set: u32, compute_start_time: impl Fn(&Core) -> Nanos) {
         while set != 0 && !self.is_paused {
             let index = set.trailing_zeros() as usize;
             set &= set - 1;
             if let Some(core) = self.cores.get(index) {
-                self.wake_times[index] = self.wake_times[index].min(time.max(core.now));
+                self.wake_times[index] = self.wake_times[index].min(compute_start_time(core));
             }
         }
     }
@@ -262,7 +269,8 @@ impl<P: Program> Endpoint<P> {
             self.kernel.handle_timers(now, nic);
             if !self.is_paused && self.program.get_next_time() <= now {
                 let set = self.program.handle_timer(now, &mut self.cores);
-                self.wake_cores(set, now);
+                // The application shares the engine's thread, which is therefore awake.
+                self.schedule_passes(set, |core| now.max(core.now));
             }
             self.wake_cores(self.kernel.get_ready_engines(), now);
         } else if self.setup.serializes_passes {
@@ -314,50 +322,58 @@ impl<P: Program> Endpoint<P> {
             }
         }
         self.kernel.bind(config.address.port(), &config.dial_ports);
-        self.cores = (Engine::create_group(config, now).into_iter().enumerate())
-            .map(|(index, engine)| Core::new(engine, index, self.setup.costs, self.woken.clone()))
+        let create_core = |engine| {
+            let spin_ns = tframe::Config::default().spin_us * 1000;
+            let driver = Driver::new(
+                now,
+                (!self.setup.busy_poll).then(|| SpinPolicy::new(spin_ns, 0)),
+            );
+            Core::new(engine, driver, self.setup.costs, self.woken.clone())
+        };
+        self.cores = Engine::create_group(config, now)
+            .into_iter()
+            .map(create_core)
             .collect();
     }
 
-    /// One pass through the driver's loop.
+    /// Does what an application does with its `Poller`: a poll, its own work and a flush.
     fn run_pass(&mut self, start: Nanos, index: usize, nic: &mut Nic) {
         let is_measured = self.setup.measured.contains(&start);
         let core = &mut self.cores[index];
+        core.driver
+            .end_sleep(start, core.now.max(core.engine.get_next_deadline()));
+        if is_measured && start > core.sleep_time {
+            self.totals.busy_ns[index] += core.costs.wake_ns.min(start - core.sleep_time);
+        }
         core.pass_start = start;
-        core.now = start + core.costs.poll_ns + std::mem::take(&mut self.forwarded_ns[index]);
-        let mut has_worked = core.has_packets();
-        if has_worked {
-            let queueing = &mut self.totals.queueing;
-            core.receive_packets(
-                nic.scratch,
-                |delivery| {
-                    if is_measured {
-                        queueing.record_arrival(start, delivery);
-                    }
-                },
-                |header, cost_ns| {
-                    if let Some(&owner) = self
-                        .flow_owners
-                        .get(&(header.source.into(), header.destination.port()))
-                    {
-                        self.forwarded_ns[owner] += cost_ns;
-                    }
-                },
-            );
+        core.now = start + core.costs.poll_ns;
+        let (mut has_worked, mut has_more) = (false, false);
+        for is_flush in [false, true] {
+            let mut platform = CorePlatform {
+                now: core.now,
+                costs: &core.costs,
+                receive_queue: &mut core.receive_queue,
+                nic,
+                kernel: &mut self.kernel,
+                ports: &mut self.ports,
+                flow_owners: &mut self.flow_owners,
+                queueing: is_measured.then_some(&mut self.totals.queueing),
+                has_worked,
+            };
+            if is_flush {
+                core.driver.flush_output(&mut core.engine, &mut platform);
+            } else {
+                core.driver
+                    .run_pass(&mut core.engine, &mut platform, &mut None::<Infallible>);
+            }
+            (core.now, has_worked) = (platform.now, platform.has_worked);
+            if !is_flush {
+                core.charge_counted_work();
+                has_more = self.program.poll(core) || !core.receive_queue.is_empty();
+            }
         }
-        while let Some(event) = self.kernel.poll_event(self.cores[index].now, index, nic) {
-            self.handle_stream_event(index, event, nic);
-            self.run_actions(index, nic);
-            has_worked = true;
-        }
-        let core = &mut self.cores[index];
-        core.engine.handle_timers(core.now);
-        let has_more = self.program.poll(core) || core.has_packets();
-        has_worked |= core.transmit(nic, &mut self.kernel);
-        self.run_actions(index, nic);
-
-        let core = &mut self.cores[index];
         let end = core.now;
+        core.driver.end_work(end);
         let deadline = core.engine.get_next_deadline();
         let is_stuck = deadline <= start && !has_worked && !has_more;
         core.idle_pass_count = if is_stuck {
@@ -366,13 +382,15 @@ impl<P: Program> Endpoint<P> {
             0
         };
         self.totals.max_idle_passes = self.totals.max_idle_passes.max(core.idle_pass_count);
+        let sleep_time = core.driver.compute_sleep_time::<CorePlatform>(deadline);
+        core.sleep_time = sleep_time.unwrap_or(Nanos::MAX);
         self.wake_times[index] = if has_more {
             end
         } else if is_stuck {
             // Polling would repeat this pass, so the repetitions are thinned out.
             end + (16 << core.idle_pass_count.min(16))
         } else {
-            deadline.max(end)
+            core.compute_start_time(deadline)
         };
         if is_measured {
             self.totals.busy_ns[index] += end - start;
@@ -385,66 +403,9 @@ impl<P: Program> Endpoint<P> {
         }
         self.wake_cores(self.kernel.get_ready_engines(), end);
     }
-
-    fn handle_stream_event(&mut self, index: usize, event: StreamEvent, nic: &mut Nic) {
-        let core = &mut self.cores[index];
-        core.now += core.costs.stream_call_ns;
-        match event {
-            StreamEvent::Accepted { parameters, remote } => {
-                let stream = core
-                    .engine
-                    .accept_stream(core.now, remote.into(), parameters);
-                self.kernel
-                    .finish_accept(core.now, parameters.local_port, remote, stream, nic);
-            }
-            StreamEvent::Connected(stream, parameters) => core
-                .engine
-                .handle_stream_connected(core.now, stream, parameters),
-            StreamEvent::Data(stream, bytes) => {
-                core.now += core.costs.get_byte_cost(bytes.len());
-                core.engine.handle_stream_data(core.now, stream, &bytes);
-            }
-            StreamEvent::Writable(stream) => core.engine.handle_stream_writable(core.now, stream),
-            StreamEvent::Closed { stream, refused } => {
-                core.engine.handle_stream_closed(core.now, stream, refused);
-            }
-        }
-    }
-
-    fn run_actions(&mut self, index: usize, nic: &mut Nic) {
-        let core = &mut self.cores[index];
-        while let Some(action) = core.engine.poll_action() {
-            match action {
-                Action::Connect {
-                    stream,
-                    remote,
-                    local_port,
-                } => {
-                    core.now += core.costs.stream_call_ns;
-                    let remote = std::net::SocketAddrV4::new(get_ipv4(remote), remote.port());
-                    let ports = std::iter::repeat_with(|| self.ports.draw_port());
-                    let ports = local_port.into_iter().chain(ports);
-                    self.kernel
-                        .connect(core.now, (stream, index), remote, ports, nic);
-                }
-                Action::Close { stream, mode } => self.kernel.close(core.now, stream, mode, nic),
-                Action::Transfer { stream, engine } => self.kernel.transfer(stream, engine),
-                Action::Steer {
-                    remote,
-                    local_port,
-                    engine,
-                } => {
-                    match engine {
-                        Some(engine) => self.flow_owners.insert((remote, local_port), engine),
-                        None => self.flow_owners.remove(&(remote, local_port)),
-                    };
-                }
-            }
-        }
-    }
 }
 
-fn get_ipv4(address: SocketAddr) -> Ipv4Addr {
+pub(super) fn get_ipv4(address: SocketAddr) -> Ipv4Addr {
     match address {
         SocketAddr::V4(address) => *address.ip(),
         SocketAddr::V6(_) => unreachable!("the simulated network is IPv4"),

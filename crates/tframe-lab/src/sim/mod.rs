@@ -10,6 +10,7 @@ mod floor;
 mod host;
 mod host_filter;
 mod kernel;
+mod platform;
 mod queueing;
 mod runner;
 pub mod scenarios;

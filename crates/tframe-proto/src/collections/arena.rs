@@ -16,6 +16,7 @@ pub struct Arena {
 }
 
 impl Arena {
+    /// Returns a copy of `bytes`.
     #[inline(always)]
     pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
         if bytes.len() > self.current.capacity() {

@@ -33,16 +33,22 @@ impl Engine {
     /// was one.
     #[inline]
     pub fn dispatch_event(&mut self, now: Nanos, handler: &mut impl Handler) -> bool {
-        match self.poll_event(now) {
+        match self.poll_event_deferred(now) {
             None => return false,
-            Some(Event::Message(message)) => handler.handle_message(MessageView {
-                id: message.id,
-                kind: message.kind,
-                data: &message.data,
-                queued: Some(&message),
-                engine: self,
-                now,
-            }),
+            Some(Event::Message(message)) => {
+                if !handler.defers_receipts() {
+                    self.confirm(now, message.id);
+                }
+                handler.handle_message(MessageView {
+                    id: message.id,
+                    kind: message.kind,
+                    data: &message.data,
+                    valid_until: message.valid_until,
+                    queued: Some(&message),
+                    engine: self,
+                    now,
+                })
+            }
             Some(event) => handler.handle_event(event),
         }
         true
@@ -202,6 +208,22 @@ impl Engine {
     /// receive limits bound them. Outcomes, replies and peer events are still returned.
     pub fn set_delivery_paused(&mut self, is_paused: bool) {
         self.events.set_delivery_paused(is_paused);
+    }
+
+    /// Like `set_delivery_paused`, for the messages with one [sender index](MessageId::get_sender_index).
+    pub fn set_sender_paused(&mut self, sender_index: u32, is_paused: bool) {
+        self.events.set_sender_paused(sender_index, is_paused);
+    }
+
+    /// Returns how many one-way messages and requests are queued, paused or not.
+    #[inline]
+    pub fn count_queued_messages(&self) -> usize {
+        self.events.get_inbound().get_length()
+    }
+
+    /// Returns how many of them have `sender_index`.
+    pub fn count_sender_messages(&self, sender_index: u32) -> usize {
+        self.events.get_inbound().count_messages_of(sender_index)
     }
 
     /// Offers a newly accepted message. A reply has its call's `ticket`.

@@ -47,6 +47,10 @@ impl EventQueues {
         self.is_delivery_paused = is_paused;
     }
 
+    pub fn set_sender_paused(&mut self, peer_index: u32, is_paused: bool) {
+        self.inbound.set_paused(peer_index, is_paused);
+    }
+
     /// Returns whether this engine accepted the send of `ticket`.
     #[inline(always)]
     pub fn is_local(&self, ticket: Ticket) -> bool {
@@ -55,13 +59,17 @@ impl EventQueues {
 
     #[inline(always)]
     pub fn has_events(&self) -> bool {
-        !self.outcomes.is_empty() || (!self.is_delivery_paused && !self.inbound.is_empty())
+        !self.outcomes.is_empty()
+            || (!self.is_delivery_paused && self.inbound.has_unpaused_messages())
     }
 
     /// Returns whether an event may go straight to a handler, without overtaking a queued one.
     #[inline(always)]
     pub fn can_bypass(&self) -> bool {
-        self.outcomes.is_empty() && self.inbound.is_empty() && !self.is_delivery_paused
+        self.outcomes.is_empty()
+            && self.inbound.is_empty()
+            && !self.is_delivery_paused
+            && !self.inbound.has_paused_peers()
     }
 
     #[inline(always)]
@@ -129,6 +137,12 @@ impl EventQueues {
         event: Event,
         budget: &mut ReceiveBudget,
     ) {
+        // A reader may be waiting for the cancellation before it dequeues again.
+        if matches!(event, Event::Cancelled(_))
+            && (self.is_delivery_paused || self.inbound.has_paused_peers())
+        {
+            return self.push_outcome(event, None);
+        }
         budget.add_message(get_event_length(&event));
         self.inbound.push(peer_index, times, event);
     }

@@ -128,8 +128,11 @@ impl Engine {
             self.send_budget
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
-            subflow.confirm_message(now, id);
+            if !handler.defers_receipts() {
+                subflow.confirm_message(now, id);
+            }
             handler.handle_message(MessageView {
+                valid_until,
                 id,
                 kind,
                 data,

@@ -19,6 +19,12 @@ pub trait Handler {
 
     /// Receives any event other than [`Event::Message`].
     fn handle_event(&mut self, event: Event);
+
+    /// Returns whether a message's receipt waits for `confirm` or for the reply.
+    #[inline(always)]
+    fn defers_receipts(&self) -> bool {
+        false
+    }
 }
 
 impl<H: Handler + ?Sized> Handler for &mut H {
@@ -30,6 +36,11 @@ impl<H: Handler + ?Sized> Handler for &mut H {
     #[inline(always)]
     fn handle_event(&mut self, event: Event) {
         (**self).handle_event(event);
+    }
+
+    #[inline(always)]
+    fn defers_receipts(&self) -> bool {
+        (**self).defers_receipts()
     }
 }
 
@@ -51,6 +62,8 @@ pub struct MessageView<'a> {
     pub kind: MessageKind,
     /// The payload.
     pub data: &'a [u8],
+    /// See [`Message::valid_until`].
+    pub valid_until: Nanos,
     /// `None` if `data` is lent from a packet.
     pub(super) queued: Option<&'a Message>,
     pub(super) engine: &'a mut Engine,
@@ -82,6 +95,13 @@ impl<'a> MessageView<'a> {
         self.queued.map_or(Payload::Slice(self.data), |message| {
             Payload::Shared(&message.data)
         })
+    }
+
+    /// Returns the engine, for pausing delivery. It is in the middle of a packet.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn get_engine(&mut self) -> &mut Engine {
+        self.engine
     }
 
     /// Returns `data` as an owned buffer.

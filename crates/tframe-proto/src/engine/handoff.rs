@@ -138,6 +138,7 @@ impl Engine {
         self.flush_handoffs();
         let mut buffer = std::mem::take(&mut self.handoff_buffer);
         self.group.take_handoffs(&mut buffer);
+        self.counters.handoffs_received += buffer.len() as u64;
         for handoff in buffer.drain(..) {
             match handoff {
                 Handoff::Command(target, command) => self.route_command(now, target, command),

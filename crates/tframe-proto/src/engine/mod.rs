@@ -165,6 +165,11 @@ impl Engine {
             .collect()
     }
 
+    /// Returns this engine's index among the endpoint's.
+    pub fn get_index(&self) -> usize {
+        self.index
+    }
+
     /// Returns when the previous incarnation's lease has certainly ended.
     pub fn get_ready_time(&self) -> Nanos {
         self.ready_at
@@ -183,6 +188,7 @@ impl Engine {
             let Some(index) = self.peer_timers.pop_expired(now) else {
                 break;
             };
+            self.counters.timers_expired += 1;
             self.handle_peer_timers(now, index);
         }
         while let Some(index) = self.handshakes.timers.pop_expired(now) {

@@ -15,6 +15,7 @@ struct PeerQueue {
     backlog: Backlog,
     is_in_rotation: bool,
     is_deferred: bool,
+    is_paused: bool,
 }
 
 pub struct FairQueue<T> {
@@ -27,6 +28,8 @@ pub struct FairQueue<T> {
     served_peer: Option<u32>,
     /// Overloaded peers, whose old messages are served when the rotation is empty.
     deferred: VecDeque<u32>,
+    /// Peers that lose their turns.
+    paused: Vec<u32>,
     /// No message must be refused before this time.
     scan_at: Nanos,
 }
@@ -39,6 +42,7 @@ impl<T> Default for FairQueue<T> {
             rotation: VecDeque::new(),
             served_peer: None,
             deferred: VecDeque::new(),
+            paused: Vec::new(),
             scan_at: Nanos::MAX,
         }
     }
@@ -50,10 +54,54 @@ impl<T> FairQueue<T> {
         self.pool.get_length() == 0
     }
 
-    pub fn has_messages_of(&self, peer_index: u32) -> bool {
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        self.pool.get_length()
+    }
+
+    pub fn count_messages_of(&self, peer_index: u32) -> usize {
         self.peers
             .get(peer_index as usize)
-            .is_some_and(|peer| peer.entries.get_length() > 0)
+            .map_or(0, |peer| peer.entries.get_length() as usize)
+    }
+
+    pub fn has_messages_of(&self, peer_index: u32) -> bool {
+        self.count_messages_of(peer_index) > 0
+    }
+
+    #[inline(always)]
+    pub fn has_paused_peers(&self) -> bool {
+        !self.paused.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn has_unpaused_messages(&self) -> bool {
+        !self.is_empty()
+            && self.get_length()
+                > self
+                    .paused
+                    .iter()
+                    .map(|&index| self.count_messages_of(index))
+                    .sum()
+    }
+
+    /// The messages of a paused peer are not returned by `pop`. They still become late.
+    pub fn set_paused(&mut self, peer_index: u32, is_paused: bool) {
+        self.peers.resize_with(
+            self.peers.len().max(peer_index as usize + 1),
+            PeerQueue::default,
+        );
+        let peer = &mut self.peers[peer_index as usize];
+        match (std::mem::replace(&mut peer.is_paused, is_paused), is_paused) {
+            (false, true) => self.paused.push(peer_index),
+            (true, false) => {
+                self.paused.retain(|&index| index != peer_index);
+                if !std::mem::replace(&mut peer.is_in_rotation, true) {
+                    self.rotation.push_back(peer_index);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Returns when `remove_late` is due.
@@ -88,7 +136,7 @@ impl<T> FairQueue<T> {
     /// Removes the next message, and returns it with the time from which it must be refused.
     #[inline(always)]
     pub fn pop(&mut self, now: Nanos) -> Option<(QueueTimes, T)> {
-        if self.is_empty() {
+        if !self.has_unpaused_messages() {
             return None;
         }
         if let Some(index) = self.served_peer.take() {
@@ -97,7 +145,11 @@ impl<T> FairQueue<T> {
         while let Some(index) = self.rotation.pop_front() {
             let peer = &mut self.peers[index as usize];
             peer.is_in_rotation = false;
-            let Some(&(oldest, _)) = self.pool.get_front(&peer.entries) else {
+            let Some(&(oldest, _)) = self
+                .pool
+                .get_front(&peer.entries)
+                .filter(|_| !peer.is_paused)
+            else {
                 continue;
             };
             let get_newest = || {
@@ -128,7 +180,10 @@ impl<T> FairQueue<T> {
         loop {
             let index = self.deferred.pop_front()?;
             let peer = &mut self.peers[index as usize];
-            peer.is_deferred = peer.entries.get_length() > 1;
+            peer.is_deferred = peer.entries.get_length() > 1 && !peer.is_paused;
+            if peer.is_paused {
+                continue;
+            }
             if peer.is_deferred {
                 self.deferred.push_back(index);
             }
@@ -156,6 +211,7 @@ impl<T> FairQueue<T> {
             .iter()
             .chain(&self.served_peer)
             .chain(&self.deferred)
+            .chain(&self.paused)
         {
             let is_late = |(times, _): &(QueueTimes, T)| {
                 if now < times.refuse_at {
@@ -268,6 +324,20 @@ mod tests {
         reader.run(12 * SECOND, |reader, _| reader.refill(3000));
         assert_eq!(reader.refused_count, 0);
         assert!(reader.waits.is_sorted());
+    }
+
+    #[test]
+    fn a_paused_peer_loses_its_turns_and_its_messages_still_become_late() {
+        let mut queue = FairQueue::default();
+        queue.set_paused(0, true);
+        for (peer_index, deadline) in [(0, 1), (0, 9), (1, 8)] {
+            queue.push(peer_index, QueueTimes::new(0, deadline * SECOND), deadline);
+        }
+        assert_eq!(queue.pop(0).unwrap().1, 8);
+        assert!(queue.pop(0).is_none());
+        assert_eq!(queue.remove_late(SECOND), [1]);
+        queue.set_paused(0, false);
+        assert_eq!(queue.pop(SECOND).unwrap().1, 9);
     }
 
     #[test]

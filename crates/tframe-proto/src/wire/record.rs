@@ -15,7 +15,18 @@ pub const OVERHEAD_BYTES: usize = HEADER_BYTES + CHECKSUM_BYTES;
 pub const MAX_BYTES: usize = u16::MAX as usize;
 
 /// How long the receiver of a record may wait for a packet to carry the TCP acknowledgment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub enum AckPolicy {
     Immediate,
     /// Long enough for a prompt reply.

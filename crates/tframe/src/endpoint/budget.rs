@@ -1,71 +1,42 @@
 //! The send limits, applied on the application's thread so that a refusal is immediate.
 
 use std::collections::hash_map::Entry;
-use std::net::SocketAddr;
-use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Destination, Limits, PeerId, SHORT_MESSAGE_BYTES, SendError, is_within_share};
+use tframe_proto::{Limits, SHORT_MESSAGE_BYTES, SendError, is_within_share};
 
-/// An owned [`Destination`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Target {
-    Address(SocketAddr),
-    Peer(PeerId),
-    Name(Arc<str>),
-}
+use crate::interface::Target;
 
-impl From<Destination<'_>> for Target {
-    fn from(destination: Destination<'_>) -> Self {
-        match destination {
-            Destination::Address(address) => Self::Address(address),
-            Destination::Peer(peer) => Self::Peer(peer),
-            Destination::Name(name) => Self::Name(name.into()),
-        }
-    }
-}
-
-impl Target {
-    pub(crate) fn as_destination(&self) -> Destination<'_> {
-        match self {
-            Self::Address(address) => Destination::Address(*address),
-            Self::Peer(peer) => Destination::Peer(*peer),
-            Self::Name(name) => Destination::Name(name),
-        }
-    }
+/// What one send takes from the budget.
+#[derive(Clone, Copy)]
+pub(super) struct Charge {
+    pub(super) length: usize,
+    /// As in the engine, a reply has twice the limits.
+    pub(super) is_reply: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Usage {
     short_messages: usize,
     long_bytes: usize,
+    reply_count: usize,
 }
 
 impl Usage {
-    fn of_message(length: usize) -> Self {
-        let is_short = length <= SHORT_MESSAGE_BYTES;
-        Self {
-            short_messages: usize::from(is_short),
-            long_bytes: if is_short { 0 } else { length },
+    #[inline(always)]
+    fn apply_charge(&mut self, charge: Charge, operation: fn(usize, usize) -> usize) {
+        if charge.length <= SHORT_MESSAGE_BYTES {
+            self.short_messages = operation(self.short_messages, 1);
+        } else {
+            self.long_bytes = operation(self.long_bytes, charge.length);
         }
-    }
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            short_messages: self.short_messages + other.short_messages,
-            long_bytes: self.long_bytes + other.long_bytes,
-        }
-    }
-
-    fn subtract(self, other: Self) -> Self {
-        Self {
-            short_messages: self.short_messages - other.short_messages,
-            long_bytes: self.long_bytes - other.long_bytes,
-        }
+        self.reply_count = operation(self.reply_count, charge.is_reply.into());
     }
 }
 
 /// Counts the messages without an outcome, per target and in total.
+///
+/// Each `list_charges` argument returns the target and the charge of every such message.
 pub(super) struct Budget {
     limits: Limits,
     /// Absent while the total would be within the share of a single target.
@@ -82,36 +53,74 @@ impl Budget {
         }
     }
 
-    /// Returns the refusal that a message of `length` bytes to `target` would get. As in the engine, a
-    /// reply has twice the limits. `list_charges` returns the target and length of each charge.
-    #[inline]
-    pub(super) fn check<'a, Charges: Iterator<Item = (&'a Target, usize)>>(
+    /// Returns the refusal that a message to `target` would get.
+    #[inline(always)]
+    pub(super) fn check_capacity<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
         &mut self,
         target: &Target,
-        length: usize,
-        is_reply: bool,
+        charge: Charge,
         list_charges: impl FnOnce() -> Charges,
     ) -> Result<(), SendError> {
-        let limit = self.limits.max_message_bytes;
+        let (length, limit) = (charge.length, self.limits.max_message_bytes);
         if length > limit {
             return Err(SendError::TooLarge { length, limit });
         }
-        if self.has_capacity(self.total, length, is_reply) {
+        if self.has_capacity(self.total, charge) {
             return Ok(());
         }
-        let targets = self.targets.get_or_insert_with(|| {
-            let mut targets = FxHashMap::default();
-            list_charges().for_each(|(target, length)| add_charge(&mut targets, target, length));
-            targets
-        });
-        let usage = targets.get(target).copied().unwrap_or_default();
-        self.has_capacity(usage, length, is_reply)
+        let usage = self.get_usage(target, list_charges);
+        self.has_capacity(usage, charge)
             .then_some(())
             .ok_or(SendError::Backpressure)
     }
 
-    #[inline]
-    fn has_capacity(&self, usage: Usage, length: usize, is_reply: bool) -> bool {
+    /// Returns whether `target` has so many unconfirmed replies that another could be refused.
+    #[inline(always)]
+    pub(super) fn is_full_of_replies<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+        &mut self,
+        target: &Target,
+        list_charges: impl FnOnce() -> Charges,
+    ) -> bool {
+        if self.accepts_any_reply(self.total) {
+            return false;
+        }
+        let usage = self.get_usage(target, list_charges);
+        !self.accepts_any_reply(usage)
+    }
+
+    #[inline(always)]
+    fn accepts_any_reply(&self, usage: Usage) -> bool {
+        let accepts_length = |length| {
+            self.has_capacity(
+                usage,
+                Charge {
+                    length,
+                    is_reply: true,
+                },
+            )
+        };
+        usage.reply_count == 0
+            || ((usage.short_messages == 0 || accepts_length(0))
+                && (usage.long_bytes == 0 || accepts_length(self.limits.max_message_bytes)))
+    }
+
+    #[cold]
+    fn get_usage<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+        &mut self,
+        target: &Target,
+        list_charges: impl FnOnce() -> Charges,
+    ) -> Usage {
+        let targets = self.targets.get_or_insert_with(|| {
+            let mut targets = FxHashMap::default();
+            list_charges()
+                .for_each(|(target, charge)| add_target_charge(&mut targets, target, charge));
+            targets
+        });
+        targets.get(target).copied().unwrap_or_default()
+    }
+
+    #[inline(always)]
+    fn has_capacity(&self, usage: Usage, Charge { length, is_reply }: Charge) -> bool {
         let (total, limits) = (self.total, &self.limits);
         let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
         if length <= SHORT_MESSAGE_BYTES {
@@ -133,24 +142,24 @@ impl Budget {
         }
     }
 
-    #[inline]
-    pub(super) fn charge(&mut self, target: &Target, length: usize) {
-        self.total = self.total.add(Usage::of_message(length));
+    #[inline(always)]
+    pub(super) fn add_charge(&mut self, target: &Target, charge: Charge) {
+        self.total.apply_charge(charge, usize::wrapping_add);
         if let Some(targets) = &mut self.targets {
-            add_charge(targets, target, length);
+            add_target_charge(targets, target, charge);
         }
     }
 
-    #[inline]
-    pub(super) fn release(&mut self, target: &Target, length: usize) {
-        let cost = Usage::of_message(length);
-        self.total = self.total.subtract(cost);
+    #[inline(always)]
+    pub(super) fn release_charge(&mut self, target: &Target, charge: Charge) {
+        self.total.apply_charge(charge, usize::wrapping_sub);
+        let Some(targets) = &mut self.targets else {
+            return;
+        };
         if self.total == Usage::default() {
             self.targets = None;
-        } else if let Some(targets) = &mut self.targets
-            && let Entry::Occupied(mut entry) = targets.entry(target.clone())
-        {
-            *entry.get_mut() = entry.get().subtract(cost);
+        } else if let Entry::Occupied(mut entry) = targets.entry(target.clone()) {
+            entry.get_mut().apply_charge(charge, usize::wrapping_sub);
             if *entry.get() == Usage::default() {
                 entry.remove();
             }
@@ -158,7 +167,9 @@ impl Budget {
     }
 }
 
-fn add_charge(targets: &mut FxHashMap<Target, Usage>, target: &Target, length: usize) {
-    let usage = targets.entry(target.clone()).or_default();
-    *usage = usage.add(Usage::of_message(length));
+fn add_target_charge(targets: &mut FxHashMap<Target, Usage>, target: &Target, charge: Charge) {
+    targets
+        .entry(target.clone())
+        .or_default()
+        .apply_charge(charge, usize::wrapping_add);
 }

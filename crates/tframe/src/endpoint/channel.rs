@@ -1,41 +1,35 @@
-//! The hand-off between application threads and one engine thread: commands go in, outcomes come
-//! out. The engine thread takes the lock once per batch.
+//! The application's side of the interface to one engine.
 //!
-//! Of a large batch of outcomes, the engine thread stores only the first few in their slots. The
-//! next application thread to take the lock distributes the rest, so that slots and tasks stay in
-//! its cache and its executor's wake-ups are local. See `journal/library-hand-off.md`.
+//! A lock makes the application's threads one producer of commands and one consumer of completions.
+//! Whichever thread takes it reads the completions for all, so that slots and payloads stay in its
+//! cache and its executor's wake-ups are local. The engine's thread reads them only for an
+//! application that does not. See `journal/library-hand-off.md`.
 
-use std::collections::VecDeque;
-use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
-use slab::Slab;
 use smallvec::SmallVec;
 use tframe_proto::{
-    Delivery, FailureReason, Limits, Message, Nanos, PathKind, Payload, SHORT_MESSAGE_BYTES,
-    SendError, SendOptions,
+    Arena, Delivery, FailureReason, Limits, MessageId, MessageKind, Nanos, PathKind, Payload,
+    PeerIdentity, SHORT_MESSAGE_BYTES, SendError,
 };
 
-use super::batch::{Batch, Body, Command, Operation, load_cache_lines};
-use super::budget::{Budget, Target};
+use super::budget::Charge;
+use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
+use super::shared::{Notifications, PeerChange};
+use super::slots::{Outcome, Progress, Slots};
+use crate::interface::{
+    Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target,
+};
 use crate::read_clock;
 
-/// How many outcomes of a batch the engine thread distributes at once.
-const PROMPT_OUTCOME_COUNT: usize = 4;
-/// The engine thread distributes the outcomes that no application thread has after this time.
-const DISTRIBUTION_TIMEOUT_NS: Nanos = 50_000;
-/// How many outcomes are distributed per acquisition of the lock.
-const DISTRIBUTION_BATCH_LENGTH: usize = 64;
-
-pub(super) enum Outcome {
-    Confirmed(PathKind),
-    /// A reply whose receipt has not been sent.
-    Replied(Message),
-    Failed(Failure),
-}
+/// How many completions are read per acquisition of the lock.
+const BATCH_LENGTH: usize = 64;
 
 /// What the application gets of a successful [`Outcome`].
 pub(super) enum Success {
@@ -43,75 +37,72 @@ pub(super) enum Success {
     Replied(Bytes),
 }
 
-enum Progress {
-    Pending(Option<Waker>),
-    /// The future has been dropped.
-    Abandoned,
-    Complete(Outcome),
-}
-
-/// An accepted send.
-struct Slot {
-    /// A serial number above the slot's 32-bit index. A cancellation that other engines forward
-    /// can arrive after the slot has been reused, and must not match then.
-    tag: u64,
-    target: Target,
-    /// The length that is charged to the budget, until the first outcome.
-    charged_length: Option<usize>,
-    progress: Progress,
-}
-
-fn get_slot_index(tag: u64) -> usize {
-    tag as u32 as usize
-}
-
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Open,
     Draining,
+    /// The engine has stopped.
     Closed,
 }
 
 struct State {
-    batch: Batch,
-    /// Outcomes, by tag, that are not in their slots yet.
-    undistributed: VecDeque<(u64, Outcome)>,
-    distribution_deadline: Nanos,
-    /// The slot whose future was the last to return `Pending`.
-    last_waiter: usize,
-    slots: Slab<Slot>,
-    /// Slots that hold an outcome.
-    complete_count: usize,
-    serial_number: u32,
-    budget: Budget,
+    commands: Sender<Command>,
+    completions: Receiver<Completion>,
+    slots: Slots,
+    inbox: Inbox,
+    /// By sender index.
+    senders: Vec<Option<Arc<PeerIdentity>>>,
+    arena: Arena,
     phase: Phase,
 }
 
-/// Wakers are never called or dropped under the lock, because either may drop a future.
-#[repr(align(128))]
+/// What a batch of completions leaves to do without the lock. Calling or dropping a waker may drop a
+/// future, which takes the lock.
+#[derive(Default)]
+struct Deferred {
+    wakers: SmallVec<[Waker; BATCH_LENGTH]>,
+    cancelled: Vec<MessageId>,
+    peer_changes: Vec<PeerChange>,
+}
+
 pub(super) struct Channel {
-    state: Mutex<State>,
-    engine_waker: Waker,
+    state: CachePadded<Mutex<State>>,
+    /// How many one-way messages and requests the engine has reported.
+    pub(super) reported_count: CachePadded<AtomicU64>,
+    /// How many of them have left the inbox. Written under the lock.
+    removed_count: CachePadded<AtomicU64>,
     /// Notified when the budget has been released or the phase has changed.
     pub(super) capacity: event_listener::Event,
+    notifications: Arc<Notifications>,
+    engine_index: usize,
+    engine_waker: Waker,
 }
 
 impl Channel {
-    pub(super) fn new(limits: &Limits, engine_waker: Waker) -> Self {
+    pub(super) fn new(
+        (commands, completions): (Sender<Command>, Receiver<Completion>),
+        limits: &Limits,
+        notifications: Arc<Notifications>,
+        engine_index: usize,
+        engine_waker: Waker,
+    ) -> Self {
+        let state = State {
+            commands,
+            completions,
+            slots: Slots::new(limits),
+            inbox: Inbox::default(),
+            senders: Vec::new(),
+            arena: Arena::default(),
+            phase: Phase::Open,
+        };
         Self {
-            state: Mutex::new(State {
-                batch: Batch::default(),
-                undistributed: VecDeque::new(),
-                distribution_deadline: 0,
-                last_waiter: 0,
-                slots: Slab::new(),
-                complete_count: 0,
-                serial_number: 0,
-                budget: Budget::new(limits),
-                phase: Phase::Open,
-            }),
-            engine_waker,
+            state: Mutex::new(state).into(),
+            reported_count: CachePadded::default(),
+            removed_count: CachePadded::default(),
             capacity: event_listener::Event::new(),
+            notifications,
+            engine_index,
+            engine_waker,
         }
     }
 
@@ -119,41 +110,159 @@ impl Channel {
         self.engine_waker.wake_by_ref();
     }
 
-    /// Takes the lock once every outcome is in its slot.
-    #[inline]
-    fn lock_distributed(&self) -> MutexGuard<'_, State> {
-        loop {
-            let state = self.state.lock();
-            if state.undistributed.is_empty() {
-                return state;
-            }
-            self.distribute_and_unlock(state, DISTRIBUTION_BATCH_LENGTH);
+    /// Takes the lock after reading the waiting completions.
+    #[inline(always)]
+    fn lock_updated(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if state.completions.queue.poll_entries() {
+            self.read_and_unlock(state, usize::MAX);
+            return self.state.lock();
+        }
+        state
+    }
+
+    #[inline(always)]
+    fn flush_and_unlock(&self, mut state: MutexGuard<'_, State>) {
+        let must_wake = state.commands.flush();
+        drop(state);
+        if must_wake {
+            self.wake_engine();
         }
     }
 
-    /// Stores up to `limit` outcomes in their slots and wakes their futures.
-    fn distribute_and_unlock(&self, mut state: MutexGuard<'_, State>, limit: usize) {
-        let had_commands = state.batch.count_entries() > 0;
-        let mut wakers = SmallVec::<[Waker; DISTRIBUTION_BATCH_LENGTH]>::new();
-        for _ in 0..limit {
-            let Some((tag, outcome)) = state.undistributed.pop_front() else {
-                break;
-            };
-            if let Outcome::Replied(reply) = &outcome {
-                load_cache_lines(&reply.data);
+    /// Reads up to `limit` of the available completions.
+    #[inline(never)]
+    fn read_and_unlock<'a>(&'a self, mut state: MutexGuard<'a, State>, mut limit: usize) {
+        loop {
+            let mut deferred = Deferred::default();
+            let has_more = (0..limit.min(BATCH_LENGTH))
+                .all(|_| self.read_completion(&mut state, &mut deferred));
+            let State {
+                completions,
+                commands,
+                slots,
+                inbox,
+                ..
+            } = &mut *state;
+            completions.queue.release_entries();
+            inbox.unblock_senders(slots, commands);
+            self.flush_and_unlock(state);
+            deferred.wakers.drain(..).for_each(Waker::wake);
+            if !deferred.cancelled.is_empty() {
+                self.notifications
+                    .cancellations
+                    .update(&mut deferred.cancelled);
             }
-            wakers.extend(state.complete(get_slot_index(tag), outcome));
+            for change in deferred.peer_changes {
+                // An error means that nobody has subscribed.
+                _ = self.notifications.peer_changes.try_broadcast(change);
+            }
+            limit = limit.saturating_sub(BATCH_LENGTH);
+            if !has_more || limit == 0 {
+                self.capacity.notify(usize::MAX);
+                return;
+            }
+            state = self.state.lock();
         }
-        if wakers.is_empty() && limit == PROMPT_OUTCOME_COUNT && !state.undistributed.is_empty() {
-            // Any future that is polled distributes the rest.
-            wakers.extend(state.take_last_waker());
+    }
+
+    /// Returns false if no completion is available.
+    #[inline(always)]
+    fn read_completion(&self, state: &mut State, deferred: &mut Deferred) -> bool {
+        let Some((completion, body)) = state
+            .completions
+            .pop()
+            .expect("the engine writes valid records")
+        else {
+            return false;
+        };
+        let (tag, outcome) = match completion {
+            Completion::Message { header, is_first } => {
+                let data = match body {
+                    Body::Inline(bytes) => state.arena.copy_bytes(bytes),
+                    Body::Buffer(bytes) => bytes,
+                };
+                let MessageHeader {
+                    id,
+                    kind,
+                    valid_until,
+                } = header;
+                let MessageKind::Reply { tag } = kind else {
+                    let from = state.senders[id.get_sender_index() as usize]
+                        .clone()
+                        .expect("a sender precedes its messages");
+                    state.inbox.push(
+                        Received {
+                            data,
+                            from,
+                            header,
+                            engine_index: self.engine_index,
+                        },
+                        is_first,
+                    );
+                    return true;
+                };
+                (
+                    tag,
+                    Outcome::Replied {
+                        id,
+                        valid_until,
+                        data,
+                    },
+                )
+            }
+            Completion::Confirmed { tag, path } => (tag, Outcome::Confirmed(path)),
+            Completion::Failed {
+                tag,
+                reason,
+                delivery,
+            } => (tag, Outcome::Failed(Failure { reason, delivery })),
+            Completion::Notice(notice) => {
+                self.handle_notice(state, notice, deferred);
+                return true;
+            }
+        };
+        match state.slots.store_outcome(tag, outcome) {
+            Ok(Some(waker)) => deferred.wakers.push(waker),
+            Err(Outcome::Replied { id, .. }) => state.commands.push(Command::DiscardReply(id)),
+            Ok(None) | Err(_) => {}
         }
-        let has_first_command = !had_commands && state.batch.count_entries() > 0;
-        drop(state);
-        wakers.into_iter().for_each(Waker::wake);
-        self.capacity.notify(usize::MAX);
-        if has_first_command {
-            self.wake_engine();
+        true
+    }
+
+    #[cold]
+    fn handle_notice(&self, state: &mut State, notice: Notice, deferred: &mut Deferred) {
+        match notice {
+            Notice::Sender(index, identity) => {
+                state
+                    .senders
+                    .resize(state.senders.len().max(index as usize + 1), None);
+                state.senders[index as usize] = Some(identity);
+            }
+            Notice::Backlog(has_backlog) => state.inbox.has_backlog = has_backlog,
+            Notice::Owner(target, engine_index) => {
+                self.notifications.set_owner(&target, engine_index)
+            }
+            Notice::Cancelled(request) => deferred.cancelled.push(request),
+            Notice::Peer(peer, identity, event) => deferred.peer_changes.push(PeerChange {
+                peer,
+                identity,
+                event,
+            }),
+        }
+    }
+
+    /// Reads the completions for an idle application, and publishes the commands that now fit.
+    pub(super) fn update_queues(&self) {
+        self.flush_and_unlock(self.lock_updated());
+    }
+
+    /// Reads up to `limit` completions, unless another thread has the lock.
+    pub(super) fn try_read_completions(&self, limit: usize) {
+        if let Some(mut state) = self.state.try_lock()
+            && state.completions.queue.poll_entries()
+        {
+            self.read_and_unlock(state, limit);
         }
     }
 
@@ -161,24 +270,11 @@ impl Channel {
         self.push_and_unlock(self.state.lock(), command);
     }
 
-    fn push_and_unlock(&self, state: MutexGuard<'_, State>, command: Command) {
-        self.extend_and_unlock(state, |batch| batch.push_command(|| command));
-    }
-
     #[inline(always)]
-    fn extend_and_unlock(
-        &self,
-        mut state: MutexGuard<'_, State>,
-        add_entry: impl FnOnce(&mut Batch),
-    ) {
-        if state.phase == Phase::Closed {
-            return;
-        }
-        add_entry(&mut state.batch);
-        let is_first = state.batch.count_entries() == 1;
-        drop(state);
-        if is_first {
-            self.wake_engine();
+    fn push_and_unlock(&self, mut state: MutexGuard<'_, State>, command: Command) {
+        if state.phase != Phase::Closed {
+            state.commands.push(command);
+            self.flush_and_unlock(state);
         }
     }
 
@@ -189,10 +285,13 @@ impl Channel {
         target: &Target,
         length: usize,
     ) -> Result<(), SendError> {
-        self.lock_distributed().check(operation, target, length)
+        self.lock_updated()
+            .check_submission(operation, target, length)
+            .map(drop)
     }
 
-    /// Accepts a message and returns its slot index.
+    /// Accepts a message and returns its tag.
+    #[inline]
     pub(super) fn submit(
         &self,
         operation: Operation,
@@ -200,129 +299,151 @@ impl Channel {
         payload: Payload<'_>,
         timeout_ns: Nanos,
         is_fail_fast: bool,
-    ) -> Result<usize, SendError> {
+    ) -> Result<u64, SendError> {
         let length = payload.as_slice().len();
-        let mut long_bytes = None;
-        if length > SHORT_MESSAGE_BYTES {
+        let mut copy = None;
+        if length > SHORT_MESSAGE_BYTES && matches!(payload, Payload::Slice(_)) {
             // The copy is made outside the lock, and not for a message that is refused.
             self.check(operation, &target, length)?;
-            long_bytes = Some(payload.to_bytes());
+            copy = Some(payload.to_bytes());
         }
-        let mut state = self.lock_distributed();
-        state.check(operation, &target, length)?;
-        state.budget.charge(&target, length);
-        state.serial_number = state.serial_number.wrapping_add(1);
-        let tag = u64::from(state.serial_number) << 32 | state.slots.vacant_key() as u64;
-        let index = state.slots.insert(Slot {
+        let mut state = self.lock_updated();
+        let charge = state.check_submission(operation, &target, length)?;
+        let tag = state.slots.insert(target.clone(), charge);
+        let command = Command::Submit {
+            operation,
+            target,
             tag,
-            target: target.clone(),
-            charged_length: Some(length),
-            progress: Progress::Pending(None),
-        });
-        let body = long_bytes
-            .map(Body::Shared)
-            .unwrap_or_else(|| Body::Inline(state.batch.push_bytes(payload.as_slice())));
-        let options = SendOptions { tag, timeout_ns };
-        self.extend_and_unlock(state, |batch| {
-            batch.push_command(|| Command::Submit {
-                operation,
-                target,
-                body,
-                options,
-                is_fail_fast,
-            })
-        });
-        Ok(index)
+            timeout_ns,
+            is_fail_fast,
+        };
+        state
+            .commands
+            .push_with_payload(command, copy.as_ref().map_or(payload, Payload::Shared));
+        self.flush_and_unlock(state);
+        Ok(tag)
     }
 
-    /// Takes the outcome in slot `index`, which frees the slot. This is the dequeue of a reply:
-    /// it checks the lease and sends the receipt.
+    /// Takes a send's outcome, which frees its slot. This is the dequeue of a reply: it checks the
+    /// lease and sends the receipt.
+    #[inline]
     pub(super) fn poll_outcome(
         &self,
-        index: usize,
+        tag: u64,
         context: &Context<'_>,
     ) -> Poll<Result<Success, Failure>> {
-        let mut state = self.lock_distributed();
-        let progress = &mut state.slots[index].progress;
-        let is_stale = match progress {
-            Progress::Pending(Some(waker)) if waker.will_wake(context.waker()) => {
+        // Declared first, so that it is dropped without the lock.
+        let mut replaced_waker = None;
+        let mut state = self.lock_updated();
+        let result = match std::task::ready!(state.slots.poll_outcome(
+            tag,
+            context.waker(),
+            &mut replaced_waker
+        )) {
+            Outcome::Replied {
+                id,
+                valid_until,
+                data,
+            } if read_clock() < valid_until => {
+                state.slots.remove(tag);
+                self.push_and_unlock(
+                    state,
+                    Command::Dequeue {
+                        id,
+                        length: data.len() as u32,
+                        is_confirmed: true,
+                    },
+                );
+                return Poll::Ready(Ok(Success::Replied(data)));
+            }
+            Outcome::Replied {
+                id,
+                valid_until,
+                data,
+            } if state.phase != Phase::Closed => {
+                std::hint::cold_path();
+                _ = state
+                    .slots
+                    .poll_outcome(tag, context.waker(), &mut replaced_waker);
+                // A reply's sender is never shown to the application.
+                let command = Command::Requeue(
+                    MessageHeader {
+                        id,
+                        kind: MessageKind::Reply { tag },
+                        valid_until,
+                    },
+                    Arc::default(),
+                );
+                state
+                    .commands
+                    .push_with_payload(command, Payload::Shared(&data));
+                self.flush_and_unlock(state);
                 return Poll::Pending;
             }
-            Progress::Complete(Outcome::Replied(reply)) => read_clock() >= reply.valid_until,
-            Progress::Complete(_) => false,
-            Progress::Pending(_) | Progress::Abandoned => {
-                let waker = Some(context.waker().clone());
-                let _previous = mem::replace(progress, Progress::Pending(waker));
-                state.last_waiter = index;
-                drop(state);
-                return Poll::Pending;
-            }
-        };
-        if is_stale && state.phase != Phase::Closed {
-            let pending = Progress::Pending(Some(context.waker().clone()));
-            if let Progress::Complete(Outcome::Replied(reply)) =
-                mem::replace(&mut state.slots[index].progress, pending)
-            {
-                state.complete_count -= 1;
-                self.push_and_unlock(state, Command::Requeue(reply));
-            }
-            return Poll::Pending;
-        }
-        let outcome = self.remove_complete(state, index);
-        Poll::Ready(if is_stale {
-            Err(Failure {
+            Outcome::Replied { .. } => Err(Failure {
                 reason: FailureReason::Closed,
                 delivery: Delivery::Yes,
-            })
-        } else {
-            outcome
-        })
-    }
-
-    #[inline(always)]
-    fn remove_complete(
-        &self,
-        mut state: MutexGuard<'_, State>,
-        index: usize,
-    ) -> Result<Success, Failure> {
-        let Progress::Complete(outcome) = state.slots.remove(index).progress else {
-            unreachable!("slot {index} has no outcome");
-        };
-        state.complete_count -= 1;
-        match outcome {
+            }),
             Outcome::Confirmed(path) => Ok(Success::Confirmed(path)),
-            Outcome::Replied(Message { id, from, data, .. }) => {
-                self.extend_and_unlock(state, |batch| batch.push_receipt(id, from));
-                Ok(Success::Replied(data))
-            }
             Outcome::Failed(failure) => Err(failure),
-        }
+        };
+        state.slots.remove(tag);
+        Poll::Ready(result)
     }
 
-    /// Asks the engine to fail the send in slot `index`.
-    pub(super) fn cancel(&self, index: usize) {
+    /// Asks the engine to fail a send.
+    pub(super) fn cancel(&self, tag: u64) {
         let state = self.state.lock();
-        let slot = &state.slots[index];
-        if matches!(slot.progress, Progress::Pending(_)) {
-            let command = Command::Cancel(slot.target.clone(), slot.tag);
-            self.push_and_unlock(state, command);
+        if let Some(target) = state.slots.get_pending_target(tag) {
+            self.push_and_unlock(state, Command::Cancel(target, tag));
         }
     }
 
-    /// Discards the outcome in slot `index`, now or when it arrives.
-    pub(super) fn abandon(&self, index: usize) {
+    /// Discards a send's outcome, now or when it arrives.
+    pub(super) fn abandon(&self, tag: u64) {
         let mut state = self.state.lock();
-        let progress = &mut state.slots[index].progress;
-        if matches!(progress, Progress::Complete(_)) {
-            state.complete_count -= 1;
-            if let Progress::Complete(Outcome::Replied(reply)) = state.slots.remove(index).progress
-            {
-                self.push_and_unlock(state, Command::DiscardReply(reply.id));
+        let progress = state.slots.abandon_send(tag);
+        match progress {
+            Progress::Complete(Outcome::Replied { id, .. }) => {
+                self.push_and_unlock(state, Command::DiscardReply(id))
             }
-        } else {
-            let _previous = mem::replace(progress, Progress::Abandoned);
-            drop(state);
+            _ => drop(state),
         }
+    }
+
+    /// Dequeues a one-way message or a request, and sends its receipt if it `is_confirmed`.
+    #[inline]
+    pub(super) fn pop_message(&self, is_confirmed: bool) -> Option<Received> {
+        if self.reported_count.load(Ordering::Acquire) <= self.removed_count.load(Ordering::Relaxed)
+        {
+            return None;
+        }
+        let mut state = self.lock_updated();
+        let State {
+            inbox,
+            slots,
+            commands,
+            ..
+        } = &mut *state;
+        let length = inbox.get_length();
+        let message = inbox.pop(slots, commands);
+        let removed_count =
+            self.removed_count.load(Ordering::Relaxed) + (length - inbox.get_length()) as u64;
+        self.removed_count.store(removed_count, Ordering::Relaxed);
+        if let Some(message) = &message {
+            commands.push(Command::Dequeue {
+                id: message.header.id,
+                length: message.data.len() as u32,
+                is_confirmed,
+            });
+        }
+        self.flush_and_unlock(state);
+        message
+    }
+
+    /// See [`Inbox::expects_messages`].
+    pub(super) fn expects_messages(&self) -> bool {
+        self.lock_updated().inbox.expects_messages()
     }
 
     /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones.
@@ -335,129 +456,43 @@ impl Channel {
         }
     }
 
-    /// Hands over `outcomes` and swaps the queued commands into the empty `batch`. Returns when the
-    /// engine thread must call it again at the latest. An application that `is_saturated` is about
-    /// to take the lock, and distributes all outcomes itself.
-    pub(super) fn exchange(
-        &self,
-        now: Nanos,
-        is_saturated: bool,
-        outcomes: &mut Vec<(u64, Outcome)>,
-        batch: &mut Batch,
-    ) -> Nanos {
+    /// Fails every send that has no outcome once the engine has stopped, and discards the messages,
+    /// which it can no longer confirm. `drain_queues` runs when no more commands are accepted.
+    pub(super) fn close(&self, drain_queues: impl FnOnce()) {
+        self.state.lock().phase = Phase::Closed;
+        drain_queues();
         let mut state = self.state.lock();
-        mem::swap(&mut state.batch, batch);
-        batch.backlog = state.complete_count + state.undistributed.len();
-        let was_empty = state.undistributed.is_empty();
-        if was_empty {
-            if outcomes.is_empty() {
-                return Nanos::MAX;
-            }
-            state.distribution_deadline = now + DISTRIBUTION_TIMEOUT_NS;
-        }
-        state.undistributed.extend(outcomes.drain(..));
-        let deadline = state.distribution_deadline;
-        if now >= deadline {
-            drop(state);
-            drop(self.lock_distributed());
-            return Nanos::MAX;
-        }
-        if is_saturated {
-            return deadline;
-        }
-        let is_small = was_empty && state.undistributed.len() <= PROMPT_OUTCOME_COUNT;
-        if was_empty {
-            self.distribute_and_unlock(state, PROMPT_OUTCOME_COUNT);
-        }
-        if is_small { Nanos::MAX } else { deadline }
-    }
-
-    /// Fails every send that has no outcome, once the engine has stopped.
-    pub(super) fn close(&self) {
-        let mut state = self.lock_distributed();
-        state.phase = Phase::Closed;
-        let fail = |delivery| {
-            Outcome::Failed(Failure {
-                reason: FailureReason::Closed,
-                delivery,
-            })
-        };
-        let mut wakers = Vec::new();
-        for command in mem::take(&mut state.batch).commands {
-            if let Command::Submit { options, .. } = command {
-                wakers.extend(state.complete(get_slot_index(options.tag), fail(Delivery::No)));
-            }
-        }
-        let is_open = |slot: &Slot| !matches!(slot.progress, Progress::Complete(_));
-        let open: Vec<usize> = state
-            .slots
-            .iter()
-            .filter_map(|(index, slot)| is_open(slot).then_some(index))
-            .collect();
-        for index in open {
-            // An open slot without a charge had a reply, which was requeued.
-            let delivery = state.slots[index]
-                .charged_length
-                .map_or(Delivery::Yes, |_| Delivery::Unknown);
-            wakers.extend(state.complete(index, fail(delivery)));
-        }
+        state.inbox = Inbox::default();
+        let wakers = state.slots.fail_pending();
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
         self.capacity.notify(usize::MAX);
     }
+
+    /// Frees the memory that a past load needed.
+    pub(super) fn release_idle_memory(&self) {
+        let mut state = self.state.lock();
+        state.slots.shrink_to_fit();
+        state.inbox.shrink_to_fit();
+        state.arena = Arena::default();
+    }
 }
 
 impl State {
-    #[inline]
-    fn check(
+    #[inline(always)]
+    fn check_submission(
         &mut self,
         operation: Operation,
         target: &Target,
         length: usize,
-    ) -> Result<(), SendError> {
-        match (self.phase, operation) {
-            (Phase::Open, _) | (Phase::Draining, Operation::Reply(_)) => self.budget.check(
-                target,
-                length,
-                matches!(operation, Operation::Reply(_)),
-                || {
-                    self.slots
-                        .iter()
-                        .filter_map(|(_, slot)| Some((&slot.target, slot.charged_length?)))
-                },
-            ),
-            _ => Err(SendError::Closed),
+    ) -> Result<Charge, SendError> {
+        let charge = Charge {
+            length,
+            is_reply: matches!(operation, Operation::Reply(_)),
+        };
+        if self.phase != Phase::Open && !(self.phase == Phase::Draining && charge.is_reply) {
+            return Err(SendError::Closed);
         }
-    }
-
-    fn take_last_waker(&mut self) -> Option<Waker> {
-        match &mut self.slots.get_mut(self.last_waiter)?.progress {
-            Progress::Pending(waker) => waker.take(),
-            _ => None,
-        }
-    }
-
-    #[inline(always)]
-    fn complete(&mut self, index: usize, outcome: Outcome) -> Option<Waker> {
-        let slot = &mut self.slots[index];
-        if let Some(length) = slot.charged_length.take() {
-            self.budget.release(&slot.target, length);
-        }
-        match &mut slot.progress {
-            Progress::Pending(waker) => {
-                let waker = waker.take();
-                slot.progress = Progress::Complete(outcome);
-                self.complete_count += 1;
-                waker
-            }
-            Progress::Abandoned => {
-                self.slots.remove(index);
-                if let Outcome::Replied(reply) = outcome {
-                    self.batch.push_command(|| Command::DiscardReply(reply.id));
-                }
-                None
-            }
-            Progress::Complete(_) => unreachable!("the send with tag {index} has two outcomes"),
-        }
+        self.slots.check_capacity(target, charge).map(|()| charge)
     }
 }

@@ -1,209 +1,173 @@
-//! The queue of one-way messages and requests that the application has not dequeued.
+//! The one-way messages and requests of one engine that the application has not dequeued.
 //!
-//! While it is full, the engines keep further messages under their receive limits and still
-//! report outcomes and replies.
+//! It is short, because the engine keeps the backlog.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use event_listener::IntoNotification;
-use parking_lot::Mutex;
-use tframe_proto::{Message, MessageId, MessageKind, Nanos, PeerId, PeerIdentity};
+use tframe_proto::{MessageKind, Nanos, Payload, PeerId, PeerIdentity};
 
-use super::batch::{Command, load_cache_lines};
-use super::channel::Channel;
+use super::slots::Slots;
+use crate::interface::{Command, MessageHeader, Sender, Target};
 use crate::poller::RENEWAL_TIMEOUT_NS;
-use crate::read_clock;
+use crate::{MessageId, read_clock};
 
-const PRELOAD_COUNT: usize = 16;
-/// The queue is full when the weight of its messages reaches this, and until it falls to half.
-pub(super) const CAPACITY: usize = 16 << 20;
-
-/// Returns how much of [`CAPACITY`] a message takes. At most 4,096 messages fit.
-pub(super) fn get_weight(message: &Message) -> usize {
-    message.data.len().max(CAPACITY / 4096)
-}
+/// How many messages may overtake the others between two of their dequeues.
+const MAX_OVERTAKE_COUNT: usize = 4;
 
 /// A one-way message or a request, complete and checked.
-#[derive(Debug)]
 pub struct Received {
     /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
     pub data: Bytes,
     /// The sender's name and incarnation.
     pub from: Arc<PeerIdentity>,
-    pub(super) id: MessageId,
-    pub(super) deadline: Option<Nanos>,
+    pub(super) header: MessageHeader,
     pub(super) engine_index: usize,
+}
+
+impl std::fmt::Debug for Received {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Received")
+            .field("data", &self.data)
+            .field("from", &self.from)
+            .field("kind", &self.header.kind)
+            .finish_non_exhaustive()
+    }
 }
 
 impl Received {
     /// Returns the sender, as a destination for later messages.
     pub fn get_peer(&self) -> PeerId {
-        self.id.get_peer()
+        self.header.id.get_peer()
     }
 
     /// Returns whether the sender waits for a reply.
     pub fn is_request(&self) -> bool {
-        self.deadline.is_some()
+        self.get_deadline().is_some()
     }
 
     /// Returns how much longer the caller waits, or `None` for a one-way message. Pass it to
     /// [`Endpoint::with_timeout`](crate::Endpoint::with_timeout) to propagate the deadline.
     pub fn get_remaining_time(&self) -> Option<Duration> {
         Some(Duration::from_nanos(
-            self.deadline?.saturating_sub(read_clock()),
+            self.get_deadline()?.saturating_sub(read_clock()),
         ))
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<Nanos> {
+        match self.header.kind {
+            MessageKind::Request { deadline } => Some(deadline),
+            _ => None,
+        }
     }
 }
 
-pub(super) enum Dequeued {
-    Message(Received),
-    /// Nothing is queued. Requeued messages are expected back before `renewal_deadline`.
-    Empty {
-        renewal_deadline: Nanos,
-    },
-    Closed,
-}
-
-struct State {
-    /// Each message with the index of the engine that returned it.
-    messages: VecDeque<(usize, Message)>,
-    /// How many more dequeues the last preload covers.
-    preloaded_count: usize,
-    weight: usize,
-    is_full: bool,
-    open_engine_count: usize,
+#[derive(Default)]
+pub(super) struct Inbox {
+    messages: VecDeque<Received>,
+    /// How many of the leading messages are their sender's first.
+    first_count: usize,
+    overtake_count: usize,
+    /// A message of each sender whose requests stay in the engine.
+    blocked_senders: Vec<MessageId>,
+    /// Whether the engine has more messages.
+    pub(super) has_backlog: bool,
     renewal_deadline: Nanos,
     /// How many messages must arrive before the requeued ones can all be back.
     renewal_count: usize,
 }
 
-impl State {
-    /// Loads the next payloads into the cache together, ahead of their dequeues.
-    fn preload_messages(&mut self) {
-        if self.preloaded_count == 0 {
-            self.preloaded_count = self.messages.len().min(PRELOAD_COUNT);
-            for (_, message) in self.messages.range(..self.preloaded_count) {
-                load_cache_lines(&message.data);
-            }
-        }
-        self.preloaded_count = self.preloaded_count.saturating_sub(1);
-    }
-
-    fn subtract_weight(&mut self, weight: usize, channels: &[Arc<Channel>]) {
-        self.weight -= weight;
-        if self.is_full && self.weight <= CAPACITY / 2 {
-            self.is_full = false;
-            channels.iter().for_each(|channel| channel.wake_engine());
-        }
-    }
-}
-
-#[repr(align(128))]
-pub(super) struct Inbox {
-    state: Mutex<State>,
-    /// Notifies one listener per message, and all of them at the close.
-    pub(super) arrival: event_listener::Event,
-    pub(super) closure: event_listener::Event,
-}
-
 impl Inbox {
-    pub(super) fn new(engine_count: usize) -> Self {
-        Self {
-            state: Mutex::new(State {
-                messages: VecDeque::new(),
-                preloaded_count: 0,
-                weight: 0,
-                is_full: false,
-                open_engine_count: engine_count,
-                renewal_deadline: 0,
-                renewal_count: 0,
-            }),
-            arrival: event_listener::Event::new(),
-            closure: event_listener::Event::new(),
-        }
+    pub(super) fn get_length(&self) -> usize {
+        self.messages.len()
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.state.lock().is_full
-    }
-
-    /// Appends `messages` and returns the queue's previous length, and whether it is full. The
-    /// engines are woken when it no longer is.
-    pub(super) fn push(&self, engine_index: usize, messages: &mut Vec<Message>) -> (usize, bool) {
-        let count = messages.len();
-        let weight: usize = messages.iter().map(get_weight).sum();
-        let mut state = self.state.lock();
-        state.weight += weight;
-        state.is_full |= state.weight >= CAPACITY;
-        let result = (state.messages.len(), state.is_full);
-        state
-            .messages
-            .extend(messages.drain(..).map(|message| (engine_index, message)));
-        state.renewal_count = state.renewal_count.saturating_sub(count);
-        drop(state);
-        self.arrival.notify(count.additional());
-        result
-    }
-
-    /// Returns the first message whose lease is valid, and gives those before it back to their
-    /// engines for renewal.
-    pub(super) fn pop(&self, channels: &[Arc<Channel>]) -> Dequeued {
-        let mut state = self.state.lock();
-        state.preload_messages();
-        while let Some((engine_index, message)) = state.messages.pop_front() {
-            state.subtract_weight(get_weight(&message), channels);
-            let now = read_clock();
-            if now >= message.valid_until {
-                if now >= state.renewal_deadline {
-                    state.renewal_count = 0;
-                }
-                state.renewal_count += 1;
-                state.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
-                channels[engine_index].push(Command::Requeue(message));
-                continue;
-            }
-            return Dequeued::Message(Received {
-                data: message.data,
-                from: message.from,
-                id: message.id,
-                deadline: match message.kind {
-                    MessageKind::Request { deadline } => Some(deadline),
-                    _ => None,
-                },
-                engine_index,
-            });
-        }
-        if state.open_engine_count == 0 {
-            return Dequeued::Closed;
-        }
-        let renewal_deadline = if state.renewal_count > 0 {
-            state.renewal_deadline
+    /// Adds a message. A sender's first overtakes those of senders that have several, as it would
+    /// have in the engine.
+    #[inline(always)]
+    pub(super) fn push(&mut self, message: Received, is_first: bool) {
+        self.renewal_count = self.renewal_count.saturating_sub(1);
+        let overtakes = is_first && self.first_count < self.messages.len();
+        if overtakes && self.overtake_count < MAX_OVERTAKE_COUNT {
+            self.messages.insert(self.first_count, message);
+            self.first_count += 1;
+            self.overtake_count += 1;
         } else {
-            0
-        };
-        Dequeued::Empty { renewal_deadline }
+            self.messages.push_back(message);
+            self.first_count += usize::from(is_first && !overtakes);
+        }
     }
 
-    /// Discards the messages of a stopped engine, which can no longer confirm them.
-    pub(super) fn close_engine(&self, engine_index: usize, channels: &[Arc<Channel>]) {
-        let mut state = self.state.lock();
-        let discarded = state
-            .messages
+    /// Returns the first message that is valid and can be answered, and gives those before it back to
+    /// the engine. A server that waited for the capacity to answer one caller would delay all others.
+    #[inline(always)]
+    pub(super) fn pop(
+        &mut self,
+        slots: &mut Slots,
+        commands: &mut Sender<Command>,
+    ) -> Option<Received> {
+        loop {
+            let message = self.messages.pop_front()?;
+            match self.first_count {
+                0 => self.overtake_count = 0,
+                _ => self.first_count -= 1,
+            }
+            let now = read_clock();
+            if now >= message.header.valid_until {
+                if message.get_deadline().is_none_or(|deadline| now < deadline) {
+                    self.renewal_count = if now < self.renewal_deadline {
+                        self.renewal_count + 1
+                    } else {
+                        1
+                    };
+                    self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+                }
+            } else if message.is_request()
+                && slots.is_full_of_replies(&Target::Peer(message.get_peer()))
+            {
+                self.block_sender(message.header.id, commands);
+            } else {
+                return Some(message);
+            }
+            commands.push_with_payload(
+                Command::Requeue(message.header, message.from),
+                Payload::Shared(&message.data),
+            );
+        }
+    }
+
+    #[cold]
+    fn block_sender(&mut self, id: MessageId, commands: &mut Sender<Command>) {
+        if self
+            .blocked_senders
             .iter()
-            .filter(|(index, _)| *index == engine_index);
-        let weight = discarded.map(|(_, message)| get_weight(message)).sum();
-        state.subtract_weight(weight, channels);
-        state.messages.retain(|(index, _)| *index != engine_index);
-        state.open_engine_count -= 1;
-        drop(state);
-        self.arrival.notify(usize::MAX);
-        self.closure.notify(usize::MAX);
+            .all(|other| other.get_sender_index() != id.get_sender_index())
+        {
+            self.blocked_senders.push(id);
+            commands.push(Command::SetSenderBlocked(id, true));
+        }
     }
 
-    pub(super) fn is_closed(&self) -> bool {
-        self.state.lock().open_engine_count == 0
+    /// Asks for the requests of the senders that can be answered again.
+    pub(super) fn unblock_senders(&mut self, slots: &mut Slots, commands: &mut Sender<Command>) {
+        let has_capacity =
+            |id: &mut MessageId| !slots.is_full_of_replies(&Target::Peer(id.get_peer()));
+        for id in self.blocked_senders.extract_if(.., has_capacity) {
+            commands.push(Command::SetSenderBlocked(id, false));
+        }
+    }
+
+    /// Returns whether messages that have reached the endpoint are on their way here.
+    pub(super) fn expects_messages(&self) -> bool {
+        self.has_backlog
+            || !self.messages.is_empty()
+            || (self.renewal_count > 0 && read_clock() < self.renewal_deadline)
+    }
+
+    pub(super) fn shrink_to_fit(&mut self) {
+        self.messages.shrink_to_fit();
     }
 }

@@ -1,6 +1,5 @@
 //! The cloneable handle, for blocking and asynchronous code, over background engine threads.
 
-mod batch;
 mod budget;
 mod cancellation;
 mod channel;
@@ -8,128 +7,39 @@ mod inbox;
 mod outcome;
 mod pacer;
 mod service;
+mod shared;
+mod slots;
 mod worker;
 
-use std::hash::BuildHasher;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use rustc_hash::FxBuildHasher;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tframe_proto::{
-    Destination, Nanos, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
-};
+use tframe_proto::{Destination, Nanos, Payload, SendError, SendOptions};
 
-use self::batch::{Command, Operation};
-use self::budget::Target;
-use self::cancellation::Cancellations;
 use self::channel::Channel;
 pub use self::inbox::Received;
-use self::inbox::{Dequeued, Inbox};
 use self::outcome::Ticket;
 pub use self::outcome::{Call, Failure, Receipt};
 pub use self::service::Client;
+pub use self::shared::PeerChange;
+use self::shared::Shared;
 use self::worker::Worker;
 use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
-use crate::{
-    BindError, Config, EndpointInfo, EndpointStatus, Monitor, Poller, block_on, read_clock,
-};
+use crate::interface::{Command, Operation, Target};
+use crate::poller::RENEWAL_TIMEOUT_NS;
+use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
 
-const OWNER_TABLE_LENGTH: usize = 1 << 16;
-const PEER_CHANGE_CAPACITY: usize = 4096;
+/// How often `try_recv` checks whether the message that it waits for is still expected.
+const RECHECK_INTERVAL: Duration = Duration::from_micros(200);
 /// How long dropping the last handle waits for the shutdown.
 const DROP_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// A change in a peer's state.
-#[derive(Clone, Debug)]
-#[non_exhaustive]
-pub struct PeerChange {
-    /// The peer.
-    pub peer: PeerId,
-    /// Its current incarnation.
-    pub identity: Arc<PeerIdentity>,
-    /// What changed.
-    pub event: PeerEvent,
-}
-
 /// A subscription to [`PeerChange`]s. It is also a `Stream`.
 pub type PeerChanges = async_broadcast::Receiver<PeerChange>;
-
-/// What the handles and the engine threads share.
-struct Shared {
-    channels: Vec<Arc<Channel>>,
-    /// The engine to submit to, by hash of the target. A wrong entry costs one more hand-off.
-    owners: Box<[AtomicU8]>,
-    inbox: Inbox,
-    cancellations: Cancellations,
-    peer_changes: async_broadcast::Sender<PeerChange>,
-    /// Keeps `peer_changes` open while nobody has subscribed.
-    _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
-    monitor: Monitor,
-    /// The end of the start-up silence.
-    ready_time: Nanos,
-    /// Notified at `ready_time`, and when the endpoint has closed.
-    readiness: event_listener::Event,
-}
-
-impl Shared {
-    fn new(pollers: &[Poller]) -> Self {
-        let (mut peer_changes, receiver) = async_broadcast::broadcast(PEER_CHANGE_CAPACITY);
-        peer_changes.set_overflow(true);
-        let limits = &pollers[0].get_config().limits;
-        let owner_count = if pollers.len() > 1 {
-            OWNER_TABLE_LENGTH
-        } else {
-            0
-        };
-        Self {
-            channels: pollers
-                .iter()
-                .map(|poller| Arc::new(Channel::new(limits, poller.get_waker())))
-                .collect(),
-            owners: (0..owner_count)
-                .map(|index| AtomicU8::new((index % pollers.len()) as u8))
-                .collect(),
-            inbox: Inbox::new(pollers.len()),
-            cancellations: Cancellations::new(),
-            peer_changes,
-            _inactive_receiver: receiver.deactivate(),
-            monitor: pollers[0].get_monitor(),
-            ready_time: pollers[0].engine.get_ready_time(),
-            readiness: event_listener::Event::new(),
-        }
-    }
-
-    fn get_owner_entry(&self, target: &Target) -> &AtomicU8 {
-        &self.owners[FxBuildHasher.hash_one(target) as usize % OWNER_TABLE_LENGTH]
-    }
-
-    fn get_channel(&self, target: &Target) -> &Arc<Channel> {
-        match &self.channels[..] {
-            [channel] => channel,
-            channels => {
-                &channels[usize::from(self.get_owner_entry(target).load(Ordering::Relaxed))]
-            }
-        }
-    }
-
-    fn set_owner(&self, target: &Target, engine_index: usize) {
-        let entry = self.get_owner_entry(target);
-        if usize::from(entry.load(Ordering::Relaxed)) != engine_index {
-            entry.store(engine_index as u8, Ordering::Relaxed);
-        }
-    }
-
-    fn shut_down(&self, deadline: Nanos) {
-        for channel in &self.channels {
-            channel.shut_down(deadline);
-        }
-    }
-}
 
 /// Stops the engine threads when the last handle is dropped.
 struct Threads {
@@ -196,13 +106,14 @@ impl Endpoint {
             "pollers must hold all {} engines of the endpoint, in order",
             config.engines
         );
-        let shared = Arc::new(Shared::new(&pollers));
+        let (shared, adapters) = Shared::new(&pollers).map_err(BindError::System)?;
+        let shared = Arc::new(shared);
         let mut threads = Threads {
             shared: shared.clone(),
             handles: Vec::new(),
         };
-        for (index, poller) in pollers.into_iter().enumerate() {
-            let worker = Worker::new(poller, shared.clone(), index);
+        for (index, (poller, adapter)) in pollers.into_iter().zip(adapters).enumerate() {
+            let worker = Worker::new(poller, adapter, shared.clone());
             threads.handles.push(spawn_worker(
                 worker,
                 index,
@@ -224,8 +135,8 @@ impl Endpoint {
     /// Returns false if the endpoint has closed.
     pub async fn wait_until_ready(&self) -> bool {
         let shared = self.get_shared();
-        retry_on_event(&shared.readiness, || {
-            let is_closed = shared.inbox.is_closed();
+        retry_on_event(&shared.phase_change, || {
+            let is_closed = shared.is_closed();
             (is_closed || read_clock() >= shared.ready_time).then_some(!is_closed)
         })
         .await
@@ -261,7 +172,7 @@ impl Endpoint {
     /// Subscribes to later changes of peers. A subscriber that lags by more than 4,096 changes
     /// loses the oldest, and is told how many.
     pub fn subscribe_to_peers(&self) -> PeerChanges {
-        self.get_shared().peer_changes.new_receiver()
+        self.get_shared().notifications.peer_changes.new_receiver()
     }
 
     /// Opens a path to `address` ahead of the first send.
@@ -281,6 +192,14 @@ impl Endpoint {
         };
         for channel in channels {
             channel.push(Command::SetForcedTcp(target.clone(), forced));
+        }
+    }
+
+    /// Replaces every connection, so that the host's current firewall and routing rules apply to it.
+    /// Messages continue on the new connections.
+    pub fn reconnect_all(&self) {
+        for channel in &self.get_shared().channels {
+            channel.push(Command::ReconnectAll);
         }
     }
 
@@ -317,7 +236,7 @@ impl Endpoint {
         let target = Target::Peer(request.get_peer());
         self.submit_to(
             channel,
-            Operation::Reply(request.id),
+            Operation::Reply(request.header.id),
             target,
             payload.into(),
         )
@@ -358,7 +277,7 @@ impl Endpoint {
     ) -> Result<Receipt, SendError> {
         let channel = &self.get_shared().channels[request.engine_index];
         let (operation, target) = (
-            Operation::Reply(request.id),
+            Operation::Reply(request.header.id),
             Target::Peer(request.get_peer()),
         );
         self.submit_when_ready(channel, operation, target, payload.into())
@@ -419,28 +338,27 @@ impl Endpoint {
     /// Waits for a one-way message or a request, and sends its receipt. Returns `None` once the
     /// endpoint has shut down. Cancellation-safe: dropping the future loses no message.
     pub async fn recv(&self) -> Option<Received> {
-        let message = self.recv_deferred().await?;
-        self.confirm(&message);
-        Some(message)
+        self.dequeue_message(true).await
     }
 
     /// Like [`recv`](Self::recv), but the receipt waits for [`confirm`](Self::confirm) or for the
     /// reply.
     pub async fn recv_deferred(&self) -> Option<Received> {
+        self.dequeue_message(false).await
+    }
+
+    async fn dequeue_message(&self, is_confirmed: bool) -> Option<Received> {
         let shared = self.get_shared();
-        retry_on_event(&shared.inbox.arrival, || {
-            match shared.inbox.pop(&shared.channels) {
-                Dequeued::Message(message) => Some(Some(message)),
-                Dequeued::Closed => Some(None),
-                Dequeued::Empty { .. } => None,
-            }
+        retry_on_event(&shared.arrival, || match shared.pop_message(is_confirmed) {
+            None if !shared.is_closed() => None,
+            message => Some(message),
         })
         .await
     }
 
     /// Sends the receipt of a message from [`recv_deferred`](Self::recv_deferred).
     pub fn confirm(&self, message: &Received) {
-        self.get_shared().channels[message.engine_index].push(Command::Confirm(message.id));
+        self.get_shared().channels[message.engine_index].push(Command::Confirm(message.header.id));
     }
 
     /// The blocking form of [`recv`](Self::recv).
@@ -456,30 +374,31 @@ impl Endpoint {
 
     /// Returns a queued message and sends its receipt.
     ///
-    /// If the queued messages have outlived their senders' leases, it blocks for the round trip
-    /// that renews them, at most 50 ms. Otherwise a rare caller would never get one.
+    /// It can block briefly for a message that has arrived: while an engine passes on its backlog, or
+    /// for the round trip that renews a lease, at most 50 ms. Otherwise a rare caller would never get one.
     pub fn try_recv(&self) -> Option<Received> {
         let shared = self.get_shared();
-        match shared.inbox.pop(&shared.channels) {
-            Dequeued::Message(message) => {
-                self.confirm(&message);
-                Some(message)
-            }
-            Dequeued::Empty { renewal_deadline }
-                if renewal_deadline > 0 && renewal_deadline > read_clock() =>
-            {
-                block_until(self.recv(), renewal_deadline)?
-            }
-            Dequeued::Empty { .. } | Dequeued::Closed => None,
+        let mut deadline = None;
+        let mut message = shared.pop_message(true);
+        while message.is_none()
+            && shared
+                .channels
+                .iter()
+                .any(|channel| channel.expects_messages())
+            && read_clock() < *deadline.get_or_insert_with(|| read_clock() + RENEWAL_TIMEOUT_NS)
+        {
+            message = block_until(self.recv(), get_deadline(RECHECK_INTERVAL)).flatten();
         }
+        message
     }
 
     /// Returns whether the caller of `request` has cancelled it, or its deadline has passed.
     pub fn is_cancelled(&self, request: &Received) -> bool {
-        let deadline = request.deadline.unwrap_or(Nanos::MAX);
+        let deadline = request.get_deadline().unwrap_or(Nanos::MAX);
         self.get_shared()
+            .notifications
             .cancellations
-            .has_ended(request.id, deadline)
+            .has_ended(request.header.id, deadline)
     }
 
     /// Completes when [`is_cancelled`](Self::is_cancelled) becomes true.
@@ -488,10 +407,11 @@ impl Endpoint {
         request: &Received,
     ) -> impl Future<Output = ()> + Unpin + use<'a> {
         let shared = self.get_shared();
-        let deadline = request.deadline.unwrap_or(Nanos::MAX);
+        let deadline = request.get_deadline().unwrap_or(Nanos::MAX);
         shared
+            .notifications
             .cancellations
-            .watch(&shared.channels[0], request.id, deadline)
+            .watch(&shared.channels[0], request.header.id, deadline)
     }
 
     /// Starts to drain at once, and returns a future that completes when the engines have stopped.
@@ -501,9 +421,7 @@ impl Endpoint {
     pub fn shut_down(&self, timeout: Duration) -> impl Future<Output = ()> + use<'_> {
         let shared = self.get_shared();
         shared.shut_down(get_deadline(timeout));
-        retry_on_event(&shared.inbox.closure, || {
-            shared.inbox.is_closed().then_some(())
-        })
+        retry_on_event(&shared.phase_change, || shared.is_closed().then_some(()))
     }
 
     /// The blocking form of [`shut_down`](Self::shut_down).

@@ -33,42 +33,42 @@ impl From<SendError> for Failure {
 /// Owns a slot of a channel until its outcome has been taken.
 pub(super) struct Ticket {
     channel: Arc<Channel>,
-    index: Option<usize>,
+    tag: Option<u64>,
 }
 
 impl Ticket {
-    pub(super) fn new(channel: Arc<Channel>, index: usize) -> Self {
+    pub(super) fn new(channel: Arc<Channel>, tag: u64) -> Self {
         Self {
             channel,
-            index: Some(index),
+            tag: Some(tag),
         }
     }
 
     fn poll(&mut self, context: &Context<'_>) -> Poll<Result<Success, Failure>> {
-        let index = self.index.expect("future polled after completion");
-        let outcome = ready!(self.channel.poll_outcome(index, context));
-        self.index = None;
+        let tag = self.tag.expect("future polled after completion");
+        let outcome = ready!(self.channel.poll_outcome(tag, context));
+        self.tag = None;
         Poll::Ready(outcome)
     }
 
     fn cancel(&self) {
-        if let Some(index) = self.index {
-            self.channel.cancel(index);
+        if let Some(tag) = self.tag {
+            self.channel.cancel(tag);
         }
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        if let Some(index) = self.index {
-            self.channel.abandon(index);
+        if let Some(tag) = self.tag {
+            self.channel.abandon(tag);
         }
     }
 }
 
 impl fmt::Debug for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.index.fmt(formatter)
+        self.tag.fmt(formatter)
     }
 }
 

@@ -11,9 +11,11 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tframe_proto::{Destination, Payload, SendError};
 use tower_service::Service;
 
-use super::batch::Operation;
-use super::budget::Target;
 use super::{Call, Endpoint, Failure, Received};
+use crate::interface::{Operation, Target};
+
+/// How many replies may wait for capacity in `serve`, as a multiple of its concurrency.
+const WAITING_REPLY_RATIO: usize = 16;
 
 /// A [`Service`] that calls one destination.
 ///
@@ -90,7 +92,7 @@ impl Endpoint {
     ///
     /// # Errors
     ///
-    /// [`SendError::TooLarge`] if a response exceeded `max_message_bytes`. Its caller times out;
+    /// [`SendError::TooLarge`] if a response exceeded `max_message_bytes`. Its call fails;
     /// serving continues, and the first such error is returned at the end.
     pub async fn serve<S>(&self, mut service: S, concurrency: usize) -> Result<(), SendError>
     where
@@ -98,6 +100,9 @@ impl Endpoint {
         S::Response: Into<Bytes>,
     {
         let mut handlers = FuturesUnordered::new();
+        // These are not handlers, or a caller that reads no replies could occupy them all.
+        let mut waiting_replies = FuturesUnordered::new();
+        let concurrency = concurrency.max(1);
         let mut result = Ok(());
         loop {
             let message = {
@@ -108,9 +113,23 @@ impl Endpoint {
                 });
                 poll_fn(|context| {
                     while let Poll::Ready(Some(outcome)) = handlers.poll_next_unpin(context) {
-                        result = result.and(outcome);
+                        let Some((request, response)): Option<(Received, Bytes)> = outcome else {
+                            continue;
+                        };
+                        match self.reply(&request, &response) {
+                            Err(SendError::Backpressure) => {
+                                waiting_replies.push(self.retry_reply(request, response))
+                            }
+                            Err(error @ SendError::TooLarge { .. }) => {
+                                result = result.and(Err(error))
+                            }
+                            _ => {}
+                        }
                     }
-                    if handlers.len() < concurrency.max(1) {
+                    while waiting_replies.poll_next_unpin(context) == Poll::Ready(Some(())) {}
+                    if handlers.len() < concurrency
+                        && waiting_replies.len() / WAITING_REPLY_RATIO < concurrency
+                    {
                         next_message.as_mut().poll(context)
                     } else {
                         Poll::Pending
@@ -124,33 +143,34 @@ impl Endpoint {
                 from: message.from.clone(),
                 ..message
             });
-            handlers.push(self.reply_with(request, service.call(message)));
+            handlers.push(self.run_handler(request, service.call(message)));
         }
-        while let Some(outcome) = handlers.next().await {
-            result = result.and(outcome);
-        }
+        // Handlers of one-way messages run to their end.
+        while handlers.next().await.is_some() {}
         result
     }
 
-    async fn reply_with<R: Into<Bytes>>(
+    /// Returns the request with its response, if a caller still waits for that.
+    async fn run_handler<R: Into<Bytes>>(
         &self,
         request: Option<Received>,
         handler: impl Future<Output = Result<R, Infallible>>,
-    ) -> Result<(), SendError> {
+    ) -> Option<(Received, Bytes)> {
         let Some(request) = request else {
             let Ok(_) = handler.await;
-            return Ok(());
+            return None;
         };
-        let reply = pin!(async {
-            let response: Bytes = {
-                let Ok(response) = handler.await;
-                response.into()
-            };
-            self.reply_when_ready(&request, &response).await
-        });
-        match select(reply, self.wait_for_cancellation(&request)).await {
-            Either::Left((Err(error @ SendError::TooLarge { .. }), _)) => Err(error),
-            _ => Ok(()),
+        match select(pin!(handler), self.wait_for_cancellation(&request)).await {
+            Either::Left((Ok(response), _)) => Some((request, response.into())),
+            Either::Right(_) => None,
         }
+    }
+
+    async fn retry_reply(&self, request: Received, response: Bytes) {
+        select(
+            pin!(self.reply_when_ready(&request, &response)),
+            self.wait_for_cancellation(&request),
+        )
+        .await;
     }
 }

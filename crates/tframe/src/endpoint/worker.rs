@@ -1,267 +1,222 @@
 //! The thread that runs one engine for an [`Endpoint`](crate::Endpoint).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use tframe_proto::{Event, Message, MessageId, MessageKind, Nanos, Payload};
+use event_listener::IntoNotification;
+use tframe_proto::Nanos;
 
-use super::batch::{Batch, Body, Command, Operation};
-use super::channel::Outcome;
-use super::inbox;
-use super::outcome::Failure;
+use super::channel::Channel;
 use super::pacer::Pacer;
-use super::{PeerChange, Shared};
+use super::shared::Shared;
+use crate::interface::Adapter;
 use crate::{Poller, read_clock};
 
-/// Every this many sends, the worker looks up which engine owns the destination.
-const OWNER_SAMPLE_INTERVAL: u32 = 13;
-
-/// A longer interval between exchanges means that the application is saturated.
-const SATURATED_INTERVAL_NS: Nanos = 4_000;
-
-/// How far ahead the payloads of a batch are prefetched.
-const PREFETCH_BYTES: usize = 2048;
+/// An application with at most this many pending messages may be asleep. The worker reads as many
+/// completions for it, and the first future that they wake reads the rest.
+const PROMPT_COMPLETION_COUNT: usize = 4;
+/// The worker also reads completions for an application that has read none for this long.
+const READ_TIMEOUT_NS: Nanos = 4_000;
+/// A channel without commands for this long frees the memory that a past load needed.
+const IDLE_TIMEOUT_NS: Nanos = 5_000_000_000;
 
 pub(super) struct Worker {
     poller: Poller,
-    shared: Arc<Shared>,
-    index: usize,
-    batch: Batch,
-    pacer: Pacer,
-    /// The length of the inbox before the last push.
-    inbox_backlog: usize,
-    outcomes: Vec<(u64, Outcome)>,
-    messages: Vec<Message>,
-    cancelled: Vec<MessageId>,
-
-    submit_count: u32,
-    /// Whether the engine keeps its messages because the inbox is full.
-    is_paused: bool,
     /// Dropped after `poller`, so that a completed shutdown has released the address.
-    _close_guard: CloseGuard,
+    application: Application,
+    pacer: Pacer,
+    exchange_at: Nanos,
+    ready_at: Nanos,
+    release_memory_at: Nanos,
 }
 
 impl Worker {
-    pub(super) fn new(poller: Poller, shared: Arc<Shared>, index: usize) -> Self {
+    pub(super) fn new(poller: Poller, adapter: Adapter, shared: Arc<Shared>) -> Self {
         Self {
-            _close_guard: CloseGuard {
-                shared: shared.clone(),
-                index,
+            ready_at: shared.ready_time,
+            application: Application {
+                adapter,
+                channel: shared.channels[poller.get_index()].clone(),
+                shared,
+                notified_count: 0,
+                read_position: 0,
+                read_at: 0,
+                read_limit: PROMPT_COMPLETION_COUNT,
             },
             poller,
-            shared,
-            index,
-            batch: Batch::default(),
             pacer: Pacer::default(),
-            inbox_backlog: 0,
-            outcomes: Vec::new(),
-            messages: Vec::new(),
-            cancelled: Vec::new(),
-
-            submit_count: 0,
-            is_paused: false,
+            exchange_at: 0,
+            release_memory_at: Nanos::MAX,
         }
     }
 
     pub(super) fn run(mut self) {
-        let mut interval_ns = 0;
-        let mut ready_deadline = self.shared.ready_time;
-        loop {
-            let channel = &self.shared.channels[self.index];
+        while !self.poller.is_closed() {
+            let reporter = &mut self.application.adapter.reporter;
+            let is_busy = self.poller.run_pass(&mut Some(reporter));
+            let now = self.poller.driver.get_pass_time();
+            self.report_events(now);
+            let has_commands = now >= self.exchange_at && self.exchange_records(now);
+            if now >= self.get_next_deadline() {
+                self.handle_timers(now);
+            }
+            if !is_busy && !has_commands && self.poller.may_sleep() && !self.poller.is_closed() {
+                self.sleep();
+            }
+        }
+    }
+
+    #[inline]
+    fn report_events(&mut self, now: Nanos) {
+        if self
+            .application
+            .adapter
+            .reporter
+            .report_events(now, &mut self.poller.engine)
+        {
+            self.poller.driver.record_activity(now);
+        }
+    }
+
+    /// Publishes the completions and applies the commands. Returns whether there were commands.
+    #[inline]
+    fn exchange_records(&mut self, pass_time: Nanos) -> bool {
+        let application = &mut self.application;
+        application.publish_completions();
+        let mut command_count = 0;
+        if application.adapter.commands.queue.poll_entries() {
+            // A send's timeout must not start before the application has made it.
             let now = read_clock();
-            if now >= ready_deadline {
-                ready_deadline = Nanos::MAX;
-                self.shared.readiness.notify(usize::MAX);
-            }
-            let exchange_deadline = channel.exchange(
-                now,
-                interval_ns > SATURATED_INTERVAL_NS,
-                &mut self.outcomes,
-                &mut self.batch,
-            );
-            let backlog = self.batch.backlog + std::mem::take(&mut self.inbox_backlog);
-            interval_ns = self
+            self.poller.driver.record_activity(now);
+            command_count = application
+                .adapter
+                .apply_commands(now, &mut self.poller.engine)
+                .expect("the handles write valid records");
+        }
+        if application.adapter.commands.queue.is_producer_blocked() {
+            application.channel.update_queues();
+        }
+        let backlog = application.adapter.reporter.measure_backlog();
+        self.exchange_at = pass_time
+            + self
                 .pacer
-                .compute_interval(now, self.batch.count_entries(), backlog);
-            if self.batch.count_entries() > 0 {
-                self.apply_commands();
-                self.collect_events();
-            }
-            if !self.outcomes.is_empty() {
-                self.poller.poll();
-            } else if self.poller.is_closed() {
-                return;
-            } else {
-                self.poller.wait_until(
-                    exchange_deadline
-                        .min(ready_deadline)
-                        .min(self.get_watcher_deadline()),
-                );
-            }
-            while self.poller.get_last_poll_time() < now + interval_ns {
-                self.poller.poll();
-            }
-            self.collect_events();
+                .compute_interval(pass_time, command_count, backlog);
+        application.read_completions_if_idle(pass_time, backlog);
+        if command_count > 0 {
+            self.release_memory_at = pass_time + IDLE_TIMEOUT_NS;
+            self.report_events(read_clock());
+        }
+        command_count > 0
+    }
+
+    fn get_next_deadline(&self) -> Nanos {
+        let deadline = self.ready_at.min(self.release_memory_at);
+        match self.poller.get_index() {
+            0 => deadline.min(
+                self.application
+                    .shared
+                    .notifications
+                    .cancellations
+                    .get_next_deadline(),
+            ),
+            _ => deadline,
         }
     }
 
-    fn get_watcher_deadline(&self) -> Nanos {
-        if self.index == 0 {
-            self.shared.cancellations.get_next_deadline()
-        } else {
-            Nanos::MAX
+    #[cold]
+    fn handle_timers(&mut self, now: Nanos) {
+        let Application {
+            shared, channel, ..
+        } = &self.application;
+        if now >= self.ready_at {
+            self.ready_at = Nanos::MAX;
+            shared.phase_change.notify(usize::MAX);
         }
+        if now >= self.release_memory_at {
+            self.release_memory_at = Nanos::MAX;
+            channel.release_idle_memory();
+        }
+        shared.notifications.cancellations.update(&mut Vec::new());
     }
 
-    fn apply_commands(&mut self) {
-        let now = read_clock();
-        self.poller.record_activity(now);
-        let engine = &mut self.poller.engine;
-        tframe_io::prefetch(&self.batch.receipts);
-        tframe_io::prefetch(&self.batch.commands);
-        for (reply, _) in self.batch.receipts.drain(..) {
-            engine.confirm(now, reply);
+    fn sleep(&mut self) {
+        let deadline = self.get_next_deadline();
+        self.application.drain_completions();
+        let commands = &mut self.application.adapter.commands.queue;
+        if commands.begin_wait() {
+            self.poller.sleep_until(deadline);
         }
-        for command in self.batch.commands.drain(..) {
-            match command {
-                Command::Submit {
-                    operation,
-                    target,
-                    body,
-                    options,
-                    is_fail_fast,
-                } => {
-                    engine.set_fail_fast(is_fail_fast);
-                    let destination = target.as_destination();
-                    let payload = match &body {
-                        Body::Inline(range) => {
-                            let ahead = range.start + PREFETCH_BYTES..range.end + PREFETCH_BYTES;
-                            tframe_io::prefetch(self.batch.bytes.get(ahead).unwrap_or_default());
-                            Payload::Slice(&self.batch.bytes[range.clone()])
-                        }
-                        Body::Shared(bytes) => Payload::Shared(bytes),
-                    };
-                    let result = match operation {
-                        Operation::Send => engine.send(now, destination, payload, options),
-                        Operation::Call => engine.call(now, destination, payload, options),
-                        Operation::Reply(request) => engine.reply(now, request, payload, options),
-                    };
-                    if let Err(error) = result {
-                        self.outcomes
-                            .push((options.tag, Outcome::Failed(error.into())));
-                    }
-                    self.submit_count = self.submit_count.wrapping_add(1);
-                    if self.shared.channels.len() > 1
-                        && self.submit_count.is_multiple_of(OWNER_SAMPLE_INTERVAL)
-                        && let Some(owner) = engine.get_owner(destination)
-                    {
-                        self.shared.set_owner(&target, owner);
-                    }
-                }
-                Command::Confirm(message) => engine.confirm(now, message),
-                Command::DiscardReply(reply) => engine.discard_reply(now, reply),
-                Command::ReportOversizedReply(request) => {
-                    engine.report_oversized_reply(now, request)
-                }
-                Command::Requeue(message) => engine.requeue(now, message),
-                Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
-                // `connect` is a hint: the first send reports an unusable address.
-                Command::Connect(address) => _ = engine.connect(now, address),
-                Command::SetForcedTcp(target, forced) => {
-                    let destination = target.as_ref().map(|target| target.as_destination());
-                    engine.set_forced_tcp(now, destination, forced);
-                }
-                Command::ShutDown { deadline } => engine.shut_down(now, deadline),
-            }
-        }
-        self.batch.bytes.clear();
-    }
-
-    /// Drains the engine's events. `now` may age meanwhile, because the lease is checked again
-    /// when the application dequeues a message.
-    fn collect_events(&mut self) {
-        if self.is_paused && !self.shared.inbox.is_full() {
-            self.set_paused(false);
-        }
-        let mut weight = 0;
-        let now = read_clock();
-        while let Some(event) = self.poller.engine.poll_event_deferred(now) {
-            self.poller.record_activity(now);
-            match event {
-                Event::Message(message) => match message.kind {
-                    MessageKind::Reply { tag } => {
-                        self.outcomes.push((tag, Outcome::Replied(message)))
-                    }
-                    _ => {
-                        weight += inbox::get_weight(&message);
-                        self.messages.push(message);
-                        if weight >= inbox::CAPACITY {
-                            self.set_paused(true);
-                        }
-                    }
-                },
-                Event::Confirmed { tag, path } => {
-                    self.outcomes.push((tag, Outcome::Confirmed(path)))
-                }
-                Event::Failed {
-                    tag,
-                    reason,
-                    delivery,
-                } => {
-                    self.outcomes
-                        .push((tag, Outcome::Failed(Failure { reason, delivery })));
-                }
-                Event::Cancelled(request) => self.cancelled.push(request),
-                // An error means that nobody has subscribed.
-                Event::Peer {
-                    peer,
-                    identity,
-                    event,
-                } => {
-                    _ = self.shared.peer_changes.try_broadcast(PeerChange {
-                        peer,
-                        identity,
-                        event,
-                    });
-                }
-            }
-        }
-        if !self.cancelled.is_empty() || now >= self.get_watcher_deadline() {
-            self.shared.cancellations.update(&mut self.cancelled);
-        }
-        if !self.messages.is_empty() {
-            let is_full;
-            (self.inbox_backlog, is_full) = self.shared.inbox.push(self.index, &mut self.messages);
-            if is_full {
-                self.set_paused(true);
-            }
-        }
-    }
-
-    fn set_paused(&mut self, is_paused: bool) {
-        self.is_paused = is_paused;
-        self.poller.engine.set_delivery_paused(is_paused);
+        commands.end_wait();
+        self.exchange_at = 0;
     }
 }
 
-/// Reports the end of an engine, also after a panic, so that no future waits for it.
-struct CloseGuard {
+/// An application in the same process, as its worker sees it.
+struct Application {
+    adapter: Adapter,
+    channel: Arc<Channel>,
     shared: Arc<Shared>,
-    index: usize,
+    /// For how many one-way messages and requests receivers have been notified.
+    notified_count: u64,
+    /// How far the completions have been read, and when the application last read one.
+    read_position: u64,
+    read_at: Nanos,
+    /// How many completions the worker reads next. It doubles while the application reads none.
+    read_limit: usize,
 }
 
-impl Drop for CloseGuard {
+impl Application {
+    #[inline]
+    fn publish_completions(&mut self) {
+        self.adapter.reporter.completions.flush();
+        let reported_count = self.adapter.reporter.get_reported_count();
+        let new_count =
+            reported_count - std::mem::replace(&mut self.notified_count, reported_count);
+        if new_count > 0 {
+            self.channel
+                .reported_count
+                .store(reported_count, Ordering::Release);
+            self.shared.arrival.notify(new_count.additional());
+        }
+    }
+
+    #[inline]
+    fn read_completions_if_idle(&mut self, now: Nanos, backlog: usize) {
+        let completions = &mut self.adapter.reporter.completions;
+        if completions.is_empty() || completions.read_receiver_position() != self.read_position {
+            (self.read_at, self.read_limit) = (now, PROMPT_COMPLETION_COUNT);
+        }
+        if !completions.is_empty()
+            && (backlog <= PROMPT_COMPLETION_COUNT || now >= self.read_at + READ_TIMEOUT_NS)
+        {
+            self.channel.try_read_completions(self.read_limit);
+            self.read_limit = self.read_limit.saturating_mul(2);
+        }
+        self.read_position = completions.read_receiver_position();
+    }
+
+    fn drain_completions(&mut self) {
+        while !self.adapter.reporter.completions.is_empty() {
+            self.publish_completions();
+            self.channel.update_queues();
+        }
+    }
+}
+
+/// Reports the end of the engine, also after a panic, so that no future waits for it.
+impl Drop for Application {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.shared.shut_down(0);
         }
-        self.shared.channels[self.index].close();
-        self.shared
-            .inbox
-            .close_engine(self.index, &self.shared.channels);
-        if self.shared.inbox.is_closed() {
-            self.shared.cancellations.close();
-            self.shared.peer_changes.close();
-            self.shared.readiness.notify(usize::MAX);
-        }
+        self.channel.clone().close(|| {
+            self.channel.update_queues();
+            while self.adapter.commands.queue.poll_entries() {
+                self.adapter.reject_commands();
+                self.channel.update_queues();
+            }
+            self.drain_completions();
+        });
+        self.shared.remove_engine();
     }
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use smallvec::SmallVec;
-use tframe_io::{Device, DeviceCounters, LentPacket, PacketBatch};
-use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
+use tframe_io::{Device, DeviceCounters};
+use tframe_proto::{Action, Engine, Nanos, StreamId};
 
 use super::signal::Signal;
 use super::streams::Streams;
-use crate::clock::CachedClock;
+use crate::clock::{CachedClock, read_clock};
+use crate::driver::{Platform, ThreadTimes};
 use crate::memory::MemoryDevice;
 
 /// What carries framed packets.
@@ -28,9 +29,8 @@ pub(crate) struct Backend {
     descriptors: Vec<OwnedFd>,
     /// `None` on a memory network.
     pub(super) streams: Option<Streams>,
-    has_written: bool,
-    /// How many more packets the current `transmit` call may send.
-    packet_budget: usize,
+    /// How many ready streams of the current batch have not been served.
+    ready_count: usize,
 }
 
 impl Backend {
@@ -47,108 +47,8 @@ impl Backend {
             device,
             descriptors,
             streams,
-            has_written: false,
-            packet_budget: 0,
+            ready_count: 0,
         })
-    }
-
-    /// Gives a bounded batch of input to `engine` and returns the number of packets and streams.
-    pub(super) fn receive(
-        &mut self,
-        now: Nanos,
-        engine: &mut Engine,
-        handler: &mut Option<impl Handler>,
-    ) -> usize {
-        let mut clock = CachedClock::default();
-        let mut handle_batch = |batch: PacketBatch<'_, '_>| {
-            let batch = batch.map(|packet| (packet.bytes, packet.is_checksum_verified));
-            engine.handle_packets(now, batch, handler.as_mut(), || clock.read_upper_bound())
-        };
-        let packet_count = match &mut self.device {
-            PacketDevice::Absent => 0,
-            PacketDevice::Real(device) => device.receive_batches(&mut handle_batch),
-            PacketDevice::Memory(device) => device.receive(|bytes, is_checksum_verified| {
-                handle_batch(&mut std::iter::once(LentPacket {
-                    bytes,
-                    is_checksum_verified,
-                    arrived_at: None,
-                }))
-            }),
-        };
-        if let PacketDevice::Memory(device) = &mut self.device {
-            return packet_count + usize::from(device.serve_streams(now, engine));
-        }
-        let ready_count = self
-            .streams
-            .as_mut()
-            .map_or(0, |streams| streams.find_ready(now));
-        for _ in 0..ready_count {
-            self.run_actions(now, engine);
-            if let Some(streams) = &mut self.streams {
-                streams.serve_ready(now, engine);
-            }
-        }
-        packet_count + ready_count
-    }
-
-    /// Writes what is due, up to about `packet_limit` packets, and returns whether there was anything.
-    pub(super) fn transmit(
-        &mut self,
-        now: Nanos,
-        engine: &mut Engine,
-        packet_limit: usize,
-    ) -> bool {
-        self.packet_budget = packet_limit;
-        engine.transmit(now, self);
-        if let PacketDevice::Real(device) = &mut self.device {
-            device.flush();
-        }
-        std::mem::take(&mut self.has_written)
-    }
-
-    /// Carries out the engine's actions and returns whether there were any.
-    pub(super) fn run_actions(&mut self, now: Nanos, engine: &mut Engine) -> bool {
-        let mut has_run = false;
-        while let Some(action) = engine.poll_action() {
-            has_run = true;
-            if let PacketDevice::Memory(device) = &mut self.device {
-                device.run_action(now, engine, action);
-                continue;
-            }
-            match (&action, &mut self.streams) {
-                (
-                    &Action::Connect {
-                        stream,
-                        remote,
-                        local_port,
-                    },
-                    Some(streams),
-                ) => {
-                    streams.connect(now, engine, stream, remote, local_port);
-                }
-                (
-                    &(Action::Close { stream, .. } | Action::Transfer { stream, .. }),
-                    Some(streams),
-                ) => {
-                    streams.release(stream, action);
-                }
-                (Action::Connect { .. } | Action::Close { .. } | Action::Transfer { .. }, None) => {
-                }
-                (
-                    &Action::Steer {
-                        remote,
-                        local_port,
-                        engine,
-                    },
-                    _,
-                ) => {
-                    if let PacketDevice::Real(device) = &mut self.device {
-                        device.steer_flow(remote, local_port, engine);
-                    }
-                }
-            }
-        }
-        has_run
     }
 
     pub(super) fn get_next_deadline(&self) -> Nanos {
@@ -196,41 +96,87 @@ impl Backend {
     }
 
     pub(super) fn get_device_counters(&mut self) -> DeviceCounters {
-        match &mut self.device {
-            PacketDevice::Real(device) => device.get_counters(),
-            _ => DeviceCounters::default(),
-        }
+        self.get_device()
+            .map(Device::get_counters)
+            .unwrap_or_default()
     }
 }
 
-impl Output for Backend {
+impl Platform for Backend {
     #[inline]
-    fn has_capacity(&mut self) -> bool {
+    fn read_clock(&mut self) -> Nanos {
+        read_clock()
+    }
+
+    #[inline]
+    fn create_lease_clock() -> impl FnMut() -> Nanos {
+        let mut clock = CachedClock::default();
+        move || clock.read_upper_bound()
+    }
+
+    fn read_thread_times() -> ThreadTimes {
+        ThreadTimes::read()
+    }
+
+    #[inline]
+    fn get_device(&mut self) -> Option<&mut dyn Device> {
         match &mut self.device {
-            _ if self.packet_budget == 0 => false,
-            PacketDevice::Real(device) => device.has_capacity(),
-            _ => true,
+            PacketDevice::Absent => None,
+            PacketDevice::Real(device) => Some(&mut **device),
+            PacketDevice::Memory(device) => Some(device),
         }
     }
 
     #[inline]
-    fn send_packet(&mut self, packet: Packet<'_>) {
-        self.has_written = true;
-        self.packet_budget = self.packet_budget.saturating_sub(1);
-        match &mut self.device {
-            PacketDevice::Absent => {}
-            PacketDevice::Real(device) => device.send_packet(packet),
-            PacketDevice::Memory(device) => device.send_packet(&packet),
+    fn poll_streams(&mut self, now: Nanos) {
+        // A memory device serves all its streams at once.
+        self.ready_count = self
+            .streams
+            .as_mut()
+            .map_or(1, |streams| streams.find_ready(now));
+    }
+
+    #[inline]
+    fn serve_stream(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+        if self.ready_count == 0 {
+            return false;
         }
+        self.ready_count -= 1;
+        if let PacketDevice::Memory(device) = &mut self.device {
+            return device.serve_streams(now, engine);
+        }
+        if let Some(streams) = &mut self.streams {
+            streams.serve_ready(now, engine);
+        }
+        true
     }
 
     fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
-        self.has_written = true;
         if let PacketDevice::Memory(device) = &self.device {
             return device.write_stream(stream, bytes);
         }
         self.streams
             .as_mut()
             .map_or(0, |streams| streams.write(stream, bytes))
+    }
+
+    fn run_stream_action(&mut self, now: Nanos, engine: &mut Engine, action: Action) {
+        if let PacketDevice::Memory(device) = &mut self.device {
+            return device.run_action(now, engine, action);
+        }
+        let Some(streams) = &mut self.streams else {
+            return;
+        };
+        match action {
+            Action::Connect {
+                stream,
+                remote,
+                local_port,
+            } => streams.connect(now, engine, stream, remote, local_port),
+            Action::Close { stream, .. } | Action::Transfer { stream, .. } => {
+                streams.release(stream, action)
+            }
+            Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),
+        }
     }
 }

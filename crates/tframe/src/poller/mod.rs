@@ -20,7 +20,8 @@ use self::backend::Backend;
 pub use self::send_batch::SendBatch;
 use self::signal::Signal;
 use crate::bind::Resources;
-use crate::clock::{CachedClock, convert_to_nanos, get_deadline};
+use crate::clock::{CachedClock, convert_to_nanos, get_deadline, read_real_time_offset};
+use crate::driver::{Driver, SpinPolicy};
 use crate::monitor::Snapshot;
 use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
 
@@ -28,16 +29,6 @@ use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock}
 pub(crate) const RENEWAL_TIMEOUT_NS: Nanos = 50_000_000;
 /// A longer interval between polls means that the application polls rarely.
 const RARE_POLL_NS: Nanos = LEASE_NS / 6;
-/// How many batches of input are read after such an interval, before timers run.
-const BACKLOG_BATCH_LIMIT: usize = 256;
-/// A batch of at least this many packets may have left more in the device's queue.
-const FULL_BATCH_PACKETS: usize = 32;
-/// How long input has priority after a retransmission has coincided with a full batch.
-const BACKLOG_DURATION_NS: Nanos = 200_000_000;
-/// Packets sent between two reads during that time.
-const BACKLOG_TRANSMIT_PACKETS: usize = 128;
-/// After spinning for this long, an engine offers its core to other threads between polls.
-const YIELD_AFTER_NS: Nanos = 20_000;
 
 /// One engine of an endpoint, run by the thread that owns it.
 ///
@@ -73,25 +64,18 @@ const YIELD_AFTER_NS: Nanos = 20_000;
 /// ```
 pub struct Poller {
     pub(crate) engine: Engine,
+    pub(crate) driver: Driver,
     backend: Backend,
     signal: Arc<Signal>,
     resources: Arc<Resources>,
     index: usize,
     clock: CachedClock,
-    spin_ns: Nanos,
-    /// Until then, `wait` polls instead of sleeping.
-    spin_deadline: Nanos,
-    last_poll_time: Nanos,
-    last_input_time: Nanos,
     /// Until then, `poll_event` waits for messages that are held for a lease renewal.
     renewal_deadline: Nanos,
-    /// Until then, each poll reads all input before it runs timers.
-    backlog_deadline: Nanos,
-    /// Retransmission timeouts and duplicate segments, as of the last read.
-    retransmission_count: u64,
-    /// Whether there has been work since `last_poll_time`.
-    is_busy: bool,
-    busy_ns: Nanos,
+    /// The value of `messages_delivered` once the messages of the application's last poll are dequeued.
+    batch_end: u64,
+    /// Whether a pass has run since that poll.
+    has_extra_pass: bool,
 }
 
 impl std::fmt::Debug for Poller {
@@ -113,22 +97,20 @@ impl Poller {
         index: usize,
     ) -> Self {
         engine.set_waker(signal.clone().into());
+        let config = &resources.config;
+        let spin_policy = (!config.busy_poll)
+            .then(|| SpinPolicy::new(config.spin_us * 1000, read_real_time_offset()));
         let mut poller = Self {
             engine,
             backend,
             signal,
-            spin_ns: resources.config.spin_us * 1000,
+            driver: Driver::new(read_clock(), spin_policy),
             resources,
             index,
             clock: CachedClock::default(),
-            spin_deadline: 0,
-            last_poll_time: read_clock(),
-            last_input_time: 0,
             renewal_deadline: 0,
-            backlog_deadline: 0,
-            retransmission_count: 0,
-            is_busy: false,
-            busy_ns: 0,
+            batch_end: 0,
+            has_extra_pass: false,
         };
         poller.publish_snapshot(false);
         poller
@@ -137,7 +119,7 @@ impl Poller {
     /// Transmits what is queued, reads a bounded batch of input and runs timers, without blocking.
     /// Returns whether there may be new events.
     pub fn poll(&mut self) -> bool {
-        self.run_engine(&mut None::<Infallible>)
+        self.run_pass(&mut None::<Infallible>)
     }
 
     /// Like [`poll`](Self::poll), and passes every event to `handler`. This is the fastest way to
@@ -145,7 +127,7 @@ impl Poller {
     ///
     /// After 50 ms without a poll, it can block for up to 50 ms while senders renew their leases.
     pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
-        let is_busy = self.run_engine(&mut Some(&mut *handler));
+        let is_busy = self.run_pass(&mut Some(&mut *handler));
         self.dispatch_events(handler);
         is_busy
     }
@@ -166,96 +148,57 @@ impl Poller {
         {}
     }
 
-    fn run_engine(&mut self, handler: &mut Option<impl Handler>) -> bool {
-        let mut now = self.clock.read_precisely();
-        let is_rare = now - self.last_poll_time > RARE_POLL_NS;
-        if self.transmit_output(now) {
-            self.is_busy = true;
-            now = read_clock();
-        }
-        if self.is_busy {
-            self.busy_ns += now - self.last_poll_time;
-        }
-        self.last_poll_time = now;
+    pub(crate) fn run_pass(&mut self, handler: &mut Option<impl Handler>) -> bool {
+        self.clock.discard_reading();
         let flags = self.signal.take_flags();
         if flags & signal::STREAM != 0
             && let Some(streams) = &mut self.backend.streams
         {
-            streams.adopt_streams(now, &mut self.engine);
+            streams.adopt_streams(read_clock(), &mut self.engine);
         }
-        let delivered_count = self.engine.get_counters().messages_delivered;
-        let has_input = self.receive_input(now, handler);
-        if self.engine.get_counters().messages_delivered > delivered_count {
-            self.record_activity(now);
-        }
+        let previous_time = self.driver.get_pass_time();
+        let is_busy = self
+            .driver
+            .run_pass(&mut self.engine, &mut self.backend, handler);
+        let now = self.driver.get_pass_time();
+        let is_rare = now - previous_time > RARE_POLL_NS;
         if is_rare {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
-            // Acknowledgments that arrived in time must not lose to expired timers.
-            (0..BACKLOG_BATCH_LIMIT)
-                .all(|_| self.backend.receive(now, &mut self.engine, handler) > 0);
         }
-        let is_due = self.engine.get_next_deadline() <= now;
-        self.engine.handle_timers(now);
-        let has_actions = self.backend.run_actions(now, &mut self.engine);
+        if flags & signal::WORK != 0 {
+            self.driver.record_activity(now);
+        }
         if flags & signal::STATUS != 0 {
             self.publish_snapshot(false);
         }
-        if has_input || flags != 0 {
-            // Isolated packets, such as keepalives, do not start a spin.
-            if now - self.last_input_time < self.spin_ns {
-                self.record_activity(now);
-            }
-            self.last_input_time = now;
-        }
-        self.is_busy = has_input || is_due || has_actions || is_rare || flags != 0;
-        self.is_busy
+        self.batch_end =
+            self.get_counters().messages_delivered + self.engine.count_queued_messages() as u64;
+        self.has_extra_pass = false;
+        is_busy || is_rare || flags != 0
     }
 
-    /// Reads a batch of input and returns whether there was any.
-    ///
-    /// Input that waits longer than a retransmission timeout causes retransmissions, which lengthen
-    /// the wait. So after a retransmission the whole backlog is read. Its answers then wait in the
-    /// engine, where they are merged per peer and their timers have not started.
-    #[inline]
-    fn receive_input(&mut self, now: Nanos, handler: &mut Option<impl Handler>) -> bool {
-        let input_count = self.backend.receive(now, &mut self.engine, handler);
-        let counters = self.engine.get_counters();
-        let count = counters.retransmission_timeouts + counters.dropped_duplicate_segment;
-        let has_retransmission = std::mem::replace(&mut self.retransmission_count, count) != count;
-        if input_count >= FULL_BATCH_PACKETS {
-            if has_retransmission {
-                self.backlog_deadline = now + BACKLOG_DURATION_NS;
-            }
-            if now < self.backlog_deadline {
-                (0..BACKLOG_BATCH_LIMIT).all(|_| {
-                    self.backend.receive(now, &mut self.engine, handler) >= FULL_BATCH_PACKETS
-                });
-            }
-        }
-        input_count > 0
-    }
-
-    #[inline]
-    fn transmit_output(&mut self, now: Nanos) -> bool {
-        let packet_limit = if now < self.backlog_deadline {
-            BACKLOG_TRANSMIT_PACKETS
-        } else {
-            usize::MAX
-        };
-        self.backend.transmit(now, &mut self.engine, packet_limit)
+    /// Runs a pass between two events of a slow application, so that its replies leave and the engine
+    /// sees all input.
+    #[cold]
+    fn run_extra_pass(&mut self) {
+        let batch_end = self.batch_end;
+        self.poll();
+        (self.batch_end, self.has_extra_pass) = (batch_end, true);
+        // The pass may have consumed a call of the waker.
+        self.signal.raise(signal::WORK);
     }
 
     /// Transmits queued sends, replies and receipts now. Under overload some wait for the next call.
     pub fn flush(&mut self) {
-        let now = self.clock.read_precisely();
-        self.is_busy |= self.transmit_output(now);
-        self.backend.run_actions(now, &mut self.engine);
+        self.clock.discard_reading();
+        self.driver
+            .flush_output(&mut self.engine, &mut self.backend);
     }
 
     /// Polls until there may be new events, the [waker](Self::get_waker) is called or `timeout`
     /// has passed, and returns false in the last case. Drain the events before calling it.
     ///
-    /// It spins for `spin_us` after the last activity and then sleeps, unless `busy_poll` is set.
+    /// It spins for at most `spin_us` after the last activity and then sleeps, unless `busy_poll` is set.
     pub fn wait(&mut self, timeout: Option<Duration>) -> bool {
         self.wait_until(timeout.map_or(Nanos::MAX, get_deadline))
     }
@@ -265,32 +208,37 @@ impl Poller {
     }
 
     fn run_until(&mut self, deadline: Nanos, handler: &mut Option<impl Handler>) -> bool {
-        let mut yield_time = Nanos::MAX;
-        while !self.run_engine(handler) {
-            let now = self.last_poll_time;
-            if now >= deadline {
+        while !self.run_pass(handler) {
+            if self.driver.get_pass_time() >= deadline {
                 return false;
             }
-            if self.resources.config.busy_poll {
-                continue;
-            }
-            let wake_time = self
-                .engine
-                .get_next_deadline()
-                .min(self.backend.get_next_deadline());
-            // The kernel's timers are too coarse for pacing.
-            if now < self.spin_deadline || wake_time < now + self.spin_ns.min(YIELD_AFTER_NS) {
-                yield_time = yield_time.min(now + YIELD_AFTER_NS);
-                if now >= yield_time {
-                    std::thread::yield_now();
-                }
-            } else {
-                self.backend
-                    .sleep(&self.signal, wake_time.min(deadline).saturating_sub(now));
-                self.last_poll_time = read_clock();
+            if self.may_sleep() {
+                self.sleep_until(deadline);
             }
         }
         true
+    }
+
+    fn get_wake_time(&self) -> Nanos {
+        self.engine
+            .get_next_deadline()
+            .min(self.backend.get_next_deadline())
+    }
+
+    /// Returns whether to sleep after a pass that found no work.
+    pub(crate) fn may_sleep(&mut self) -> bool {
+        let sleep_time = self
+            .driver
+            .compute_sleep_time::<Backend>(self.get_wake_time());
+        sleep_time == Some(self.driver.get_pass_time())
+    }
+
+    /// Sleeps until there is work, and at most until `deadline`.
+    pub(crate) fn sleep_until(&mut self, deadline: Nanos) {
+        let wake_time = self.get_wake_time().min(deadline);
+        self.backend
+            .sleep(&self.signal, wake_time.saturating_sub(read_clock()));
+        self.driver.end_sleep(read_clock(), wake_time);
     }
 
     /// Returns a waker that ends the current or the next [`wait`](Self::wait), from any thread.
@@ -298,20 +246,10 @@ impl Poller {
         self.signal.clone().into()
     }
 
-    pub(crate) fn get_last_poll_time(&self) -> Nanos {
-        self.last_poll_time
-    }
-
-    #[inline]
-    pub(crate) fn record_activity(&mut self, now: Nanos) {
-        self.spin_deadline = now + self.spin_ns;
-        self.is_busy = true;
-    }
-
     #[inline]
     fn get_send_time(&mut self) -> Nanos {
         let now = self.clock.read();
-        self.record_activity(now);
+        self.driver.record_activity(now);
         now
     }
 
@@ -352,10 +290,20 @@ impl Poller {
     ) -> Option<T> {
         let mut has_waited = false;
         let event = loop {
-            let now = self.clock.read_precisely();
+            self.clock.discard_reading();
+            let mut now = read_clock();
+            if self.driver.is_pass_late(now) && self.engine.count_queued_messages() > 0 {
+                // Under overload the queue never empties, and the application's loop must still end.
+                if self.has_extra_pass && self.get_counters().messages_delivered >= self.batch_end {
+                    self.has_extra_pass = false;
+                    break None;
+                }
+                self.run_extra_pass();
+                now = read_clock();
+            }
             let event = dequeue(&mut self.engine, now);
             if event.is_some() {
-                self.record_activity(now);
+                self.driver.record_activity(now);
                 break event;
             }
             if now >= self.renewal_deadline || !self.engine.has_held_messages() {
@@ -531,7 +479,7 @@ impl Poller {
     fn take_snapshot(&mut self) -> Snapshot {
         Snapshot::new(
             &self.engine,
-            self.busy_ns,
+            self.driver.get_busy_time(),
             self.backend.get_device_counters(),
         )
     }
@@ -548,7 +496,6 @@ impl Poller {
 impl Drop for Poller {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            self.backlog_deadline = 0;
             self.flush();
             self.publish_snapshot(true);
         }

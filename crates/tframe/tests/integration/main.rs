@@ -2,6 +2,7 @@
 
 mod config;
 mod handles;
+mod isolation;
 mod metrics;
 mod network;
 mod poller;

@@ -1,0 +1,374 @@
+//! A single-producer, single-consumer queue of byte strings, in private or shared memory.
+//!
+//! Neither end trusts the memory. Each keeps its own position, copies entries in and out without
+//! forming a reference, and checks every length and position that it reads.
+//!
+//! Positions count bytes. An entry is a 64-bit length and its bytes, padded to 8 bytes. It is
+//! contiguous: one that starts near the end of the buffer extends into a spill area.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering, fence};
+
+use rustix::fs::{MemfdFlags, SealFlags};
+
+use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
+
+/// The length of the longest entry.
+pub const MAX_ENTRY_BYTES: usize = 1536;
+
+const BUFFER_BYTES: u64 = 512 << 10;
+const WORD_BYTES: usize = size_of::<u64>();
+/// The words of different writers are two cache lines apart, because processors fetch pairs.
+const WRITE_POSITION_OFFSET: usize = 0;
+const IS_BLOCKED_OFFSET: usize = WORD_BYTES;
+const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
+const IS_WAITING_OFFSET: usize = 4 * CACHE_LINE_BYTES;
+const BUFFER_OFFSET: usize = 6 * CACHE_LINE_BYTES;
+const MEMORY_BYTES: usize = BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES;
+/// How far each end prefetches beyond its position.
+const PREFETCH_BYTES: u64 = 3072;
+
+/// The other end has written an impossible position or length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the queue's memory holds an invalid position or entry length")]
+pub struct CorruptQueue;
+
+/// The memory of one queue. Make one [`Producer`] and one [`Consumer`] from it.
+#[derive(Clone)]
+pub struct QueueMemory(Arc<Mapping>);
+
+impl QueueMemory {
+    /// Allocates a queue for the threads of this process.
+    pub fn allocate() -> io::Result<Self> {
+        Ok(Self(Mapping::map_anonymous(MEMORY_BYTES)?.into()))
+    }
+
+    /// Creates a sealed memory file that holds an empty queue.
+    pub fn create_file() -> io::Result<File> {
+        let file = File::from(rustix::fs::memfd_create(
+            "tframe-queue",
+            MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING,
+        )?);
+        file.set_len(MEMORY_BYTES as u64)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok(file)
+    }
+
+    /// Maps the result of [`create_file`](Self::create_file), which may come from another process.
+    pub fn map_file(file: impl AsFd) -> io::Result<Self> {
+        if !rustix::fs::fcntl_get_seals(&file)?.contains(SealFlags::SHRINK)
+            || rustix::fs::fstat(&file)?.st_size != MEMORY_BYTES as i64
+        {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("a queue's file must have {MEMORY_BYTES} bytes and F_SEAL_SHRINK"),
+            ));
+        }
+        Ok(Self(Mapping::map_shared(file, 0, MEMORY_BYTES)?.into()))
+    }
+
+    /// `offset` must be a multiple of `WORD_BYTES`.
+    #[inline(always)]
+    fn get_word(&self, offset: usize) -> &AtomicU64 {
+        // SAFETY: The word is aligned and lives as long as the mapping.
+        unsafe { AtomicU64::from_ptr(self.0.get_pointer(offset, WORD_BYTES).cast()) }
+    }
+
+    /// Prefetches the lines between `*prefetched` and `end`, and advances `*prefetched`.
+    #[inline(always)]
+    fn prefetch_lines(&self, prefetched: &mut u64, end: u64, prefetch_line: impl Fn(*const u8)) {
+        let start = self.0.get_pointer(0, 0);
+        while *prefetched < end {
+            prefetch_line(start.wrapping_add(get_entry_offset(*prefetched)));
+            *prefetched += CACHE_LINE_BYTES as u64;
+        }
+    }
+}
+
+#[inline(always)]
+fn get_entry_offset(position: u64) -> usize {
+    BUFFER_OFFSET + (position % BUFFER_BYTES) as usize
+}
+
+#[inline(always)]
+fn get_entry_size(length: usize) -> u64 {
+    (WORD_BYTES + length.next_multiple_of(WORD_BYTES)) as u64
+}
+
+/// The writing end of a queue.
+pub struct Producer {
+    memory: QueueMemory,
+    position: u64,
+    prefetched_position: u64,
+    /// The consumer's position, as last read.
+    read_position: u64,
+    is_blocked: bool,
+    has_changed: bool,
+}
+
+impl Producer {
+    /// Returns the writing end of an empty queue.
+    pub fn new(memory: QueueMemory) -> Self {
+        Self {
+            memory,
+            position: 0,
+            prefetched_position: 0,
+            read_position: 0,
+            is_blocked: false,
+            has_changed: false,
+        }
+    }
+
+    /// Appends the concatenation of `parts` as one entry, and returns false if the queue is full.
+    ///
+    /// # Panics
+    ///
+    /// If the entry is longer than [`MAX_ENTRY_BYTES`].
+    #[inline(always)]
+    pub fn push(&mut self, parts: [&[u8]; 2]) -> bool {
+        let length = parts[0].len() + parts[1].len();
+        assert!(
+            length <= MAX_ENTRY_BYTES,
+            "an entry of {length} bytes exceeds MAX_ENTRY_BYTES"
+        );
+        let end = self.position + get_entry_size(length);
+        self.has_changed = true;
+        self.is_blocked = end + PREFETCH_BYTES > self.read_position + BUFFER_BYTES
+            && end > self.read_consumer_position() + BUFFER_BYTES;
+        if self.is_blocked {
+            return false;
+        }
+        let offset = get_entry_offset(std::mem::replace(&mut self.position, end));
+        let prefetch_end = (end + PREFETCH_BYTES).min(self.read_position + BUFFER_BYTES);
+        self.memory.prefetch_lines(
+            &mut self.prefetched_position,
+            prefetch_end,
+            sys::prefetch_line_for_write,
+        );
+        self.memory
+            .get_word(offset)
+            .store(length as u64, Ordering::Relaxed);
+        let entry = self.memory.0.get_pointer(offset + WORD_BYTES, length);
+        // SAFETY: `entry` has `length` bytes of the mapping, to which no reference exists.
+        unsafe {
+            entry.copy_from_nonoverlapping(parts[0].as_ptr(), parts[0].len());
+            entry
+                .add(parts[0].len())
+                .copy_from_nonoverlapping(parts[1].as_ptr(), parts[1].len());
+        }
+        true
+    }
+
+    /// Makes the pushed entries visible, and returns whether the consumer must be woken.
+    #[inline(always)]
+    pub fn publish_entries(&mut self) -> bool {
+        if !std::mem::take(&mut self.has_changed) {
+            return false;
+        }
+        self.memory
+            .get_word(IS_BLOCKED_OFFSET)
+            .store(self.is_blocked.into(), Ordering::Relaxed);
+        self.memory
+            .get_word(WRITE_POSITION_OFFSET)
+            .store(self.position, Ordering::Release);
+        // With the fence in `begin_wait`, the consumer sees the entries or this sees its flag.
+        fence(Ordering::SeqCst);
+        let is_waiting = self.memory.get_word(IS_WAITING_OFFSET);
+        is_waiting.load(Ordering::Relaxed) != 0 && is_waiting.swap(0, Ordering::Relaxed) != 0
+    }
+
+    /// Returns how many bytes the consumer has released.
+    #[inline]
+    pub fn read_consumer_position(&mut self) -> u64 {
+        if self.read_position < self.position {
+            let stated = self
+                .memory
+                .get_word(READ_POSITION_OFFSET)
+                .load(Ordering::Acquire);
+            self.read_position = stated.clamp(self.read_position, self.position);
+        }
+        self.read_position
+    }
+
+    /// Returns whether the consumer has released every entry.
+    #[inline]
+    pub fn is_empty(&mut self) -> bool {
+        self.read_consumer_position() == self.position
+    }
+}
+
+/// The reading end of a queue.
+pub struct Consumer {
+    memory: QueueMemory,
+    position: u64,
+    released_position: u64,
+    prefetched_position: u64,
+    /// The producer's position, as last read.
+    write_position: u64,
+    /// The copy of the last entry.
+    entry: Box<[u8; MAX_ENTRY_BYTES]>,
+}
+
+impl Consumer {
+    /// Returns the reading end of a queue from which nothing has been read.
+    pub fn new(memory: QueueMemory) -> Self {
+        Self {
+            memory,
+            position: 0,
+            released_position: 0,
+            prefetched_position: 0,
+            write_position: 0,
+            entry: Box::new([0; MAX_ENTRY_BYTES]),
+        }
+    }
+
+    /// Makes the published entries available to [`pop`](Self::pop), and returns whether there are any.
+    #[inline(always)]
+    pub fn poll_entries(&mut self) -> bool {
+        self.write_position = self
+            .memory
+            .get_word(WRITE_POSITION_OFFSET)
+            .load(Ordering::Acquire);
+        self.write_position != self.position
+    }
+
+    /// Returns a copy of the next available entry.
+    #[inline(always)]
+    pub fn pop(&mut self) -> Result<Option<&[u8]>, CorruptQueue> {
+        let available_bytes = self.write_position.wrapping_sub(self.position);
+        if available_bytes == 0 {
+            return Ok(None);
+        }
+        let prefetch_end = self.position + available_bytes.min(PREFETCH_BYTES);
+        self.memory.prefetch_lines(
+            &mut self.prefetched_position,
+            prefetch_end,
+            sys::prefetch_line,
+        );
+        let offset = get_entry_offset(self.position);
+        let length = self.memory.get_word(offset).load(Ordering::Relaxed) as usize;
+        let entry = self.entry.get_mut(..length).ok_or(CorruptQueue)?;
+        if !(get_entry_size(length)..=BUFFER_BYTES).contains(&available_bytes) {
+            return Err(CorruptQueue);
+        }
+        let source = self.memory.0.get_pointer(offset + WORD_BYTES, length);
+        // SAFETY: Both have `length` bytes, and `entry` is outside the mapping. If another process
+        // writes meanwhile, the copy holds arbitrary bytes, and only the copy is used.
+        unsafe { source.copy_to_nonoverlapping(entry.as_mut_ptr(), length) };
+        self.position += get_entry_size(length);
+        Ok(Some(entry))
+    }
+
+    /// Gives the space of the popped entries back to the producer.
+    #[inline]
+    pub fn release_entries(&mut self) {
+        if std::mem::replace(&mut self.released_position, self.position) != self.position {
+            self.memory
+                .get_word(READ_POSITION_OFFSET)
+                .store(self.position, Ordering::Release);
+        }
+    }
+
+    /// Returns whether the producer's last push found the queue full.
+    #[inline]
+    pub fn is_producer_blocked(&self) -> bool {
+        self.memory
+            .get_word(IS_BLOCKED_OFFSET)
+            .load(Ordering::Relaxed)
+            != 0
+    }
+
+    /// Asks for a wake-up at the next publication. Returns false if there is work already.
+    pub fn begin_wait(&mut self) -> bool {
+        self.memory
+            .get_word(IS_WAITING_OFFSET)
+            .store(1, Ordering::Relaxed);
+        fence(Ordering::SeqCst);
+        !self.poll_entries() && !self.is_producer_blocked()
+    }
+
+    /// Withdraws the request of [`begin_wait`](Self::begin_wait).
+    pub fn end_wait(&mut self) {
+        self.memory
+            .get_word(IS_WAITING_OFFSET)
+            .store(0, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    fn map_ends(file: &File) -> (Producer, Consumer) {
+        (
+            Producer::new(QueueMemory::map_file(file).unwrap()),
+            Consumer::new(QueueMemory::map_file(file).unwrap()),
+        )
+    }
+
+    #[test]
+    fn entries_cross_two_mappings_in_order_and_no_wake_up_is_lost() {
+        const ENTRY_COUNT: usize = 100_000;
+        let create_entry = |index: usize| vec![index as u8; index * 7 % (MAX_ENTRY_BYTES + 1)];
+        let (mut producer, mut consumer) = map_ends(&QueueMemory::create_file().unwrap());
+        let (wake_sender, wake_receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let mut index = 0;
+            while index < ENTRY_COUNT {
+                let entry = create_entry(index);
+                index += usize::from(producer.push(entry.split_at(entry.len() / 3).into()));
+                if producer.publish_entries() {
+                    _ = wake_sender.send(());
+                }
+            }
+        });
+        let mut index = 0;
+        while index < ENTRY_COUNT {
+            if consumer.begin_wait() {
+                wake_receiver
+                    .recv()
+                    .expect("the producer ended without a wake-up");
+            }
+            consumer.end_wait();
+            while let Some(entry) = consumer.pop().unwrap() {
+                assert_eq!(entry, create_entry(index));
+                index += 1;
+            }
+            consumer.release_entries();
+        }
+    }
+
+    #[test]
+    fn invalid_positions_and_lengths_are_detected() {
+        for offset in [WRITE_POSITION_OFFSET, BUFFER_OFFSET] {
+            for value in [9, MAX_ENTRY_BYTES as u64 + BUFFER_BYTES, u64::MAX] {
+                let file = QueueMemory::create_file().unwrap();
+                let (mut producer, mut consumer) = map_ends(&file);
+                producer.push([b"entry", b""]);
+                producer.publish_entries();
+                file.write_all_at(&value.to_ne_bytes(), offset as u64)
+                    .unwrap();
+                file.write_all_at(&value.to_ne_bytes(), READ_POSITION_OFFSET as u64)
+                    .unwrap();
+                assert!(consumer.poll_entries());
+                assert_eq!(consumer.pop(), Err(CorruptQueue));
+                assert!(producer.read_consumer_position() <= get_entry_size(5));
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_can_shrink_is_refused() {
+        let file = File::from(rustix::fs::memfd_create("unsealed", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(MEMORY_BYTES as u64).unwrap();
+        assert!(
+            QueueMemory::map_file(&file)
+                .is_err_and(|error| error.to_string().contains("F_SEAL_SHRINK"))
+        );
+    }
+}

@@ -1,0 +1,260 @@
+//! The loop that runs an engine, for [`Poller`](crate::Poller), [`Endpoint`](crate::Endpoint) and the
+//! simulator. Each supplies a [`Platform`].
+
+mod spin;
+
+use tframe_io::Device;
+use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
+
+pub use self::spin::{SpinPolicy, ThreadTimes};
+
+/// A pass that starts later than this after the previous one reads all input, not one batch.
+const LATE_PASS_NS: Nanos = 100_000;
+/// Bounds such a pass if input arrives as fast as it is read.
+const MAX_BATCHES_PER_PASS: usize = 256;
+/// The kernel's timers are too coarse for shorter sleeps, such as those of pacing.
+const MIN_SLEEP_NS: Nanos = 20_000;
+
+/// One engine's clock, packet device and TCP streams. No method blocks.
+pub trait Platform {
+    /// Returns the current time.
+    fn read_clock(&mut self) -> Nanos;
+
+    /// Returns the `read_clock` argument of [`Engine::handle_packets`].
+    fn create_lease_clock() -> impl FnMut() -> Nanos;
+
+    /// Returns the scheduler's totals for the calling thread.
+    fn read_thread_times() -> ThreadTimes;
+
+    /// Returns `None` for a TCP-only endpoint.
+    fn get_device(&mut self) -> Option<&mut dyn Device>;
+
+    /// Selects a bounded batch of stream events for [`serve_stream`](Self::serve_stream).
+    fn poll_streams(&mut self, _now: Nanos) {}
+
+    /// Gives the batch's next event to `engine`. Returns false after the last.
+    fn serve_stream(&mut self, now: Nanos, engine: &mut Engine) -> bool;
+
+    /// See [`Output::write_stream`].
+    fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize;
+
+    /// Carries out any action but [`Action::Steer`].
+    fn run_stream_action(&mut self, now: Nanos, engine: &mut Engine, action: Action);
+}
+
+/// The state of one engine's loop.
+pub struct Driver {
+    /// `None` never sleeps.
+    spin_policy: Option<SpinPolicy>,
+    /// When the last pass read its input, or the last sleep ended.
+    pass_time: Nanos,
+    /// From when a pass is late.
+    late_at: Nanos,
+    input_time: Nanos,
+    /// Whether there has been work since `pass_time`.
+    is_busy: bool,
+    busy_ns: Nanos,
+}
+
+impl Driver {
+    /// Returns the driver of a new engine. Without a `spin_policy` it never sleeps.
+    pub fn new(now: Nanos, spin_policy: Option<SpinPolicy>) -> Self {
+        Self {
+            spin_policy,
+            pass_time: now,
+            late_at: now,
+            input_time: 0,
+            is_busy: false,
+            busy_ns: 0,
+        }
+    }
+
+    /// Returns the time of the last pass.
+    #[inline]
+    pub fn get_pass_time(&self) -> Nanos {
+        self.pass_time
+    }
+
+    /// Returns the time spent neither sleeping nor polling in vain.
+    pub fn get_busy_time(&self) -> Nanos {
+        self.busy_ns
+    }
+
+    /// Returns whether a pass should precede the application's next event.
+    #[inline]
+    pub fn is_pass_late(&self, now: Nanos) -> bool {
+        now >= self.late_at
+    }
+
+    /// Records that the application has sent or dequeued something, after which more is likely.
+    #[inline(always)]
+    pub fn record_activity(&mut self, now: Nanos) {
+        self.is_busy = true;
+        if let Some(policy) = &mut self.spin_policy {
+            policy.end_wait(now);
+        }
+    }
+
+    /// Transmits, reads input and runs timers. Returns whether there may be new events or output.
+    #[inline]
+    pub fn run_pass(
+        &mut self,
+        engine: &mut Engine,
+        platform: &mut impl Platform,
+        handler: &mut Option<impl Handler>,
+    ) -> bool {
+        let mut now = platform.read_clock();
+        if transmit_output(now, engine, platform) {
+            self.is_busy = true;
+            now = platform.read_clock();
+        }
+        self.end_work(now);
+        let delivered_count = engine.get_counters().messages_delivered;
+        // A backlog belongs in the engine, which is fair to peers and sheds what cannot finish. And
+        // acknowledgments that arrived in time must not lose to expired timers.
+        let batch_limit = if self.is_pass_late(now) {
+            MAX_BATCHES_PER_PASS
+        } else {
+            1
+        };
+        let has_input = (0..batch_limit)
+            .take_while(|_| receive_input(now, engine, platform, handler))
+            .count()
+            > 0;
+        self.late_at = now + LATE_PASS_NS;
+        if has_input {
+            // Isolated packets, such as keepalives, do not start a spin.
+            let is_isolated = self
+                .spin_policy
+                .as_ref()
+                .is_none_or(|policy| now - self.input_time >= policy.get_limit());
+            if !is_isolated || engine.get_counters().messages_delivered > delivered_count {
+                self.record_activity(now);
+            }
+            self.input_time = now;
+        }
+        let is_due = engine.get_next_deadline() <= now;
+        engine.handle_timers(now);
+        self.is_busy = run_actions(now, engine, platform) || has_input || is_due;
+        self.is_busy
+    }
+
+    /// Accounts for the work since the last pass. A pass does this itself, so it is for a caller that
+    /// skips the passes which would find no work.
+    #[inline]
+    pub fn end_work(&mut self, now: Nanos) {
+        if std::mem::take(&mut self.is_busy) {
+            self.busy_ns += now - self.pass_time;
+        }
+        self.pass_time = now;
+    }
+
+    /// Transmits without waiting for the next pass.
+    pub fn flush_output(&mut self, engine: &mut Engine, platform: &mut impl Platform) {
+        let now = platform.read_clock();
+        self.is_busy |= transmit_output(now, engine, platform);
+        run_actions(now, engine, platform);
+    }
+
+    /// Follows a pass that found no work, and returns from when the thread sleeps instead of polling.
+    /// It must run again at `wake_time`.
+    pub fn compute_sleep_time<P: Platform>(&mut self, wake_time: Nanos) -> Option<Nanos> {
+        let policy = self.spin_policy.as_mut()?;
+        let spin_end = policy
+            .begin_wait(self.pass_time, P::read_thread_times)
+            .max(self.pass_time);
+        (wake_time >= spin_end + policy.get_limit().min(MIN_SLEEP_NS)).then_some(spin_end)
+    }
+
+    /// Records the end of a sleep that should have lasted until `wake_time` at most.
+    pub fn end_sleep(&mut self, now: Nanos, wake_time: Nanos) {
+        (self.pass_time, self.late_at) = (now, now.min(wake_time) + LATE_PASS_NS);
+    }
+}
+
+/// Gives a bounded batch of input to `engine`, and returns whether there was any.
+#[inline]
+fn receive_input<P: Platform>(
+    now: Nanos,
+    engine: &mut Engine,
+    platform: &mut P,
+    handler: &mut Option<impl Handler>,
+) -> bool {
+    let mut read_clock = P::create_lease_clock();
+    let mut has_input = platform.get_device().is_some_and(|device| {
+        device.receive_batches(&mut |batch| {
+            let batch = batch.map(|packet| (packet.bytes, packet.is_checksum_verified));
+            engine.handle_packets(now, batch, handler.as_mut(), &mut read_clock)
+        }) > 0
+    });
+    platform.poll_streams(now);
+    loop {
+        // A stream that the engine has closed or transferred must not be read.
+        run_actions(now, engine, platform);
+        if !platform.serve_stream(now, engine) {
+            return has_input;
+        }
+        has_input = true;
+    }
+}
+
+/// Writes what is due, and returns whether there was anything.
+#[inline]
+fn transmit_output(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) -> bool {
+    let mut output = PlatformOutput {
+        platform,
+        has_written: false,
+    };
+    engine.transmit(now, &mut output);
+    if let Some(device) = output.platform.get_device() {
+        device.flush();
+    }
+    output.has_written
+}
+
+/// Carries out the engine's actions, and returns whether there were any.
+#[inline]
+fn run_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) -> bool {
+    let mut has_run = false;
+    while let Some(action) = engine.poll_action() {
+        has_run = true;
+        match (action, platform.get_device()) {
+            (
+                Action::Steer {
+                    remote,
+                    local_port,
+                    engine,
+                },
+                Some(device),
+            ) => device.steer_flow(remote, local_port, engine),
+            (Action::Steer { .. }, None) => {}
+            (action, _) => platform.run_stream_action(now, engine, action),
+        }
+    }
+    has_run
+}
+
+struct PlatformOutput<'a, P> {
+    platform: &'a mut P,
+    has_written: bool,
+}
+
+impl<P: Platform> Output for PlatformOutput<'_, P> {
+    #[inline]
+    fn has_capacity(&mut self) -> bool {
+        self.platform.get_device().is_none_or(Device::has_capacity)
+    }
+
+    #[inline]
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        self.has_written = true;
+        if let Some(device) = self.platform.get_device() {
+            device.send_packet(packet);
+        }
+    }
+
+    fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
+        self.has_written = true;
+        self.platform.write_stream(stream, bytes)
+    }
+}

@@ -1,0 +1,206 @@
+//! Whether a thread without work polls or sleeps. See `journal/library-polling.md`.
+
+use tframe_proto::Nanos;
+
+/// Each period starts with full credit and with a check of the CPU.
+const PERIOD_NS: Nanos = 100_000_000;
+/// A wait is short up to this fraction of the spin limit, and full credit is this many spin limits.
+const CREDIT_RATIO: Nanos = 5;
+/// The CPU is contended if the thread waited for it this long, and for an eighth of its run time.
+const MIN_RUN_DELAY_NS: Nanos = 1_000_000;
+const MAX_BACKOFF_NS: Nanos = 64 * PERIOD_NS;
+
+/// The scheduler's totals for a thread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTimes {
+    /// Time on a CPU.
+    pub run_ns: Nanos,
+    /// Time in which it was runnable, and waited behind other threads or for a CPU quota.
+    pub run_delay_ns: Nanos,
+}
+
+impl ThreadTimes {
+    /// Returns the calling thread's, or zeros if the kernel does not report them.
+    pub(crate) fn read() -> Self {
+        use std::io::Read;
+        let mut buffer = [0; 64];
+        _ = std::fs::File::open("/proc/thread-self/schedstat")
+            .and_then(|mut file| file.read(&mut buffer));
+        let mut fields = str::from_utf8(&buffer).unwrap_or_default().split(' ');
+        let mut parse_field = || {
+            fields
+                .next()
+                .and_then(|field| field.parse().ok())
+                .unwrap_or(0)
+        };
+        Self {
+            run_ns: parse_field(),
+            run_delay_ns: parse_field(),
+        }
+    }
+}
+
+/// Lets a thread spin while most of its idle time is in short waits, and nothing else needs its CPU.
+///
+/// Short waits add their length to a credit and long ones subtract theirs. Threads that wait for
+/// each other have long waits as long as any of them sleeps, so all get new credit at the same time.
+pub struct SpinPolicy {
+    limit_ns: Nanos,
+    credit_ns: Nanos,
+    /// Added to the time, it gives a clock that hosts share.
+    clock_offset_ns: Nanos,
+    period_end: Nanos,
+    times: Option<ThreadTimes>,
+    /// The CPU counts as contended until then.
+    backoff_end: Nanos,
+    backoff_ns: Nanos,
+    /// The start of the current wait, and the end of its spin.
+    wait: Option<(Nanos, Nanos)>,
+}
+
+impl SpinPolicy {
+    /// Returns a policy that spins for at most `limit_ns` per wait.
+    pub fn new(limit_ns: Nanos, clock_offset_ns: Nanos) -> Self {
+        Self {
+            limit_ns,
+            credit_ns: 0,
+            clock_offset_ns,
+            period_end: 0,
+            times: None,
+            backoff_end: 0,
+            backoff_ns: 0,
+            wait: Some((0, 0)),
+        }
+    }
+
+    /// Returns the longest spin.
+    pub fn get_limit(&self) -> Nanos {
+        self.limit_ns
+    }
+
+    /// Begins a wait unless one is in progress, and returns when its spin ends.
+    #[inline]
+    pub fn begin_wait(&mut self, now: Nanos, read_times: impl FnOnce() -> ThreadTimes) -> Nanos {
+        if let Some((_, spin_end)) = self.wait {
+            return spin_end;
+        }
+        if now >= self.period_end && self.limit_ns > 0 {
+            self.begin_period(now, read_times());
+        }
+        let may_spin = self.credit_ns >= self.limit_ns && now >= self.backoff_end;
+        self.wait
+            .insert((now, now + if may_spin { self.limit_ns } else { 0 }))
+            .1
+    }
+
+    /// Records that the thread has work.
+    #[inline(always)]
+    pub fn end_wait(&mut self, now: Nanos) {
+        let Some((start, _)) = self.wait else { return };
+        self.wait = None;
+        let wait_ns = now.saturating_sub(start);
+        self.credit_ns = if wait_ns <= self.limit_ns / CREDIT_RATIO {
+            (self.credit_ns + wait_ns).min(self.limit_ns * CREDIT_RATIO)
+        } else {
+            self.credit_ns.saturating_sub(wait_ns.min(self.limit_ns))
+        };
+    }
+
+    #[cold]
+    fn begin_period(&mut self, now: Nanos, times: ThreadTimes) {
+        self.period_end = now + PERIOD_NS - now.wrapping_add(self.clock_offset_ns) % PERIOD_NS;
+        self.credit_ns = self.limit_ns * CREDIT_RATIO;
+        let previous = self.times.replace(times).unwrap_or(times);
+        let run_ns = times.run_ns.saturating_sub(previous.run_ns);
+        if times.run_delay_ns.saturating_sub(previous.run_delay_ns)
+            > MIN_RUN_DELAY_NS.max(run_ns / 8)
+        {
+            if now >= self.backoff_end {
+                self.backoff_ns = (4 * self.backoff_ns).clamp(PERIOD_NS, MAX_BACKOFF_NS);
+            }
+            self.backoff_end = self.period_end + self.backoff_ns - PERIOD_NS;
+        } else if now >= self.backoff_end {
+            self.backoff_ns -= self.backoff_ns / 4;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORK_NS: Nanos = 5_000;
+    const SECOND: Nanos = 1_000_000_000;
+
+    struct Thread {
+        policy: SpinPolicy,
+        now: Nanos,
+        times: ThreadTimes,
+    }
+
+    impl Thread {
+        fn new() -> Self {
+            Self {
+                policy: SpinPolicy::new(200_000, 0),
+                now: SECOND,
+                times: ThreadTimes::default(),
+            }
+        }
+
+        /// Alternates work and waits of `wait_ns` beside `competitor_count` busy threads, and returns
+        /// the percentage of the time that it spins.
+        fn measure_spinning(
+            &mut self,
+            duration_ns: Nanos,
+            wait_ns: Nanos,
+            competitor_count: u64,
+        ) -> u64 {
+            let (end, mut total_ns) = (self.now + duration_ns, 0);
+            while self.now < end {
+                self.policy.end_wait(self.now);
+                self.now += WORK_NS;
+                let spin_ns =
+                    wait_ns.min(self.policy.begin_wait(self.now, || self.times) - self.now);
+                self.times.run_ns += WORK_NS + spin_ns;
+                self.times.run_delay_ns += spin_ns * competitor_count;
+                self.now += wait_ns + spin_ns * competitor_count;
+                total_ns += spin_ns;
+            }
+            total_ns * 100 / duration_ns
+        }
+    }
+
+    #[test]
+    fn a_thread_spins_through_short_waits_only() {
+        let mut thread = Thread::new();
+        assert!(thread.measure_spinning(SECOND, 95_000, 0) <= 1);
+        assert!(thread.measure_spinning(SECOND, 20_000, 0) >= 79);
+        assert!(thread.measure_spinning(SECOND, 995_000, 0) <= 1);
+    }
+
+    #[test]
+    fn a_thread_does_not_spin_while_its_cpu_is_contended() {
+        let mut thread = Thread::new();
+        assert!(thread.measure_spinning(20 * SECOND, 20_000, 1) <= 1);
+        thread.measure_spinning(MAX_BACKOFF_NS, 20_000, 0);
+        assert!(thread.measure_spinning(SECOND, 20_000, 0) >= 79);
+    }
+
+    #[test]
+    fn threads_on_different_hosts_get_new_credit_at_the_same_time() {
+        let shared_times = [0, 12_345_678].map(|clock_offset_ns| {
+            let mut policy = SpinPolicy::new(200_000, clock_offset_ns);
+            let spins = |shared_time: &Nanos| {
+                let now = shared_time - clock_offset_ns;
+                policy.end_wait(now);
+                policy.begin_wait(now, ThreadTimes::default) > now
+            };
+            (SECOND..2 * SECOND)
+                .step_by(150_000)
+                .filter(spins)
+                .collect::<Vec<_>>()
+        });
+        assert!(shared_times[0].len() >= 50);
+        assert_eq!(shared_times[0], shared_times[1]);
+    }
+}

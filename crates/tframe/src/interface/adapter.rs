@@ -1,0 +1,342 @@
+//! The engine's side of the interface: it applies commands and turns events into completions.
+
+use std::sync::Arc;
+
+use tframe_io::queue::CorruptQueue;
+use tframe_proto::{
+    Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos,
+    PeerIdentity, SendError, SendOptions,
+};
+
+use super::window::Window;
+use super::{Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender};
+
+/// Once per batch and every this many sends, the adapter looks up which engine owns the destination.
+const OWNER_SAMPLE_INTERVAL: u64 = 13;
+
+pub(crate) struct Adapter {
+    pub(crate) commands: Receiver<Command>,
+    /// The engine's [`Handler`].
+    pub(crate) reporter: Reporter,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SenderState {
+    /// The session whose identity the application has.
+    announced_session: Option<u64>,
+    /// The sender's messages in the window.
+    message_count: usize,
+    /// Whether the application has asked for none of its messages.
+    is_blocked: bool,
+    is_paused: bool,
+}
+
+pub(crate) struct Reporter {
+    pub(crate) completions: Sender<Completion>,
+    window: Window,
+    /// By sender index.
+    senders: Vec<SenderState>,
+    paused_senders: Vec<u32>,
+    /// Replies that the application has not dequeued.
+    reply_count: usize,
+    /// One-way messages and requests since the start.
+    reported_count: u64,
+    submit_count: u64,
+    sampled_at: Nanos,
+    /// Messages and replies since the last `measure_backlog`.
+    new_count: usize,
+    /// The last [`Notice::Backlog`].
+    has_backlog: bool,
+}
+
+impl Adapter {
+    pub(crate) fn new(commands: Receiver<Command>, completions: Sender<Completion>) -> Self {
+        let reporter = Reporter {
+            completions,
+            window: Window::new(),
+            senders: Vec::new(),
+            paused_senders: Vec::new(),
+            reply_count: 0,
+            reported_count: 0,
+            submit_count: 0,
+            sampled_at: 0,
+            new_count: 0,
+            has_backlog: false,
+        };
+        Self { commands, reporter }
+    }
+
+    /// Applies the commands that `self.commands.queue` has made available, and returns their number.
+    pub(crate) fn apply_commands(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+    ) -> Result<usize, CorruptQueue> {
+        let reporter = &mut self.reporter;
+        let message_count = reporter.window.get_message_count();
+        let mut command_count = 0;
+        while let Some((command, body)) = self.commands.pop()? {
+            command_count += 1;
+            reporter.apply_command(now, engine, command, body);
+        }
+        self.commands.queue.release_entries();
+        if reporter.window.get_message_count() < message_count {
+            reporter.window.adjust_limit(now, reporter.has_backlog);
+        }
+        reporter.resume_delivery(engine);
+        Ok(command_count)
+    }
+
+    /// Fails the available submissions, for an engine that has stopped.
+    pub(crate) fn reject_commands(&mut self) {
+        while let Ok(Some((command, _))) = self.commands.pop() {
+            if let Command::Submit { tag, .. } = command {
+                self.reporter.report_refusal(tag, SendError::Closed);
+            }
+        }
+        self.commands.queue.release_entries();
+    }
+}
+
+impl Reporter {
+    /// Returns how many messages and replies from before the previous call have not been dequeued.
+    pub(crate) fn measure_backlog(&mut self) -> usize {
+        (self.window.get_message_count() + self.reply_count)
+            .saturating_sub(std::mem::take(&mut self.new_count))
+    }
+
+    /// Returns how many one-way messages and requests have been reported.
+    pub(crate) fn get_reported_count(&self) -> u64 {
+        self.reported_count
+    }
+
+    /// Reports the engine's queued events, as far as the window allows, and returns whether there
+    /// were any. `now` may be old, because the application checks each lease at the dequeue.
+    #[inline]
+    pub(crate) fn report_events(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+        let has_events = engine.has_events();
+        while has_events && engine.dispatch_event(now, self) {}
+        let blocked_senders = self
+            .paused_senders
+            .iter()
+            .filter(|&&index| self.senders[index as usize].is_blocked);
+        let has_backlog = engine.count_queued_messages()
+            > blocked_senders
+                .map(|&index| engine.count_sender_messages(index))
+                .sum();
+        if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
+            self.report_notice(Notice::Backlog(has_backlog));
+        }
+        has_events
+    }
+
+    #[inline(always)]
+    fn apply_command(&mut self, now: Nanos, engine: &mut Engine, command: Command, body: Body<'_>) {
+        match command {
+            Command::Submit {
+                operation,
+                target,
+                tag,
+                timeout_ns,
+                is_fail_fast,
+            } => {
+                self.submit_count += 1;
+                engine.set_fail_fast(is_fail_fast);
+                let (payload, options) = (body.as_payload(), SendOptions { tag, timeout_ns });
+                let result = match operation {
+                    Operation::Send => engine.send(now, target.as_destination(), payload, options),
+                    Operation::Call => engine.call(now, target.as_destination(), payload, options),
+                    Operation::Reply(request) => engine.reply(now, request, payload, options),
+                };
+                if let Err(error) = result {
+                    self.report_refusal(tag, error);
+                } else if (self.submit_count.is_multiple_of(OWNER_SAMPLE_INTERVAL)
+                    || std::mem::replace(&mut self.sampled_at, now) != now)
+                    && !matches!(operation, Operation::Reply(_))
+                    && let Some(owner) = engine
+                        .get_owner(target.as_destination())
+                        .filter(|&owner| owner != engine.get_index())
+                {
+                    self.report_notice(Notice::Owner(target, owner as u8));
+                }
+            }
+            Command::Dequeue {
+                id,
+                length,
+                is_confirmed,
+            } => {
+                self.release_message(id, length as usize);
+                if is_confirmed {
+                    engine.confirm(now, id);
+                }
+            }
+            Command::Requeue(
+                MessageHeader {
+                    id,
+                    kind,
+                    valid_until,
+                },
+                from,
+            ) => {
+                let data = body.as_payload().to_bytes();
+                self.release_message(id, data.len());
+                engine.requeue(
+                    now,
+                    Message {
+                        id,
+                        from,
+                        kind,
+                        data,
+                        valid_until,
+                    },
+                );
+            }
+            Command::DiscardReply(id) => {
+                self.release_message(id, 0);
+                engine.discard_reply(now, id);
+            }
+            Command::Confirm(id) => engine.confirm(now, id),
+            Command::SetSenderBlocked(id, is_blocked) => {
+                let index = id.get_sender_index();
+                if let Some(sender) = self.senders.get_mut(index as usize) {
+                    sender.is_blocked = is_blocked;
+                    self.pause_sender(engine, index);
+                }
+            }
+            Command::ReportOversizedReply(request) => engine.report_oversized_reply(now, request),
+            Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
+            // `connect` is a hint: the first send reports an unusable address.
+            Command::Connect(address) => _ = engine.connect(now, address),
+            Command::SetForcedTcp(target, forced) => engine.set_forced_tcp(
+                now,
+                target.as_ref().map(|target| target.as_destination()),
+                forced,
+            ),
+            Command::ReconnectAll => engine.reconnect_all(now),
+            Command::ShutDown { deadline } => engine.shut_down(now, deadline),
+        }
+    }
+
+    #[cold]
+    fn report_notice(&mut self, notice: Notice) {
+        self.completions.push(Completion::Notice(notice));
+    }
+
+    #[cold]
+    fn report_refusal(&mut self, tag: u64, error: SendError) {
+        self.completions.push(Completion::Failed {
+            tag,
+            reason: error.get_reason(),
+            delivery: Delivery::No,
+        });
+    }
+
+    #[inline(always)]
+    fn release_message(&mut self, id: MessageId, length: usize) {
+        if id.is_reply() {
+            self.reply_count = self.reply_count.saturating_sub(1);
+        } else if let Some(sender) = self.senders.get_mut(id.get_sender_index() as usize) {
+            sender.message_count = sender.message_count.saturating_sub(1);
+            self.window.remove_message(length);
+        }
+    }
+
+    fn pause_sender(&mut self, engine: &mut Engine, index: u32) {
+        if !std::mem::replace(&mut self.senders[index as usize].is_paused, true) {
+            self.paused_senders.push(index);
+            engine.set_sender_paused(index, true);
+        }
+    }
+
+    fn resume_delivery(&mut self, engine: &mut Engine) {
+        engine.set_delivery_paused(self.window.is_full());
+        self.paused_senders.retain(|&index| {
+            let sender = &mut self.senders[index as usize];
+            sender.is_paused =
+                sender.is_blocked || sender.message_count >= self.window.get_sender_limit();
+            engine.set_sender_paused(index, sender.is_paused);
+            sender.is_paused
+        });
+    }
+
+    /// Adds a one-way message or a request to the window, and returns whether it is its sender's first.
+    #[inline(always)]
+    fn admit_message(&mut self, message: &mut MessageView<'_>) -> bool {
+        let (index, session) = (
+            message.get_id().get_sender_index(),
+            Some(message.get_id().get_session_key()),
+        );
+        if self.senders.len() <= index as usize {
+            self.senders
+                .resize(index as usize + 1, SenderState::default());
+        }
+        let sender = &mut self.senders[index as usize];
+        sender.message_count += 1;
+        let message_count = sender.message_count;
+        if std::mem::replace(&mut sender.announced_session, session) != session {
+            self.report_notice(Notice::Sender(
+                index,
+                Arc::new(PeerIdentity::clone(message.get_sender())),
+            ));
+        }
+        self.reported_count += 1;
+        self.window.add_message(message.data.len());
+        if message_count >= self.window.get_sender_limit() {
+            self.pause_sender(message.get_engine(), index);
+        }
+        if self.window.is_full() {
+            message.get_engine().set_delivery_paused(true);
+        }
+        message_count == 1
+    }
+}
+
+impl Handler for Reporter {
+    #[inline(always)]
+    fn defers_receipts(&self) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn handle_message(&mut self, mut message: MessageView<'_>) {
+        self.new_count += 1;
+        let is_first = if matches!(message.kind, MessageKind::Reply { .. }) {
+            self.reply_count += 1;
+            false
+        } else {
+            self.admit_message(&mut message)
+        };
+        let header = MessageHeader {
+            id: message.get_id(),
+            kind: message.kind,
+            valid_until: message.valid_until,
+        };
+        self.completions.push_with_payload(
+            Completion::Message { header, is_first },
+            message.get_payload(),
+        );
+    }
+
+    #[inline]
+    fn handle_event(&mut self, event: Event) {
+        self.completions.push(match event {
+            Event::Confirmed { tag, path } => Completion::Confirmed { tag, path },
+            Event::Failed {
+                tag,
+                reason,
+                delivery,
+            } => Completion::Failed {
+                tag,
+                reason,
+                delivery,
+            },
+            Event::Cancelled(request) => Completion::Notice(Notice::Cancelled(request)),
+            Event::Peer {
+                peer,
+                identity,
+                event,
+            } => Completion::Notice(Notice::Peer(peer, identity, event)),
+            Event::Message(_) => unreachable!("messages go to handle_message"),
+        });
+    }
+}

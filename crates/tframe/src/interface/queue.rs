@@ -1,0 +1,178 @@
+//! Queues of records with payloads.
+
+use std::collections::VecDeque;
+use std::io;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use slab::Slab;
+use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory};
+use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
+
+const MAX_RECORD_BYTES: usize = MAX_ENTRY_BYTES - SHORT_MESSAGE_BYTES;
+/// The buffer handle of a payload that follows its record.
+const INLINE_HANDLE: u32 = u32::MAX;
+
+/// The long payloads of the records in a queue, by handle.
+type BufferTable = Arc<Mutex<Slab<Bytes>>>;
+
+/// The payload of a received record.
+pub(crate) enum Body<'a> {
+    Inline(&'a [u8]),
+    Buffer(Bytes),
+}
+
+impl Body<'_> {
+    #[inline(always)]
+    pub(crate) fn as_payload(&self) -> Payload<'_> {
+        match self {
+            Self::Inline(bytes) => Payload::Slice(bytes),
+            Self::Buffer(bytes) => Payload::Shared(bytes),
+        }
+    }
+}
+
+/// Returns the ends of a queue between two threads.
+pub(crate) fn create_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
+    let (memory, buffers) = (QueueMemory::allocate()?, BufferTable::default());
+    let sender = Sender {
+        queue: Producer::new(memory.clone()),
+        buffers: buffers.clone(),
+        overflow: VecDeque::new(),
+        record_buffer: Box::new([0; MAX_RECORD_BYTES]),
+        record_type: PhantomData,
+    };
+    Ok((
+        sender,
+        Receiver {
+            queue: Consumer::new(memory),
+            buffers,
+            record_type: PhantomData,
+        },
+    ))
+}
+
+/// The writing end, which never waits or refuses. The send and receive limits bound what it holds.
+pub(crate) struct Sender<T> {
+    queue: Producer,
+    buffers: BufferTable,
+    /// Entries that found the queue full.
+    overflow: VecDeque<Vec<u8>>,
+    record_buffer: Box<[u8; MAX_RECORD_BYTES]>,
+    record_type: PhantomData<T>,
+}
+
+impl<T: BorshSerialize> Sender<T> {
+    #[inline(always)]
+    pub(crate) fn push(&mut self, record: T) {
+        self.push_with_payload(record, Payload::Slice(&[]));
+    }
+
+    #[inline(always)]
+    pub(crate) fn push_with_payload(&mut self, record: T, payload: Payload<'_>) {
+        let (handle, inline_bytes) = match payload.as_slice() {
+            bytes if bytes.len() <= SHORT_MESSAGE_BYTES => (INLINE_HANDLE, bytes),
+            _ => (
+                self.buffers.lock().insert(payload.to_bytes()) as u32,
+                &[][..],
+            ),
+        };
+        let mut unused = &mut self.record_buffer[..];
+        (handle, record)
+            .serialize(&mut unused)
+            .expect("every record fits MAX_RECORD_BYTES");
+        let record_length = MAX_RECORD_BYTES - unused.len();
+        let parts = [&self.record_buffer[..record_length], inline_bytes];
+        if !self.overflow.is_empty() || !self.queue.push(parts) {
+            std::hint::cold_path();
+            self.overflow.push_back(parts.concat());
+        }
+    }
+
+    /// Publishes as many records as fit, and returns whether the receiver must be woken.
+    #[inline(always)]
+    pub(crate) fn flush(&mut self) -> bool {
+        while self
+            .overflow
+            .pop_front_if(|entry| self.queue.push([entry, &[]]))
+            .is_some()
+        {
+            if self.overflow.is_empty() {
+                self.overflow.shrink_to_fit();
+            }
+        }
+        self.queue.publish_entries()
+    }
+
+    /// Returns whether the receiver has read every record.
+    #[inline]
+    pub(crate) fn is_empty(&mut self) -> bool {
+        self.overflow.is_empty() && self.queue.is_empty()
+    }
+
+    /// Returns a number that grows whenever the receiver reads.
+    #[inline]
+    pub(crate) fn read_receiver_position(&mut self) -> u64 {
+        self.queue.read_consumer_position()
+    }
+}
+
+/// The reading end.
+pub(crate) struct Receiver<T> {
+    pub(crate) queue: Consumer,
+    buffers: BufferTable,
+    record_type: PhantomData<T>,
+}
+
+impl<T: BorshDeserialize> Receiver<T> {
+    /// Returns the next record that `queue` has made available.
+    #[inline(always)]
+    pub(crate) fn pop(&mut self) -> Result<Option<(T, Body<'_>)>, CorruptQueue> {
+        let Some(mut entry) = self.queue.pop()? else {
+            return Ok(None);
+        };
+        let (handle, record) = <(u32, T)>::deserialize(&mut entry).map_err(|_| CorruptQueue)?;
+        let body = match handle {
+            INLINE_HANDLE => Body::Inline(entry),
+            _ => Body::Buffer(
+                self.buffers
+                    .lock()
+                    .try_remove(handle as usize)
+                    .ok_or(CorruptQueue)?,
+            ),
+        };
+        Ok(Some((record, body)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_beyond_the_capacity_follow_in_order() {
+        let create_payload = |index: u32| vec![index as u8; index as usize % 1100];
+        let (mut sender, mut receiver) = create_queue().unwrap();
+        (0..10_000).for_each(|index| {
+            sender.push_with_payload(index, Payload::Slice(&create_payload(index)))
+        });
+        let mut expected = 0;
+        while !sender.is_empty() {
+            sender.flush();
+            assert!(receiver.queue.poll_entries());
+            while let Some((index, body)) = receiver.pop().unwrap() {
+                assert_eq!(
+                    (index, body.as_payload().as_slice()),
+                    (expected, &create_payload(expected)[..])
+                );
+                expected += 1;
+            }
+            receiver.queue.release_entries();
+            assert_eq!(receiver.queue.is_producer_blocked(), expected < 10_000);
+        }
+        assert_eq!(expected, 10_000);
+    }
+}

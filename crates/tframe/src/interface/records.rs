@@ -1,0 +1,164 @@
+//! The records that an application and an engine exchange.
+
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tframe_proto::{
+    Delivery, Destination, FailureReason, MessageId, MessageKind, Nanos, PathKind, PeerEvent,
+    PeerId, PeerIdentity,
+};
+
+const MAX_NAME_BYTES: usize = 255;
+
+/// An owned [`Destination`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Target {
+    Address(
+        #[borsh(serialize_with = "write_address", deserialize_with = "read_address")] SocketAddr,
+    ),
+    Peer(PeerId),
+    Name(Arc<str>),
+}
+
+/// Borsh's own encoding omits the scope of a link-local address.
+#[inline(always)]
+fn write_address(address: &SocketAddr, writer: &mut impl Write) -> io::Result<()> {
+    address.serialize(writer)?;
+    match address {
+        SocketAddr::V4(_) => Ok(()),
+        SocketAddr::V6(address) => address.scope_id().serialize(writer),
+    }
+}
+
+#[inline(always)]
+fn read_address(reader: &mut impl Read) -> io::Result<SocketAddr> {
+    let mut address = SocketAddr::deserialize_reader(reader)?;
+    if let SocketAddr::V6(address) = &mut address {
+        address.set_scope_id(u32::deserialize_reader(reader)?);
+    }
+    Ok(address)
+}
+
+impl From<Destination<'_>> for Target {
+    #[inline(always)]
+    fn from(destination: Destination<'_>) -> Self {
+        match destination {
+            Destination::Address(address) => Self::Address(address),
+            Destination::Peer(peer) => Self::Peer(peer),
+            // No peer has either name, and the empty one fits a record.
+            Destination::Name(name) if name.len() > MAX_NAME_BYTES => Self::Name("".into()),
+            Destination::Name(name) => Self::Name(name.into()),
+        }
+    }
+}
+
+impl Target {
+    #[inline(always)]
+    pub(crate) fn as_destination(&self) -> Destination<'_> {
+        match self {
+            Self::Address(address) => Destination::Address(*address),
+            Self::Peer(peer) => Destination::Peer(*peer),
+            Self::Name(name) => Destination::Name(name),
+        }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Operation {
+    Send,
+    Call,
+    Reply(MessageId),
+}
+
+/// The fields of a [`tframe_proto::Message`] that are plain data.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MessageHeader {
+    pub(crate) id: MessageId,
+    pub(crate) kind: MessageKind,
+    pub(crate) valid_until: Nanos,
+}
+
+/// What an application asks of an engine. It answers each [`Completion::Message`] with one
+/// `Dequeue`, `Requeue` or `DiscardReply`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Command {
+    /// Has a payload.
+    Submit {
+        operation: Operation,
+        target: Target,
+        tag: u64,
+        timeout_ns: Nanos,
+        is_fail_fast: bool,
+    },
+    /// The application has a message of `length` bytes.
+    Dequeue {
+        id: MessageId,
+        length: u32,
+        is_confirmed: bool,
+    },
+    /// Gives back a message that the application has not seen. Has a payload.
+    Requeue(MessageHeader, Arc<PeerIdentity>),
+    DiscardReply(MessageId),
+    Confirm(MessageId),
+    /// Starts or stops keeping the messages of this message's sender in the engine.
+    SetSenderBlocked(MessageId, bool),
+    ReportOversizedReply(MessageId),
+    Cancel(Target, u64),
+    Connect(
+        #[borsh(serialize_with = "write_address", deserialize_with = "read_address")] SocketAddr,
+    ),
+    SetForcedTcp(Option<Target>, bool),
+    ReconnectAll,
+    ShutDown {
+        deadline: Nanos,
+    },
+}
+
+/// What an engine reports to an application.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Completion {
+    /// Has a payload. It `is_first` if the application holds no other message of its sender.
+    Message {
+        header: MessageHeader,
+        is_first: bool,
+    },
+    Confirmed {
+        tag: u64,
+        path: PathKind,
+    },
+    Failed {
+        tag: u64,
+        reason: FailureReason,
+        delivery: Delivery,
+    },
+    Notice(Notice),
+}
+
+/// The infrequent completions.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Notice {
+    /// Sends to this target save a hand-off on the engine with this index.
+    Owner(Target, u8),
+    /// The sender of the following one-way messages and requests that have this sender index.
+    Sender(u32, Arc<PeerIdentity>),
+    /// Whether the engine has messages that follow as soon as the application dequeues.
+    Backlog(bool),
+    Cancelled(MessageId),
+    Peer(PeerId, Arc<PeerIdentity>, PeerEvent),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_local_address_keeps_its_scope() {
+        let target = Target::Address("[fe80::1%7]:7000".parse().unwrap());
+        assert_eq!(
+            borsh::from_slice::<Target>(&borsh::to_vec(&target).unwrap()).unwrap(),
+            target
+        );
+    }
+}

@@ -1,0 +1,115 @@
+//! How many one-way messages and requests an engine passes on ahead of their dequeues.
+//!
+//! The engine serves peers in rotation and refuses what cannot finish in time, which works only on
+//! the messages that it still has. So the application gets just enough to stay busy.
+
+use tframe_proto::Nanos;
+
+/// One sender's messages in the window take the application about this long.
+const TARGET_NS: Nanos = 250_000;
+const MEASUREMENT_NS: Nanos = 8 * TARGET_NS;
+const MIN_SENDER_LIMIT: usize = 2;
+const MAX_SENDER_LIMIT: usize = 2048;
+const MAX_BYTES: usize = 16 << 20;
+
+pub(super) struct Window {
+    /// The most messages of one sender. All senders together get twice as many.
+    sender_limit: usize,
+    message_count: usize,
+    byte_count: usize,
+    /// Since when the application has had messages without interruption.
+    measured_since: Option<Nanos>,
+    dequeue_count: usize,
+}
+
+impl Window {
+    pub(super) fn new() -> Self {
+        Self {
+            sender_limit: MIN_SENDER_LIMIT,
+            message_count: 0,
+            byte_count: 0,
+            measured_since: None,
+            dequeue_count: 0,
+        }
+    }
+
+    pub(super) fn get_sender_limit(&self) -> usize {
+        self.sender_limit
+    }
+
+    pub(super) fn get_message_count(&self) -> usize {
+        self.message_count
+    }
+
+    #[inline]
+    pub(super) fn is_full(&self) -> bool {
+        self.message_count >= 2 * self.sender_limit || self.byte_count >= MAX_BYTES
+    }
+
+    #[inline]
+    pub(super) fn add_message(&mut self, length: usize) {
+        self.message_count += 1;
+        self.byte_count += length;
+    }
+
+    #[inline]
+    pub(super) fn remove_message(&mut self, length: usize) {
+        self.message_count = self.message_count.saturating_sub(1);
+        self.byte_count = self.byte_count.saturating_sub(length);
+        self.dequeue_count += 1;
+    }
+
+    /// Follows a batch of dequeues. The window doubles if the application emptied it while the engine
+    /// `has_backlog`, and otherwise follows the application's rate.
+    pub(super) fn adjust_limit(&mut self, now: Nanos, has_backlog: bool) {
+        let limit = match self.measured_since {
+            _ if self.message_count == 0 => self.sender_limit << u8::from(has_backlog),
+            Some(start) if now < start + MEASUREMENT_NS => return,
+            Some(start) => ((self.dequeue_count as u64 * TARGET_NS).div_ceil(now - start) as usize)
+                .max(self.sender_limit / 2),
+            None => self.sender_limit,
+        };
+        self.sender_limit = limit.clamp(MIN_SENDER_LIMIT, MAX_SENDER_LIMIT);
+        self.measured_since = (self.message_count > 0).then_some(now);
+        self.dequeue_count = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Refills the window every `interval_ns` for a reader that takes at most `batch_length`
+    /// messages in between. Returns the length of the last batch.
+    fn run_reader(
+        window: &mut Window,
+        now: &mut Nanos,
+        interval_ns: Nanos,
+        batch_length: usize,
+    ) -> usize {
+        let mut count = 0;
+        for _ in 0..100 {
+            while !window.is_full() {
+                window.add_message(600);
+            }
+            *now += interval_ns;
+            count = window.get_message_count().min(batch_length);
+            (0..count).for_each(|_| window.remove_message(600));
+            window.adjust_limit(*now, true);
+        }
+        count
+    }
+
+    #[test]
+    fn window_grows_for_a_periodic_reader_and_shrinks_for_a_slow_one() {
+        let (mut window, mut now) = (Window::new(), 0);
+        assert_eq!(
+            run_reader(&mut window, &mut now, 10_000_000, usize::MAX),
+            2 * MAX_SENDER_LIMIT
+        );
+        run_reader(&mut window, &mut now, 1_000_000, 50);
+        assert!((13..=26).contains(&window.get_sender_limit()));
+        run_reader(&mut window, &mut now, 1_000_000, 1);
+        assert_eq!(window.get_sender_limit(), MIN_SENDER_LIMIT);
+    }
+}

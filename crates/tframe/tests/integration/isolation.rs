@@ -1,0 +1,201 @@
+//! One client's backlog delays no other client, and stays where the engine can shed it.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::thread;
+use std::time::Duration;
+
+use tframe::{
+    Bytes, Call, Config, Delivery, Endpoint, Event, Failure, FailureReason, MemoryNetwork,
+    SendOptions, block_on,
+};
+
+use crate::support::*;
+
+const REFUSAL: Failure = Failure {
+    reason: FailureReason::Backpressure,
+    delivery: Delivery::No,
+};
+
+fn start_calls(client: &Endpoint, address: SocketAddr, count: usize) -> Vec<Call> {
+    (0..count)
+        .map(|_| client.call(address, b"greedy").unwrap())
+        .collect()
+}
+
+fn wait_until_received(endpoint: &Endpoint, expected_count: u64) {
+    wait_until("the messages have arrived", || {
+        endpoint
+            .get_status()
+            .peers
+            .iter()
+            .map(|peer| peer.messages_received)
+            .sum::<u64>()
+            >= expected_count
+    });
+}
+
+/// One client dequeues none of its replies, which fill the server's budget for it.
+fn check_unread_replies(run_server: impl FnOnce(Endpoint, Bytes) + Send + 'static) {
+    let mut config = Config::default();
+    (
+        config.limits.max_message_bytes,
+        config.limits.long_bytes_per_peer,
+    ) = (10_000, 50_000);
+    let network = MemoryNetwork::new();
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &config);
+    let other_client =
+        bind_in_memory(&network, "192.0.2.3:7000", &config).with_timeout(TIMEOUT / 3);
+    let reply = create_payload(0, 10_000);
+    let calls = start_calls(&client, address, 100);
+    wait_until_received(&server, 101);
+    thread::spawn(move || run_server(server, create_payload(0, 10_000)));
+    for _ in 0..50 {
+        assert_eq!(
+            other_client
+                .call(address, b"other")
+                .unwrap()
+                .wait()
+                .unwrap(),
+            reply
+        );
+    }
+    assert_eq!(
+        block_on(futures_util::future::try_join_all(calls)).unwrap(),
+        vec![reply; 100]
+    );
+}
+
+#[test]
+fn unread_replies_do_not_block_the_readme_loop() {
+    check_unread_replies(|server, reply| {
+        while let Some(request) = server.recv_blocking() {
+            block_on(server.reply_when_ready(&request, &reply)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn unread_replies_do_not_occupy_the_handlers_of_serve() {
+    check_unread_replies(|server, reply| {
+        // Handlers are still running when the budget fills.
+        let service = tower::service_fn(|_| async {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            Ok::<_, Infallible>(reply.clone())
+        });
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()
+            .unwrap();
+        runtime.block_on(server.serve(service, 16)).unwrap();
+    });
+}
+
+#[test]
+fn request_overtakes_the_backlog_of_another_client() {
+    let network = MemoryNetwork::new();
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &Config::default());
+    let _calls = start_calls(&client, address, 1000);
+    wait_until_received(&server, 1001);
+    let other_client = bind_in_memory(&network, "192.0.2.3:7000", &Config::default());
+    let _call = other_client.call(address, b"other").unwrap();
+    wait_until_received(&server, 1002);
+    // The engine has passed the request on before it answers again.
+    server.get_status();
+    assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "other");
+}
+
+#[test]
+fn backlog_of_a_stopped_reader_is_refused() {
+    let Pair {
+        client,
+        address,
+        server: _server,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let calls = start_calls(&client.with_timeout(Duration::from_secs(2)), address, 200);
+    let refused_count = calls
+        .into_iter()
+        .map(Call::wait)
+        .filter(|outcome| *outcome == Err(REFUSAL))
+        .count();
+    assert!(refused_count >= 196, "refused_count = {refused_count}");
+}
+
+#[test]
+fn try_recv_returns_the_whole_backlog() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let _calls = start_calls(&client, address, 500);
+    wait_until_received(&server, 501);
+    assert_eq!(std::iter::from_fn(|| server.try_recv()).count(), 500);
+}
+
+#[test]
+fn cancellation_passes_a_backlog() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let call = client.call(address, b"cancelled").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let _calls = start_calls(&client, address, 100);
+    wait_until_received(&server, 102);
+    drop(call);
+    block_on(server.wait_for_cancellation(&request));
+    assert!(request.get_remaining_time().unwrap() > TIMEOUT / 2);
+}
+
+#[test]
+fn slow_poller_transmits_and_reads_between_events() {
+    let network = MemoryNetwork::new();
+    let mut server = network
+        .bind("192.0.2.2:7000", &Config::default())
+        .unwrap()
+        .remove(0);
+    let address = server.get_info().address;
+    let [client, other_client] = ["192.0.2.1:7000", "192.0.2.3:7000"]
+        .map(|address| bind_in_memory(&network, address, &Config::default()));
+    let _calls = start_calls(&client, address, 2000);
+    let caller = thread::spawn(move || {
+        [b"first", b"other"].map(|request| other_client.call(address, request).unwrap().wait())
+    });
+    wait_until("the requests have arrived", || {
+        server.poll();
+        server
+            .list_peers()
+            .iter()
+            .map(|peer| peer.messages_received)
+            .sum::<u64>()
+            == 2001
+    });
+    // The other client's second request follows the reply to its first, with no poll in between.
+    loop {
+        let Event::Message(request) = server
+            .poll_event()
+            .expect("the second request was not read")
+        else {
+            continue;
+        };
+        thread::sleep(Duration::from_millis(1));
+        server
+            .reply(request.id, b"", SendOptions::default())
+            .unwrap();
+        if request.data == "other" {
+            break;
+        }
+    }
+    server.flush();
+    assert!(caller.join().unwrap().iter().all(Result::is_ok));
+}
