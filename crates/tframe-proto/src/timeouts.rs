@@ -22,7 +22,7 @@ pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
 
 /// The longest wait of an acknowledgment for a prompt reply, and so the lowest probe allowance.
 pub const MAX_PROMPT_DELAY_NS: Nanos = 200 * MICROSECOND;
-/// Needless repairs raise the probe allowance and the reordering window up to this value.
+/// Needless probes raise the probe allowance up to this value.
 pub const MAX_PROBE_ALLOWANCE_NS: Nanos = 24 * MILLISECOND;
 /// Back-off adds at most this to the probe timeout.
 pub const MAX_PROBE_BACKOFF_NS: Nanos = 48 * MILLISECOND;

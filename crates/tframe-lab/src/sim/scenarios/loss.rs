@@ -1,7 +1,7 @@
 //! Long messages and calls between two hosts, with random loss or two transmit queues.
 
 use anyhow::Result;
-use tframe_fabric::NetworkConfig;
+use tframe_fabric::{Change, NetworkConfig};
 
 use super::{Case, Figure, ScenarioOptions, create_row};
 use crate::workload::{MAX_MESSAGE_BYTES, TraceRow};
@@ -38,7 +38,7 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
 fn create_case(
     options: &ScenarioOptions,
     name: &str,
-    network: NetworkConfig,
+    mut network: NetworkConfig,
     max_retransmitted_ratio: f64,
 ) -> Result<Case> {
     let message_count = options.choose_scale(20, 30);
@@ -50,7 +50,11 @@ fn create_case(
     });
     // Grants cannot tell a lasting delay of long data alone from congestion, and yield to it.
     let min_goodput = (network.faults.tagged_delay_us == 0).then_some(0.5);
-    let simulation = options.create_replay(network, 2, messages.chain(calls).collect())?;
+    // The flow opens before the loss begins.
+    let faults = network.faults.clone();
+    network.faults.loss = 0.0;
+    let mut simulation = options.create_replay(network, 2, messages.chain(calls).collect())?;
+    simulation.changes.push((0, Change::Faults(faults)));
     Ok(Case::new(name, simulation, move |report| {
         let retransmitted_ratio =
             report.counters["bytes_retransmitted"] as f64 / report.counters["bytes_sent"] as f64;

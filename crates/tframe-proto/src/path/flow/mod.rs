@@ -88,6 +88,7 @@ impl Flow {
             is_congestion_echo_due: false,
             sender: Sender::new(
                 setup.send_segment_size,
+                setup.sack_permitted,
                 setup.rtt_ns,
                 setup.probe_allowance_ns,
             ),
@@ -116,7 +117,7 @@ impl Flow {
 
     /// Returns whether earlier losses looked as they do behind such a firewall.
     pub fn has_hidden_losses(&self) -> bool {
-        self.sack_permitted && self.sender.has_hidden_losses()
+        self.sender.has_hidden_losses()
     }
 
     pub fn get_retransmitted_bytes(&self) -> u64 {
@@ -176,10 +177,7 @@ impl Flow {
             .sender
             .get_first_span()
             .is_some_and(|span| span.record.is_none());
-        match self
-            .sender
-            .handle_timers(now, input_delay_ns, self.sack_permitted)
-        {
+        match self.sender.handle_timers(now, input_delay_ns) {
             TimerOutcome::NoTimeout => Ok(false),
             TimerOutcome::Timeout(count) => {
                 counters.retransmission_timeouts += 1;

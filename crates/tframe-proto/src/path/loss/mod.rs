@@ -49,10 +49,16 @@ pub struct Sender {
     peer_window_bytes: u32,
     segment_size: u32,
     transmission_count: u32,
+    has_sack: bool,
 }
 
 impl Sender {
-    pub fn new(segment_size: usize, rtt_ns: Nanos, probe_allowance_ns: Nanos) -> Self {
+    pub fn new(
+        segment_size: usize,
+        has_sack: bool,
+        rtt_ns: Nanos,
+        probe_allowance_ns: Nanos,
+    ) -> Self {
         Self {
             next_position: 0,
             acknowledged_position: 0,
@@ -69,6 +75,7 @@ impl Sender {
             peer_window_bytes: 4 * segment_size as u32,
             segment_size: segment_size as u32,
             transmission_count: 0,
+            has_sack,
         }
     }
 

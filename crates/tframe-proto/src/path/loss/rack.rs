@@ -8,7 +8,6 @@ use super::rtt::RttEstimator;
 use super::scoreboard::{RepairCause, Span, SpanState};
 use crate::Nanos;
 use crate::driver::Class;
-use crate::timeouts::MAX_PROBE_ALLOWANCE_NS;
 
 /// What the spans of one class are compared with.
 #[derive(Clone, Copy, Default)]
@@ -67,25 +66,30 @@ impl Rack {
         self.0[Class::Short as usize].order
     }
 
-    /// Returns when `span` counts as lost, if it has been overtaken.
-    pub fn compute_loss_time(&self, span: &Span, rtt: &RttEstimator) -> Option<Nanos> {
+    /// Returns when `span` counts as lost, if it has been overtaken. The reordering window is at most
+    /// `max_window_ns`, because a lost acknowledgment also causes a needless repair.
+    pub fn compute_loss_time(
+        &self,
+        span: &Span,
+        rtt: &RttEstimator,
+        max_window_ns: Nanos,
+    ) -> Option<Nanos> {
         let reference = &self.0[span.class as usize];
         let round_trip = reference.rtt_ns.max(rtt.get_smoothed());
-        let overdue_at = span.sent_at + round_trip * 5 / 4 + reference.reordering_ns;
+        let overdue_at =
+            span.sent_at + round_trip * 5 / 4 + reference.reordering_ns.min(max_window_ns);
         (span.order < reference.order).then(|| overdue_at.max(reference.suspended_until))
     }
 
     /// Widens the window of `class` to cover a span that was taken for lost and arrived within `delay`.
     pub fn widen_window(&mut self, class: Class, delay: Nanos, rtt: &RttEstimator) {
         let reordering_ns = &mut self.0[class as usize].reordering_ns;
-        *reordering_ns = delay
-            .saturating_sub(rtt.get_smoothed())
-            .clamp(*reordering_ns, MAX_PROBE_ALLOWANCE_NS);
+        *reordering_ns = delay.saturating_sub(rtt.get_smoothed()).max(*reordering_ns);
     }
 
-    pub fn narrow_windows(&mut self) {
+    pub fn narrow_windows(&mut self, max_window_ns: Nanos) {
         for reference in &mut self.0 {
-            reference.reordering_ns = reference.reordering_ns * 7 / 8;
+            reference.reordering_ns = reference.reordering_ns.min(max_window_ns) * 7 / 8;
         }
     }
 }

@@ -32,13 +32,15 @@ pub(super) struct Recovery {
     rack: Rack,
     repairs: RepairLog,
     loss_rate: LossRate,
+    /// The order of the latest retransmission that the cumulative position has passed.
+    repaired_order: u64,
     /// By class, transmissions before this time cause no further reduction.
     next_reduction_at: [Nanos; 2],
     /// By class, the window to restore if all logged repairs were needless.
     undo_windows: [Option<LossWindow>; 2],
     /// Whether the peer has reported data above a hole.
     has_reported_hole: bool,
-    /// Whether a repair has turned out to be needed.
+    /// Whether a probe of the first segment has turned out to be needed.
     has_confirmed_loss: bool,
 }
 
@@ -59,6 +61,7 @@ impl Sender {
         self.get_recovery().has_reported_hole |=
             sack_blocks.iter().any(|block| block.start > position);
         let mut was_duplicate_acknowledged = true;
+        let has_hidden_losses = self.has_hidden_losses();
         let mut sampled_span: Option<Span> = None;
         for range in std::iter::once(&(0..position)).chain(sack_blocks) {
             self.recovery_end = self.recovery_end.max(range.end);
@@ -67,10 +70,10 @@ impl Sender {
                 self.release_span(now, &span, &mut *release_record);
                 let rack = &mut self.recovery.get_or_insert_default().rack;
                 rack.add_acknowledged(now, &span, has_repair, &self.rtt);
-                if span.state == SpanState::Retransmitted(RepairCause::Probe)
-                    && span.position < position
+                if span.state == SpanState::Retransmitted(RepairCause::HeadProbe)
+                    && !has_hidden_losses
                 {
-                    rack.suspend_detection(now + self.timer.compute_base_timeout(&self.rtt) / 2);
+                    rack.suspend_detection(now + self.timer.compute_max_wait(&self.rtt));
                 }
                 if span.is_waiting() {
                     self.undo_repair(now, &span.get_range(), false);
@@ -78,9 +81,14 @@ impl Sender {
                 was_duplicate_acknowledged &=
                     duplicate.is_none_or(|block| !block.contains(&span.position));
                 has_repair |= span.state != SpanState::Sent;
-                last_span = Some(span);
+                let recovery = self.get_recovery();
+                if span.state != SpanState::Sent && span.position < position {
+                    recovery.repaired_order = recovery.repaired_order.max(span.order);
+                }
+                last_span = (span.position >= position || span.order > recovery.repaired_order)
+                    .then_some(span);
             }
-            // The spans beside a repaired one may have waited for its acknowledgment.
+            // The spans beside or behind a repaired one may have waited for it.
             if !has_repair {
                 sampled_span = sampled_span
                     .into_iter()
@@ -113,9 +121,11 @@ impl Sender {
 
     /// Returns whether data has been lost, and nothing above a hole has ever been reported.
     pub fn has_hidden_losses(&self) -> bool {
-        self.recovery
-            .as_ref()
-            .is_some_and(|recovery| recovery.has_confirmed_loss && !recovery.has_reported_hole)
+        self.has_sack
+            && self
+                .recovery
+                .as_ref()
+                .is_some_and(|recovery| recovery.has_confirmed_loss && !recovery.has_reported_hole)
     }
 
     /// Reverts the effects of a needless repair of `range`, and makes the next one less likely.
@@ -135,7 +145,9 @@ impl Sender {
                     &self.rtt,
                 );
             }
-            RepairCause::Probe => self.timer.double_allowance(was_acknowledged),
+            RepairCause::TailProbe | RepairCause::HeadProbe => {
+                self.timer.double_allowance(was_acknowledged)
+            }
         }
         if recovery.repairs.is_empty() {
             for (window, undo_window) in self.windows.iter_mut().zip(&mut recovery.undo_windows) {
@@ -159,7 +171,7 @@ impl Sender {
             }
             match recovery
                 .rack
-                .compute_loss_time(&span, &self.rtt)
+                .compute_loss_time(&span, &self.rtt, self.timer.compute_max_wait(&self.rtt))
                 .filter(|_| !span.is_waiting())
             {
                 Some(lost_at) if lost_at <= now => {
@@ -187,6 +199,7 @@ impl Sender {
         is_congestion: bool,
     ) {
         let span = self.scoreboard.get_spans()[index];
+
         self.scoreboard.replace_span(
             index,
             Span {
@@ -197,13 +210,15 @@ impl Sender {
         self.recovery_end = self.next_position;
         let recovery = self.recovery.get_or_insert_default();
         let cutoff = now.saturating_sub(self.rtt.get_upper_bound());
-        if recovery
+        let confirmed = recovery
             .repairs
-            .remove_confirmed(cutoff, self.acknowledged_position)
-        {
-            recovery.has_confirmed_loss = true;
+            .remove_confirmed(cutoff, self.acknowledged_position);
+        if let Some(has_head_probe) = confirmed.map(|cause| cause == RepairCause::HeadProbe).max() {
+            recovery.has_confirmed_loss |= has_head_probe;
             recovery.undo_windows = [None; 2];
-            recovery.rack.narrow_windows();
+            recovery
+                .rack
+                .narrow_windows(self.timer.compute_max_wait(&self.rtt));
             self.timer.halve_allowance();
         }
         recovery.repairs.add_repair(now, span, cause);
@@ -254,8 +269,7 @@ impl Sender {
         let has_room = self.get_window_room(class) > 0;
         self.scoreboard.get_spans().iter().position(|span| {
             span.class == class
-                && (span.state == SpanState::Waiting(RepairCause::Probe)
-                    || (has_room && span.is_waiting()))
+                && matches!(span.state, SpanState::Waiting(cause) if has_room || cause != RepairCause::Overtaken)
         })
     }
 
@@ -288,13 +302,8 @@ impl Sender {
     }
 
     /// Runs the loss timers. An acknowledgment may be waiting in this host's input queue for
-    /// `input_delay_ns`. `has_sack` says whether the peer can report segments above a hole.
-    pub fn handle_timers(
-        &mut self,
-        now: Nanos,
-        input_delay_ns: Nanos,
-        has_sack: bool,
-    ) -> TimerOutcome {
+    /// `input_delay_ns`.
+    pub fn handle_timers(&mut self, now: Nanos, input_delay_ns: Nanos) -> TimerOutcome {
         if now >= self.loss_check_at {
             self.detect_losses(now);
         }
@@ -320,10 +329,10 @@ impl Sender {
         }
         for class in [Class::Short, Class::Long] {
             if now >= due_times[class as usize]
-                && let Some(index) = self.select_probe(now, class, has_sack)
+                && let Some((index, cause)) = self.select_probe(now, class)
             {
                 let is_congestion = self.timer.get_timeout_count() == CONGESTION_TIMEOUT_COUNT;
-                self.schedule_repair(now, index, RepairCause::Probe, is_congestion);
+                self.schedule_repair(now, index, cause, is_congestion);
             }
         }
         self.timer.record_timeout();
@@ -336,12 +345,13 @@ impl Sender {
     /// The first probe is the latest segment: the SACK of either copy proves that the others are
     /// lost, so a probe that was only early repairs nothing else. Further probes are the first
     /// segment, which also passes a firewall that holds back everything above a hole.
-    fn select_probe(&mut self, now: Nanos, class: Class, has_sack: bool) -> Option<usize> {
+    /// A flow that has met such a firewall starts with those.
+    fn select_probe(&mut self, now: Nanos, class: Class) -> Option<(usize, RepairCause)> {
         let spans = self.scoreboard.get_spans().iter().copied().enumerate();
         let mut spans = spans.filter(|(_, span)| {
             span.class == class && span.sent_at + self.rtt.get_upper_bound() <= now
         });
-        if has_sack && self.timer.get_timeout_count() == 0 {
+        if self.has_sack && !self.has_hidden_losses() && self.timer.get_timeout_count() == 0 {
             let (index, span) = spans.max_by_key(|(_, span)| span.order)?;
             let offset = (span.length - 1) / self.segment_size * self.segment_size;
             let is_split = self.scoreboard.split_span(
@@ -349,7 +359,7 @@ impl Sender {
                 span.position + u64::from(offset),
                 self.segment_size,
             );
-            Some(index + usize::from(is_split))
+            Some((index + usize::from(is_split), RepairCause::TailProbe))
         } else {
             let (index, span) = spans.next()?;
             self.scoreboard.split_span(
@@ -357,7 +367,7 @@ impl Sender {
                 span.position + u64::from(self.segment_size),
                 self.segment_size,
             );
-            Some(index)
+            Some((index, RepairCause::HeadProbe))
         }
     }
 }

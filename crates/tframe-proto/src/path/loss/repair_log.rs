@@ -41,12 +41,16 @@ impl RepairLog {
     }
 
     /// Removes the repairs that were decided by `cutoff` and lie below `acknowledged_position`, and
-    /// returns whether there were any. No duplicate was reported in time, so their losses were real.
-    pub fn remove_confirmed(&mut self, cutoff: Nanos, acknowledged_position: u64) -> bool {
-        let is_confirmed = |repair: &mut Repair| {
+    /// returns their causes. No duplicate was reported in time, so their losses were real.
+    pub fn remove_confirmed(
+        &mut self,
+        cutoff: Nanos,
+        acknowledged_position: u64,
+    ) -> impl Iterator<Item = RepairCause> {
+        let is_confirmed = move |repair: &mut Repair| {
             repair.decided_at <= cutoff && repair.span.get_end() <= acknowledged_position
         };
-        std::iter::from_fn(|| self.0.pop_front_if(is_confirmed)).count() > 0
+        std::iter::from_fn(move || self.0.pop_front_if(is_confirmed)).map(|repair| repair.cause)
     }
 
     /// Removes the bytes in `range`. Returns the latest repair among them, and its bytes in `range`.

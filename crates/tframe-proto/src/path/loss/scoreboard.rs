@@ -13,8 +13,10 @@ use crate::wire::record::AckPolicy;
 pub enum RepairCause {
     /// A later transmission arrived, and the reordering window has passed.
     Overtaken,
-    /// The probe timer expired.
-    Probe,
+    /// The probe timer expired, and this is the latest segment of its class.
+    TailProbe,
+    /// The probe timer expired, and this is the first segment of its class.
+    HeadProbe,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ use crate::driver::Class::{self, Long, Short};
 use crate::path::PathLoss;
 use crate::path::pair::{FlowPair, SEGMENT_BYTES};
 use crate::timeouts::STALL_NS;
+use crate::wire::packet::Segment;
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 const RTT_NS: Nanos = 40 * MICROSECOND;
@@ -103,6 +104,32 @@ fn scattered_losses_of_an_outage_are_repaired_together_without_sack() {
             .then_some(RTT_NS)
     });
     assert!(time < 310 * MILLISECOND, "{time} ns");
+}
+
+#[test]
+fn a_firewall_that_drops_everything_above_a_hole_costs_one_timeout_per_loss() {
+    let mut pair = FlowPair::new(RTT_NS, true);
+    let mut times = Vec::new();
+    for _ in 0..20 {
+        let (start, mut expected_sequence) = (pair.now, None);
+        pair.unsent_counts = [10, 0];
+        let outcome = pair.run_until(Nanos::MAX, |_, side, segment| {
+            if side == 0 {
+                let sequence = Segment::parse(&segment.bytes, true).ok()?.header.sequence;
+                if expected_sequence != Some(sequence) {
+                    expected_sequence.get_or_insert(sequence);
+                    return None;
+                }
+                expected_sequence = Some(sequence.wrapping_add(SEGMENT_BYTES as u32));
+            }
+            Some(RTT_NS / 2)
+        });
+        assert_eq!(outcome, Ok(()));
+        times.push(pair.now - start);
+        transfer_segments(&mut pair, [1, 0], |_, _| Some(RTT_NS));
+    }
+    assert!(pair.counters.retransmission_timeouts <= 22);
+    assert!(times[19] < 14 * RTT_NS, "{times:?}");
 }
 
 #[test]

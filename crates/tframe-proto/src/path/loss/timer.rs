@@ -64,6 +64,11 @@ impl ProbeTimer {
             + ack_policy.get_fixed_delay() * 3 / 2
     }
 
+    /// Returns the longest wait for an overtaken span, whose repair must precede the next probe.
+    pub fn compute_max_wait(&self, rtt: &RttEstimator) -> Nanos {
+        self.compute_base_timeout(rtt) / 2
+    }
+
     /// Returns when the acknowledgment of a transmission at `sent_at` is overdue.
     pub fn compute_due_time(
         &self,
