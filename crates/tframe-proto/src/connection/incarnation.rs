@@ -46,9 +46,9 @@ impl StartTime {
         }
     }
 
-    /// Returns whether this start can be later than the handshake in which `other` was measured.
-    pub fn may_follow_handshake(&self, other: &Self, drift_divisor: u64) -> bool {
-        *self.compute_bounds(drift_divisor).end() >= i128::from(other.asked_at)
+    /// Returns whether this start can be later than `time`.
+    pub fn may_follow(&self, time: Nanos, drift_divisor: u64) -> bool {
+        *self.compute_bounds(drift_divisor).end() >= i128::from(time)
     }
 
     /// Returns whether this handshake took so much longer than `other` that a retry should be faster.

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use hashlink::LinkedHashSet;
+use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
-use super::incarnation::{Location, is_default_name};
+use super::incarnation::{Incarnation, Location, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
+use crate::timeouts::CLOCK_RATE_DIVISOR;
 use crate::wire::frame::MAX_INTEGER;
 use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
 
@@ -131,17 +132,8 @@ impl HelloPair {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Fence {
     Name(String),
-    Location(Location),
-}
-
-impl Fence {
     /// A peer with a default name has no successor of that name.
-    fn new(name: &str, incarnation: u64, location: Location) -> Self {
-        match is_default_name(name, incarnation) {
-            true => Self::Location(location),
-            false => Self::Name(name.to_owned()),
-        }
-    }
+    Location(Location),
 }
 
 #[derive(Debug)]
@@ -157,7 +149,8 @@ pub struct LocalIdentity {
     root_secret: Secret,
     /// The highest path epoch seen or assigned.
     epoch: u64,
-    fences: LinkedHashSet<Fence, FxBuildHasher>,
+    /// Each with a time at which its peer was running.
+    fences: LinkedHashMap<Fence, Nanos, FxBuildHasher>,
 }
 
 impl LocalIdentity {
@@ -171,7 +164,7 @@ impl LocalIdentity {
             started_at: now,
             root_secret,
             epoch: 0,
-            fences: LinkedHashSet::default(),
+            fences: LinkedHashMap::default(),
         }
     }
 
@@ -231,23 +224,41 @@ impl LocalIdentity {
     }
 
     /// Records that the peer knows a successor of this endpoint. Returns whether that is new.
-    pub fn add_fence(&mut self, name: &str, incarnation: u64, location: Location) -> bool {
+    pub fn add_fence(
+        &mut self,
+        running_at: Nanos,
+        name: &str,
+        incarnation: u64,
+        location: Location,
+    ) -> bool {
         if is_default_name(&self.name, self.incarnation) {
             return false;
         }
-        let is_new = self.fences.insert(Fence::new(name, incarnation, location));
-        if self.fences.len() > MAX_FENCES {
+        if is_default_name(name, incarnation) {
+            self.fences
+                .entry(Fence::Location(location))
+                .or_insert(running_at);
+        }
+        let is_new = self
+            .fences
+            .insert(Fence::Name(name.to_owned()), running_at)
+            .is_none();
+        while self.fences.len() > MAX_FENCES {
             self.fences.pop_front();
         }
         is_new
     }
 
-    pub fn is_fenced(&self, hellos: &HelloPair) -> bool {
-        !self.fences.is_empty()
-            && self.fences.contains(&Fence::new(
-                &hellos.remote.name,
-                hellos.remote.incarnation,
-                hellos.get_remote_location(),
-            ))
+    pub fn is_name_fenced(&self, name: &str) -> bool {
+        !self.fences.is_empty() && self.fences.contains_key(&Fence::Name(name.to_owned()))
+    }
+
+    /// A clone that was already running beside the reporting peer is not its successor.
+    pub fn is_successor_fenced(&self, name: &str, peer: &Incarnation) -> bool {
+        is_default_name(name, peer.id)
+            && self
+                .fences
+                .get(&Fence::Location(peer.location))
+                .is_some_and(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
     }
 }

@@ -118,7 +118,7 @@ impl Succession {
             Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
         } else if candidate.location == incumbent.location
             && candidate.location.get_dial_address().is_some()
-            && start.may_follow_handshake(incumbent_start, CLOCK_RATE_DIVISOR)
+            && start.may_follow(incumbent_start.asked_at, CLOCK_RATE_DIVISOR)
         {
             // The candidate holds the exclusive bind that the incumbent held then.
             Some(Ordering::Greater)

@@ -300,7 +300,7 @@ impl Engine {
         if rejection == Rejection::Superseded
             && self
                 .group
-                .with_registry(|registry| registry.fence_candidate(admission))
+                .with_registry(|registry| registry.fence_candidate(self.polled_at, admission))
         {
             let event = crate::Event::Peer {
                 peer: admission.peer,

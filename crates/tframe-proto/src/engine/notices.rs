@@ -69,7 +69,7 @@ impl Engine {
         let is_newly_fenced = self.group.with_registry(|registry| {
             registry.end_connection(subflow.id, path.received_at);
             loss == PathLoss::Rejected(Rejection::Superseded)
-                && registry.fence_incumbent(subflow.peer)
+                && registry.fence_incumbent(subflow.peer, path.opened_at)
         });
         if is_newly_fenced {
             subflow.report_event(PeerEvent::Superseded, &mut self.events);

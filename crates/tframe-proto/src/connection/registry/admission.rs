@@ -6,6 +6,7 @@ use super::{Notices, Registry, SubflowKey};
 use crate::Nanos;
 use crate::connection::local::HelloPair;
 use crate::event::{PeerId, SubflowId};
+use crate::timeouts::LEASE_NS;
 use crate::wire::frame::Rejection;
 use crate::wire::hello::{Credentials, Hello, SubflowRequest};
 
@@ -126,7 +127,8 @@ impl Registry {
     }
 
     fn check_hellos(&self, hellos: &HelloPair) -> Result<(), AdmissionError> {
-        if hellos.remote.name == hellos.local.name || self.local.is_fenced(hellos) {
+        if hellos.remote.name == hellos.local.name || self.local.is_name_fenced(&hellos.remote.name)
+        {
             return Err(AdmissionError::Rejected(Rejection::Denied));
         }
         Ok(())
@@ -227,7 +229,7 @@ impl Registry {
 
     /// Handles the rejection of this endpoint as superseded during a handshake. Returns whether the
     /// application must be told.
-    pub fn fence_candidate(&mut self, admission: &Admission) -> bool {
+    pub fn fence_candidate(&mut self, now: Nanos, admission: &Admission) -> bool {
         let (hello, location) = (
             &admission.hellos.remote,
             admission.hellos.get_remote_location(),
@@ -240,18 +242,21 @@ impl Registry {
                 .and_then(|peer| peer.succession.get_incumbent())
                 .is_some_and(|incumbent| incumbent.location != location);
         !is_doubtful
-            && self
-                .local
-                .add_fence(&hello.name, hello.incarnation, location)
+            && self.local.add_fence(
+                now.saturating_sub(LEASE_NS),
+                &hello.name,
+                hello.incarnation,
+                location,
+            )
     }
 
-    /// Handles the same rejection from a peer's incumbent.
-    pub fn fence_incumbent(&mut self, peer: PeerId) -> bool {
+    /// Handles the same rejection from a peer's incumbent, on a path that was opened at `opened_at`.
+    pub fn fence_incumbent(&mut self, peer: PeerId, opened_at: Nanos) -> bool {
         self.peers.get(peer).is_some_and(|peer| {
             let incumbent = peer.succession.get_incumbent();
             incumbent.is_some_and(|incumbent| {
                 self.local
-                    .add_fence(&peer.name, incumbent.id, incumbent.location)
+                    .add_fence(opened_at, &peer.name, incumbent.id, incumbent.location)
             })
         })
     }

@@ -194,8 +194,8 @@ impl State {
                     self.is_informed[sender] = true;
                     let registry = &mut self.senders[sender].registry;
                     match is_from_sender {
-                        true => registry.fence_incumbent(admissions[0].peer),
-                        false => registry.fence_candidate(&admissions[1]),
+                        true => registry.fence_incumbent(admissions[0].peer, now),
+                        false => registry.fence_candidate(now, &admissions[1]),
                     };
                 }
             }

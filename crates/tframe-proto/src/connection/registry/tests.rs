@@ -136,7 +136,7 @@ impl Node {
         };
         self.registry.end_connection(ids[0], now);
         if rejection == Rejection::Superseded {
-            self.registry.fence_incumbent(admissions[0].peer);
+            self.registry.fence_incumbent(admissions[0].peer, now);
         }
         Err(rejection)
     }
@@ -316,7 +316,7 @@ fn predecessor_stays_refused_after_eviction_and_after_the_receivers_restart() {
             predecessor.connect(now, &mut server),
             Err(Rejection::Superseded)
         );
-        let mut successor = Node::new(name, successor_host, 4);
+        let (mut successor, now) = (Node::new(name, successor_host, 102), 103 * SECOND);
         assert_eq!(
             predecessor.connect(now, &mut successor),
             Err(Rejection::Denied)
@@ -325,9 +325,7 @@ fn predecessor_stays_refused_after_eviction_and_after_the_receivers_restart() {
             successor.connect(now, &mut predecessor),
             Err(Rejection::Denied)
         );
-        predecessor
-            .connect(now, &mut Node::new("other", 2, 6))
-            .unwrap();
+        predecessor.connect(now, &mut Node::new("", 2, 6)).unwrap();
     }
 }
 

@@ -167,6 +167,12 @@ impl Registry {
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
+        if self
+            .local
+            .is_successor_fenced(&hellos.remote.name, &candidate)
+        {
+            return Err(Rejection::Denied);
+        }
         let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
         for (id, entry) in self.iter_accepted(admission.peer) {
             subflows.push(id);
