@@ -8,8 +8,9 @@ use bytes::Bytes;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);
 
-/// A received IP packet, possibly coalesced, and whether its TCP checksum has been verified.
-pub type ReceivedPacket<'a> = (&'a [u8], bool);
+/// A received IP packet, possibly coalesced; whether its TCP checksum has been verified; and when
+/// it reached this host.
+pub type ReceivedPacket<'a> = (&'a [u8], bool, crate::Nanos);
 
 /// The payload of an outgoing packet.
 #[derive(Debug)]

@@ -81,6 +81,19 @@ const _: () = assert!(2 * RESPONDER_KEEPALIVE_NS < FIREWALL_IDLE_NS);
 // A flow reports its stall, with the cause, before the session gives up on the echo.
 const _: () = assert!(STALL_NS < ECHO_TIMEOUT_NS);
 
+// Congestion control.
+
+/// Bursts stay short for this long after the last short message.
+pub const SHORT_TRAFFIC_TIMEOUT_NS: Nanos = SECOND;
+/// A window below one segment pauses for at most this long between grants.
+pub const MAX_GRANT_PAUSE_NS: Nanos = MILLISECOND / 2;
+/// A window yields to a queue that does not mark for this long, and then competes for it.
+pub const FOREIGN_QUEUE_TIMEOUT_NS: Nanos = SECOND / 2;
+/// An engine with long messages in progress runs its grant scheduler at least this often.
+pub const GRANT_RETRY_NS: Nanos = MILLISECOND;
+/// The other engines of a link ignore the grants of one that has not run for this long.
+pub const LINK_MEMBER_TIMEOUT_NS: Nanos = 5 * GRANT_RETRY_NS;
+
 // Repair above TCP.
 
 /// The interval between queries while resent messages are accepted and more are missing.

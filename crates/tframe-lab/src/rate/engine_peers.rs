@@ -104,7 +104,7 @@ impl EnginePeers {
                 let Some(Some(peer)) = self.peers.get_mut(index) else {
                     continue;
                 };
-                let packets = std::iter::once((packet, is_verified));
+                let packets = std::iter::once((packet, is_verified, now));
                 peer.engine
                     .handle_packets(now, packets, Some(&mut *echo), || now);
                 if !std::mem::replace(&mut peer.is_active, true) {

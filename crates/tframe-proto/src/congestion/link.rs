@@ -1,167 +1,93 @@
-//! State shared by all engines on one network link: the transmit backlog and the grant budget.
+//! State shared by all engines on one network link: its capacity, its transmit backlog and the
+//! grants that are outstanding.
 
+use std::fmt::Debug;
+use std::ops::Deref;
+use std::panic::RefUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use crate::{MILLISECOND, Nanos};
+use zerocopy::{FromBytes, FromZeros};
 
-/// Engines beyond this number share a member slot, which makes the grant budget approximate.
-const MEMBER_SLOTS: usize = 64;
+use super::meter::Meter;
+use crate::Nanos;
+use crate::timeouts::LINK_MEMBER_TIMEOUT_NS;
 
-/// A member that has not published for this long is not being polled, and is ignored.
-const MEMBER_TIMEOUT_NS: Nanos = 5 * MILLISECOND;
+/// If more engines than this have grants at once, the budget does not count the others.
+const MEMBER_SLOTS: usize = 60;
 
-#[derive(Debug, Default)]
-#[repr(align(64))]
+#[derive(Debug, FromBytes)]
+#[repr(C, align(64))]
 struct MemberSlot {
     valid_until: AtomicU64,
-    outstanding_bytes: AtomicU64,
+    granted_rate: AtomicU64,
     blocked_priority: AtomicU64,
-    waiting_peer_count: AtomicUsize,
+    waiting_peer_count: AtomicU64,
 }
 
-#[derive(Debug)]
-struct Shared {
-    bits_per_second: Option<u64>,
-    /// When the NIC will have sent everything that it was given.
-    idle_at: AtomicU64,
-    /// Wire bytes received.
-    received_bytes: AtomicU64,
-    /// Sum over received long bytes of their peer's target round-trip time in microseconds.
-    received_byte_delay: AtomicU64,
-    member_count: AtomicUsize,
-    members: [MemberSlot; MEMBER_SLOTS],
-}
-
-/// A network link. Clones share its transmit queue limit and its grant budget.
-#[derive(Clone, Debug)]
-pub struct Link(Arc<Shared>);
-
-impl Link {
-    /// Returns a link of the given rate. With `None`, as for a virtual interface, transmission is
-    /// not paced and windows follow the measured arrival rate alone.
-    pub fn new(bits_per_second: Option<u64>) -> Self {
-        Self(Arc::new(Shared {
-            bits_per_second: bits_per_second.filter(|&rate| rate > 0),
-            idle_at: AtomicU64::new(0),
-            received_bytes: AtomicU64::new(0),
-            received_byte_delay: AtomicU64::new(0),
-            member_count: AtomicUsize::new(0),
-            members: std::array::from_fn(|_| MemberSlot::default()),
-        }))
-    }
-
-    /// Returns the rate in bits per second.
-    pub fn get_rate(&self) -> Option<u64> {
-        self.0.bits_per_second
-    }
+/// An engine's claim on a member slot. Once it has expired, another engine may take the slot.
+#[derive(Clone, Copy)]
+pub(super) struct SlotClaim {
+    index: usize,
+    valid_until: Nanos,
 }
 
 /// The grants of one or several engines on a link.
+#[derive(Debug, PartialEq)]
 pub struct GrantSummary {
-    pub outstanding_bytes: u64,
+    /// In bytes per nanosecond.
+    pub granted_rate: f64,
     /// The best priority among their messages that wait for the budget; lower is better.
     pub blocked_priority: u64,
     /// How many of their peers have bytes to grant.
     pub waiting_peer_count: usize,
 }
 
-/// One engine's view of its link. Updates are batched, so that packets cost no atomic operation.
-pub struct LinkMember {
-    shared: Arc<Shared>,
-    slot: usize,
-    /// 0 if the rate is unknown.
-    picoseconds_per_byte: u64,
-    idle_at: Nanos,
-    unpublished_sent_bytes: u64,
-    pub unpublished_received_bytes: u64,
-    pub unpublished_byte_delay: u64,
+/// The state of a [`Link`]. It starts as zero bytes and has no pointer or lock, so processes with
+/// the same clock can share it.
+#[derive(Debug, FromBytes)]
+#[repr(C)]
+pub struct LinkMemory {
+    pub(super) uplink: Meter,
+    pub(super) downlink: Meter,
+    /// When the NIC will have sent everything that it was given.
+    idle_at: AtomicU64,
+    used_slot_count: AtomicU64,
+    members: [MemberSlot; MEMBER_SLOTS],
 }
 
-impl LinkMember {
-    pub fn new(link: &Link) -> Self {
-        Self {
-            shared: link.0.clone(),
-            slot: link.0.member_count.fetch_add(1, Relaxed) % MEMBER_SLOTS,
-            picoseconds_per_byte: link
-                .get_rate()
-                .map_or(0, |rate| 8_000_000_000_000_u64.div_ceil(rate)),
-            idle_at: 0,
-            unpublished_sent_bytes: 0,
-            unpublished_received_bytes: 0,
-            unpublished_byte_delay: 0,
-        }
+impl LinkMemory {
+    /// Changes with the layout or the meaning of the fields. Only equal versions may share memory.
+    pub const VERSION: u32 = 1;
+
+    pub(super) fn get_idle_time(&self) -> Nanos {
+        self.idle_at.load(Relaxed)
     }
 
-    fn get_unpublished_time(&self) -> Nanos {
-        (self.unpublished_sent_bytes * self.picoseconds_per_byte).div_ceil(1000)
+    /// Occupies the uplink for `duration` from `now` or later.
+    pub(super) fn add_backlog(&self, now: Nanos, duration: Nanos) {
+        self.idle_at.fetch_max(now, Relaxed);
+        self.idle_at.fetch_add(duration, Relaxed);
     }
 
-    /// Returns when the NIC will be idle, as of `begin_transmit` and this engine's later packets.
-    pub fn get_idle_time(&self) -> Nanos {
-        self.idle_at + self.get_unpublished_time()
-    }
-
-    pub fn begin_transmit(&mut self, now: Nanos) {
-        self.idle_at = now.max(self.shared.idle_at.load(Relaxed));
-    }
-
-    /// Sets the wire bytes that this engine has sent since `begin_transmit`.
-    #[inline(always)]
-    pub fn set_sent_bytes(&mut self, wire_bytes: u64) {
-        self.unpublished_sent_bytes = wire_bytes;
-    }
-
-    pub fn end_transmit(&mut self, now: Nanos) {
-        let duration = self.get_unpublished_time();
-        self.unpublished_sent_bytes = 0;
-        if duration > 0 {
-            self.idle_at = now.max(self.shared.idle_at.fetch_max(now, Relaxed)) + duration;
-            self.shared.idle_at.fetch_add(duration, Relaxed);
-        }
-        self.publish_arrivals();
-    }
-
-    fn publish_arrivals(&mut self) {
-        let received_bytes = std::mem::take(&mut self.unpublished_received_bytes);
-        if received_bytes > 0 && self.picoseconds_per_byte > 0 {
-            self.shared
-                .received_bytes
-                .fetch_add(received_bytes, Relaxed);
-        }
-        if self.unpublished_byte_delay > 0 {
-            self.shared
-                .received_byte_delay
-                .fetch_add(std::mem::take(&mut self.unpublished_byte_delay), Relaxed);
-        }
-    }
-
-    /// Returns the link's wrapping totals of received bytes and of long bytes times delay.
-    pub fn read_arrivals(&mut self) -> [u64; 2] {
-        self.publish_arrivals();
-        [
-            self.shared.received_bytes.load(Relaxed),
-            self.shared.received_byte_delay.load(Relaxed),
-        ]
-    }
-
-    pub fn read_other_grants(&self, now: Nanos) -> GrantSummary {
+    pub(super) fn read_other_grants(&self, now: Nanos, claim: Option<SlotClaim>) -> GrantSummary {
         let mut others = GrantSummary {
-            outstanding_bytes: 0,
+            granted_rate: 0.0,
             blocked_priority: u64::MAX,
             waiting_peer_count: 0,
         };
-        for (slot, member) in self
-            .shared
+        let members = self
             .members
             .iter()
-            .enumerate()
-            .take(self.shared.member_count.load(Relaxed))
-        {
-            if slot != self.slot && now < member.valid_until.load(Relaxed) {
-                others.outstanding_bytes += member.outstanding_bytes.load(Relaxed);
-                others.waiting_peer_count += member.waiting_peer_count.load(Relaxed);
+            .take(self.used_slot_count.load(Relaxed) as usize);
+        for (index, member) in members.enumerate() {
+            let valid_until = member.valid_until.load(Relaxed);
+            let is_own =
+                claim.is_some_and(|claim| (claim.index, claim.valid_until) == (index, valid_until));
+            if now < valid_until && !is_own {
+                others.granted_rate += f64::from_bits(member.granted_rate.load(Relaxed));
+                others.waiting_peer_count += member.waiting_peer_count.load(Relaxed) as usize;
                 others.blocked_priority = others
                     .blocked_priority
                     .min(member.blocked_priority.load(Relaxed));
@@ -170,17 +96,124 @@ impl LinkMember {
         others
     }
 
-    pub fn publish_grants(&self, now: Nanos, grants: &GrantSummary) {
-        let member = &self.shared.members[self.slot];
+    /// Publishes an engine's grants in the slot of `claim`, or in a free one. Returns the new claim.
+    pub(super) fn publish_grants(
+        &self,
+        now: Nanos,
+        claim: Option<SlotClaim>,
+        grants: &GrantSummary,
+    ) -> Option<SlotClaim> {
+        let valid_until = now + LINK_MEMBER_TIMEOUT_NS;
+        let expired_claims = (self.members.iter().enumerate())
+            .map(|(index, member)| SlotClaim {
+                index,
+                valid_until: member.valid_until.load(Relaxed),
+            })
+            .filter(|claim| claim.valid_until <= now);
+        let index = claim
+            .into_iter()
+            .chain(expired_claims)
+            .find(|claim| {
+                self.members[claim.index]
+                    .valid_until
+                    .compare_exchange(claim.valid_until, valid_until, Relaxed, Relaxed)
+                    .is_ok()
+            })?
+            .index;
+        if self.used_slot_count.load(Relaxed) <= index as u64 {
+            self.used_slot_count.fetch_max(index as u64 + 1, Relaxed);
+        }
+        let member = &self.members[index];
         member
-            .outstanding_bytes
-            .store(grants.outstanding_bytes, Relaxed);
+            .granted_rate
+            .store(grants.granted_rate.to_bits(), Relaxed);
         member
             .blocked_priority
             .store(grants.blocked_priority, Relaxed);
         member
             .waiting_peer_count
-            .store(grants.waiting_peer_count, Relaxed);
-        member.valid_until.store(now + MEMBER_TIMEOUT_NS, Relaxed);
+            .store(grants.waiting_peer_count as u64, Relaxed);
+        Some(SlotClaim { index, valid_until })
+    }
+}
+
+trait MemoryOwner: Deref<Target = LinkMemory> + Debug + Send + Sync + RefUnwindSafe {}
+
+impl<T: Deref<Target = LinkMemory> + Debug + Send + Sync + RefUnwindSafe> MemoryOwner for T {}
+
+/// A network link. Clones share its capacity estimate, its pacing and its grant budget.
+#[derive(Clone, Debug)]
+pub struct Link {
+    bits_per_second: Option<u64>,
+    memory: Arc<dyn MemoryOwner>,
+}
+
+impl Link {
+    /// Returns a link whose capacity is at most `bits_per_second`. The capacity itself is measured.
+    pub fn new(bits_per_second: Option<u64>) -> Self {
+        Self::with_memory(bits_per_second, Box::new(LinkMemory::new_zeroed()))
+    }
+
+    /// Like [`new`](Self::new), with `memory` that other processes may share. They must state the
+    /// same rate.
+    pub fn with_memory(
+        bits_per_second: Option<u64>,
+        memory: impl Deref<Target = LinkMemory> + Debug + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        Self {
+            bits_per_second: bits_per_second.filter(|&rate| rate > 0),
+            memory: Arc::new(memory),
+        }
+    }
+
+    /// Returns the stated rate in bits per second.
+    pub fn get_rate(&self) -> Option<u64> {
+        self.bits_per_second
+    }
+
+    /// Returns the stated rate in bytes per nanosecond, which is infinite if there is none.
+    pub(super) fn get_stated_rate(&self) -> f64 {
+        self.bits_per_second
+            .map_or(f64::INFINITY, |rate| rate as f64 / 8e9)
+    }
+
+    #[inline]
+    pub(super) fn get_memory(&self) -> &LinkMemory {
+        &self.memory
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GRANTS: GrantSummary = GrantSummary {
+        granted_rate: 0.5,
+        blocked_priority: 7,
+        waiting_peer_count: 2,
+    };
+
+    #[test]
+    fn an_engine_sees_the_grants_of_others_until_they_expire() {
+        let memory = LinkMemory::new_zeroed();
+        let claim = memory.publish_grants(1, None, &GRANTS);
+        memory.publish_grants(1, None, &GRANTS);
+        assert_eq!(memory.read_other_grants(2, claim), GRANTS);
+        assert_eq!(
+            memory
+                .read_other_grants(1 + LINK_MEMBER_TIMEOUT_NS, claim)
+                .granted_rate,
+            0.0
+        );
+    }
+
+    #[test]
+    fn an_engine_whose_slot_was_taken_moves_to_another() {
+        let memory = LinkMemory::new_zeroed();
+        let paused_claim = memory.publish_grants(1, None, &GRANTS);
+        let now = 2 * LINK_MEMBER_TIMEOUT_NS;
+        let new_claims =
+            [None, paused_claim].map(|claim| memory.publish_grants(now, claim, &GRANTS));
+        assert_eq!(new_claims.map(|claim| claim.unwrap().index), [0, 1]);
     }
 }

@@ -1,13 +1,26 @@
 //! Capacity and delay estimates, grant windows and pacing.
+//!
+//! Three limits keep long messages from queueing ahead of short ones. The sender's pacer guards its
+//! uplink, the receiver's budget guards its downlink, and each peer's window guards everything
+//! between. All are measured in bursts, which follow the link's measured capacity.
+//! `journal/congestion-control.md` and `journal/capacity-measurement.md` have the measurements behind
+//! the constants.
 
-mod ambient;
+mod budget;
+mod capacity;
+mod coexistence;
+mod host_delay;
 mod link;
-mod parameters;
+mod meter;
+mod pacer;
 mod state;
 mod tuning;
 mod window;
 
-pub use link::{GrantSummary, Link};
-pub use state::LinkState;
+pub use budget::GrantBudget;
+pub use host_delay::HoldingTimeReporter;
+pub use link::{GrantSummary, Link, LinkMemory};
+pub use pacer::Pacer;
+pub use state::{LinkState, PacketArrival};
 pub use tuning::{CongestionControl, Tuning};
-pub use window::GrantWindow;
+pub use window::{GrantWindow, PathProfile};

@@ -1,53 +1,366 @@
-//! What one engine knows about its link.
+//! One engine's view of its link. Updates of the shared state are batched, so that packets cost no
+//! atomic operation.
 
-use super::ambient::AmbientDelay;
-use super::link::{Link, LinkMember};
-use super::parameters::Parameters;
+use super::capacity::Rates;
+use super::host_delay::{HostDelay, InterruptDelay};
+use super::link::{GrantSummary, Link, SlotClaim};
+use super::meter::{Meter, Traffic};
+use super::pacer::Pacer;
 use super::tuning::{CongestionControl, Tuning};
-use crate::Nanos;
+use crate::timeouts::SHORT_TRAFFIC_TIMEOUT_NS;
+use crate::{MICROSECOND, Nanos};
 
-/// Short traffic counts as competing for this many burst times after the last short message.
-const COMPETITION_BURSTS: u64 = 5000;
+/// A burst has at least four segments. With fewer, grants would take over 2% of the link.
+const MIN_BURST_BYTES: f64 = 6000.0;
+/// A burst that takes longer than this is sent as two packets, between which short messages pass.
+const MAX_PACKET_NS: Nanos = 24 * MICROSECOND;
+const MAX_BURST_BYTES: f64 = 65_535.0;
+/// Above this rate, 25 Gb/s, bursts follow the capacity only as far as traffic has approached it.
+const TRUSTED_RATE: f64 = 3.125;
+/// A burst lasts at least this fraction of the host delay, so an engine that falls behind batches.
+const HOST_DELAY_DIVISOR: u64 = 4;
+/// Bursts are this much longer while no short messages use the link.
+const BULK_FACTOR: usize = 4;
+/// A waiting long message gains one byte of priority per this many bytes sent and received.
+const AGING_DIVISOR: u64 = 160;
+/// Traffic is added to the link's meters in steps of this size.
+const METER_STEP_BYTES: u64 = 1500;
+
+/// The unit in which long data is sent and queues are limited.
+#[derive(Clone, Copy, Default)]
+pub struct Burst {
+    pub bytes: usize,
+    /// Its wire time at the link's capacity.
+    pub duration_ns: Nanos,
+}
+
+/// One direction of the link.
+struct Direction {
+    /// Not yet added to the meter.
+    traffic: Traffic,
+    rates: Rates,
+    burst: Burst,
+}
+
+impl Direction {
+    fn read(meter: &Meter, stated_rate: f64, tuning: &Tuning, host_delay_ns: Nanos) -> Self {
+        let rates = meter.load_estimator().get_rates(stated_rate);
+        let trusted_rate = rates
+            .capacity
+            .min(TRUSTED_RATE.max(1.5 * rates.proven_capacity));
+        let duration_ns = tuning.burst_ns.max(host_delay_ns / HOST_DELAY_DIVISOR);
+        let bytes = match tuning.congestion_control {
+            CongestionControl::Homa => MAX_BURST_BYTES,
+            _ => (trusted_rate * duration_ns as f64).clamp(MIN_BURST_BYTES, MAX_BURST_BYTES),
+        };
+        let burst = Burst {
+            bytes: bytes as usize,
+            duration_ns: (bytes / trusted_rate) as Nanos,
+        };
+        Self {
+            traffic: Traffic::default(),
+            rates,
+            burst,
+        }
+    }
+}
+
+/// How the packet that is being processed reached the engine.
+#[derive(Clone, Copy, Default)]
+pub struct PacketArrival {
+    /// The time since the device received it.
+    pub delay_ns: Nanos,
+    /// Whether a switch marked it as having met congestion.
+    pub is_marked: bool,
+}
 
 pub struct LinkState {
-    pub parameters: Parameters,
-    pub congestion_control: CongestionControl,
-    pub link: LinkMember,
-    /// When a short message was last sent or received.
-    pub short_message_at: Option<Nanos>,
-    /// How late the driver runs the engine after a deadline, on average.
-    pub lateness_ns: Nanos,
-    /// Delay that affects most peers.
-    pub ambient_delay: AmbientDelay<16>,
-    /// Whether this transport's traffic fills the incoming link.
-    pub is_link_saturated: bool,
+    link: Link,
+    claim: Option<SlotClaim>,
+    tuning: Tuning,
+    uplink: Direction,
+    downlink: Direction,
+    arrival: PacketArrival,
+    host_delay: HostDelay,
+    /// The longest delay of a packet or a deadline since the last `transmit`.
+    pending_host_delay: Option<Nanos>,
+    interrupt_delay: InterruptDelay,
+    /// The minimum round trip of the path that was measured last.
+    min_rtt_ns: Nanos,
+    short_traffic_until: Nanos,
+    is_saturated: bool,
     /// Peers of all engines on the link that have bytes to grant.
-    pub waiting_peer_count: usize,
+    waiting_peer_count: usize,
 }
 
 impl LinkState {
     pub fn new(link: &Link, tuning: &Tuning) -> Self {
+        let (memory, stated_rate) = (link.get_memory(), link.get_stated_rate());
         Self {
-            parameters: Parameters::new(link, tuning),
-            congestion_control: tuning.congestion_control,
-            link: LinkMember::new(link),
-            short_message_at: None,
-            lateness_ns: 0,
-            ambient_delay: AmbientDelay::default(),
-            is_link_saturated: false,
+            link: link.clone(),
+            claim: None,
+            tuning: tuning.clone(),
+            uplink: Direction::read(&memory.uplink, stated_rate, tuning, 0),
+            downlink: Direction::read(&memory.downlink, stated_rate, tuning, 0),
+            arrival: PacketArrival::default(),
+            host_delay: HostDelay::default(),
+            pending_host_delay: None,
+            interrupt_delay: InterruptDelay::default(),
+            min_rtt_ns: 0,
+            short_traffic_until: 0,
+            is_saturated: false,
             waiting_peer_count: 0,
         }
     }
 
-    /// Returns the payload bytes of one burst of long data.
-    pub fn get_burst_bytes(&self, now: Nanos) -> usize {
-        let is_competing = self
-            .short_message_at
-            .is_some_and(|time| now < time + COMPETITION_BURSTS * self.parameters.burst_ns);
-        if is_competing {
-            self.parameters.burst_bytes
+    /// Returns whether the uplink has a stated or measured limit.
+    pub fn is_paced(&self) -> bool {
+        self.uplink.rates.pacing_rate.is_finite()
+    }
+
+    /// Returns the downlink's stated or measured capacity in bytes per nanosecond.
+    pub fn get_receive_limit(&self) -> Option<f64> {
+        let rates = &self.downlink.rates;
+        rates.pacing_rate.is_finite().then_some(rates.capacity)
+    }
+
+    /// Returns whether this transport's traffic fills the downlink.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    pub(super) fn set_saturated(&mut self, is_saturated: bool) {
+        self.is_saturated = is_saturated;
+    }
+
+    pub fn get_send_burst(&self) -> Burst {
+        self.uplink.burst
+    }
+
+    pub fn get_receive_burst(&self) -> Burst {
+        self.downlink.burst
+    }
+
+    /// Returns the largest packet of long data at `now`.
+    pub fn get_long_packet_bytes(&self, now: Nanos) -> usize {
+        let burst = self.uplink.burst;
+        let is_split = burst.duration_ns > MAX_PACKET_NS.max(self.host_delay.get_mean());
+        (burst.bytes * self.get_bulk_factor(now)) >> u32::from(is_split)
+    }
+
+    /// Returns the largest packet of short messages.
+    pub fn get_short_burst_bytes(&self) -> usize {
+        BULK_FACTOR * self.uplink.burst.bytes
+    }
+
+    /// Returns the length up to which a long message is sent on a flow without a grant.
+    pub fn get_unscheduled_bytes(&self) -> usize {
+        match self.tuning.congestion_control {
+            CongestionControl::Homa => 40_000,
+            // One segment. Any more lets a fan-out of small replies queue ahead of short messages.
+            _ if self.is_paced() => 1460,
+            // The link has never had a standing queue.
+            _ => 16 << 10,
+        }
+    }
+
+    /// Returns the factor by which bursts and queues of long data may be longer at `now`.
+    pub(super) fn get_bulk_factor(&self, now: Nanos) -> usize {
+        if now < self.short_traffic_until {
+            1
         } else {
-            self.parameters.bulk_burst_bytes
+            BULK_FACTOR
+        }
+    }
+
+    /// Returns what is added to a new long message's remaining bytes to give its priority. It grows
+    /// with the link's traffic, so that a stream of shorter messages cannot starve a longer one.
+    pub fn get_age_priority(&self) -> u64 {
+        let memory = self.link.get_memory();
+        (memory.uplink.get_wire_bytes() + memory.downlink.get_wire_bytes()) / AGING_DIVISOR
+    }
+
+    pub fn get_arrival(&self) -> PacketArrival {
+        self.arrival
+    }
+
+    /// Describes the input that the engine processes next.
+    #[inline(always)]
+    pub fn set_arrival(&mut self, arrival: PacketArrival) {
+        self.arrival = arrival;
+        self.record_host_delay(arrival.delay_ns);
+    }
+
+    /// Records that the engine ran `delay` after it had work.
+    #[inline(always)]
+    pub fn record_host_delay(&mut self, delay: Nanos) {
+        self.pending_host_delay = self.pending_host_delay.max(Some(delay));
+    }
+
+    #[inline(always)]
+    pub fn record_short_message(&mut self, now: Nanos) {
+        self.short_traffic_until = now + SHORT_TRAFFIC_TIMEOUT_NS;
+    }
+
+    #[inline(always)]
+    pub fn add_received_bytes(&mut self, wire_bytes: usize) {
+        self.downlink.traffic.wire_bytes += wire_bytes as u64;
+    }
+
+    pub fn add_sent_long_bytes(&mut self, bytes: u64) {
+        self.uplink.traffic.long_bytes += bytes;
+    }
+
+    /// Adds a round trip that the current packet has completed.
+    #[inline(always)]
+    pub fn add_round_trip(&mut self, rtt_ns: Nanos, min_rtt_ns: Nanos) {
+        self.min_rtt_ns = min_rtt_ns;
+        let queue_delay = rtt_ns.saturating_sub(min_rtt_ns + self.arrival.delay_ns);
+        for traffic in [&mut self.uplink.traffic, &mut self.downlink.traffic] {
+            traffic.min_queue_delay_ns = traffic.min_queue_delay_ns.min(queue_delay);
+        }
+    }
+
+    #[inline]
+    pub fn begin_transmit(&mut self, now: Nanos) -> Pacer {
+        if let Some(delay) = self.pending_host_delay.take() {
+            self.host_delay.add_sample(delay);
+        }
+        Pacer::new(
+            now,
+            self.link.get_memory(),
+            &self.uplink.rates,
+            self.uplink.burst.duration_ns,
+            self.host_delay.get_mean(),
+        )
+    }
+
+    #[inline]
+    pub fn end_transmit(&mut self, now: Nanos, pacer: Pacer, sent_bytes: u64) {
+        if sent_bytes > 0 {
+            pacer.commit_bytes(sent_bytes, self.link.get_memory());
+            self.uplink.traffic.wire_bytes += sent_bytes;
+        }
+        self.update_meters(now, METER_STEP_BYTES);
+    }
+
+    /// Adds the traffic to the meters and reads their estimates, in each direction that has
+    /// `min_bytes`.
+    #[inline]
+    fn update_meters(&mut self, now: Nanos, min_bytes: u64) {
+        for (direction, is_uplink) in [(&mut self.uplink, true), (&mut self.downlink, false)] {
+            if direction.traffic.wire_bytes >= min_bytes {
+                let (memory, stated_rate) = (self.link.get_memory(), self.link.get_stated_rate());
+                let meter = if is_uplink {
+                    &memory.uplink
+                } else {
+                    &memory.downlink
+                };
+                let host_delay_ns = self.host_delay.get_mean();
+                meter.add_traffic(
+                    now,
+                    std::mem::take(&mut direction.traffic),
+                    self.min_rtt_ns + host_delay_ns,
+                    stated_rate,
+                );
+                *direction = Direction::read(meter, stated_rate, &self.tuning, host_delay_ns);
+            }
+        }
+    }
+
+    /// Returns the grants of the link's other engines. This engine has `waiting_peer_count` peers
+    /// with bytes to grant.
+    pub fn read_other_grants(&mut self, now: Nanos, waiting_peer_count: usize) -> GrantSummary {
+        let others = self.link.get_memory().read_other_grants(now, self.claim);
+        self.waiting_peer_count = waiting_peer_count + others.waiting_peer_count;
+        others
+    }
+
+    pub fn publish_grants(&mut self, now: Nanos, grants: &GrantSummary) {
+        self.claim = self
+            .link
+            .get_memory()
+            .publish_grants(now, self.claim, grants);
+    }
+
+    /// Returns the link's wrapping totals of received bytes, and of the long ones among them.
+    pub(super) fn read_arrival_totals(&mut self, now: Nanos) -> [u64; 2] {
+        self.update_meters(now, 1);
+        let memory = self.link.get_memory();
+        [
+            memory.downlink.get_wire_bytes(),
+            memory.downlink.get_long_bytes(),
+        ]
+    }
+
+    pub(super) fn add_received_long_bytes(&mut self, bytes: usize) {
+        self.downlink.traffic.long_bytes += bytes as u64;
+    }
+
+    pub(super) fn get_congestion_control(&self) -> CongestionControl {
+        self.tuning.congestion_control
+    }
+
+    pub(super) fn get_receive_rates(&self) -> &Rates {
+        &self.downlink.rates
+    }
+
+    /// Returns at least 1.
+    pub(super) fn get_waiting_peer_count(&self) -> usize {
+        self.waiting_peer_count.max(1)
+    }
+
+    pub(super) fn get_interrupt_delay(&self) -> &InterruptDelay {
+        &self.interrupt_delay
+    }
+
+    pub(super) fn add_interrupt_sample(&mut self, delay: Nanos) {
+        self.interrupt_delay.add_sample(delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_state(gbps: u64) -> LinkState {
+        LinkState::new(&Link::new(Some(gbps * 1_000_000_000)), &Tuning::default())
+    }
+
+    #[test]
+    fn bursts_follow_the_capacity_that_traffic_has_approached() {
+        assert_eq!(
+            [1, 10, 100].map(|gbps| create_state(gbps).get_send_burst().bytes),
+            [6000, 6000, 6250]
+        );
+        let mut state = create_state(100);
+        for now in (0..200).map(|step| step * MICROSECOND) {
+            let pacer = state.begin_transmit(now);
+            state.end_transmit(now, pacer, 10_000);
+        }
+        assert_eq!(state.get_send_burst().bytes, 25_000);
+    }
+
+    #[test]
+    fn an_engine_that_falls_behind_sends_larger_bursts() {
+        let mut state = create_state(25);
+        for now in 0..50 {
+            state.record_host_delay(100 * MICROSECOND);
+            let pacer = state.begin_transmit(now);
+            state.end_transmit(now, pacer, 2000);
+        }
+        assert_eq!(state.get_send_burst().bytes, 65_535);
+    }
+
+    #[test]
+    fn packets_are_shorter_on_a_slow_link_and_beside_short_traffic() {
+        for (gbps, expected) in [(1, [3000, 12_000]), (10, [6000, 24_000])] {
+            let mut state = create_state(gbps);
+            state.record_short_message(0);
+            assert_eq!(
+                [1, SHORT_TRAFFIC_TIMEOUT_NS].map(|now| state.get_long_packet_bytes(now)),
+                expected
+            );
         }
     }
 }

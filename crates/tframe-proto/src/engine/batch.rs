@@ -76,8 +76,7 @@ impl Engine {
             if index == read_count {
                 return;
             }
-            let (packet, checksum_verified) = pipeline[index % PIPELINE_LENGTH];
-            self.receive_packet(now, packet, checksum_verified, &mut recipient);
+            self.receive_packet(now, pipeline[index % PIPELINE_LENGTH], &mut recipient);
         }
     }
 

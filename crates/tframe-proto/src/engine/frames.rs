@@ -34,6 +34,12 @@ impl Engine {
         else {
             return Ok(());
         };
+        if let Some(rtt) = path.get_flow().map(|flow| flow.get_rtt())
+            && rtt.is_sampled_at(now)
+        {
+            self.link_state
+                .add_round_trip(rtt.get_latest(), rtt.get_minimum());
+        }
         let window = segment.header.window;
         if !subflow.session.is_tag_bound(window) || cursor.bytes.is_empty() {
             return self.handle_records(now, index, cursor, recipient);
@@ -89,7 +95,7 @@ impl Engine {
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
-        self.link_state.short_message_at = Some(now);
+        self.link_state.record_short_message(now);
         let Some(subflow) = self.subflows.get_mut(index) else {
             return;
         };
@@ -271,6 +277,9 @@ impl Engine {
         let Some(subflow) = self.subflows.get_mut(index) else {
             return Ok(());
         };
+        subflow
+            .session
+            .apply_long_arrivals(now, &mut self.link_state);
         let message = subflow.session.take_complete(
             now,
             number,
@@ -319,6 +328,7 @@ impl Engine {
                 length,
                 unscheduled,
             }) => {
+                session.update_scheduling(&self.link_state);
                 let announcement = Announcement {
                     number,
                     role,
@@ -337,7 +347,7 @@ impl Engine {
             }) => {
                 if session
                     .get_reassembly_mut()
-                    .is_some_and(|reassembly| reassembly.place_chunk(now, number, offset, data))
+                    .is_some_and(|reassembly| reassembly.place_chunk(number, offset, data))
                 {
                     return self.complete_long_message(now, index, number);
                 }
@@ -358,8 +368,10 @@ impl Engine {
                 } else {
                     0
                 };
+                session.record_grant_arrival(&self.link_state);
                 session.handle_grant(now, number, slot, limit);
             }
+            Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Cancel { number }) => {
                 if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
                     let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);

@@ -1,40 +1,11 @@
 //! Sharing the link's grant budget among peers, shortest message first.
-//!
-//! The budget is what arrived during the last round trip, plus a constant slack, plus twice what
-//! the link could have carried and did not. A saturated link then queues about the slack.
 
 use super::Engine;
-
-use crate::congestion::GrantSummary;
+use super::subflow::SubflowTable;
+use crate::Nanos;
+use crate::congestion::{GrantBudget, GrantSummary, GrantWindow};
 use crate::session::Session;
-use crate::{CongestionControl, MILLISECOND, Nanos};
-
-/// How often peers that wait for reassembly memory are tried again.
-const MEMORY_RETRY_NS: Nanos = MILLISECOND;
-/// The link also counts as saturated if it was on average over this many burst times. A receiver
-/// that sleeps sees gaps of a round trip between batches, and must not take them for an empty queue.
-const SATURATION_BURSTS: u64 = 128;
-
-/// A sum whose terms decay, so that it settles at the input rate times the time constant.
-#[derive(Default)]
-struct DecayingSum {
-    value: f64,
-    updated_at: Nanos,
-    time_constant: Nanos,
-}
-
-impl DecayingSum {
-    /// Adds what arrived since the last update, and returns the sum.
-    fn add_amount(&mut self, now: Nanos, amount: f64, time_constant: Nanos) -> f64 {
-        let previous = std::mem::replace(&mut self.time_constant, time_constant);
-        // A longer time constant must not look like a lower rate.
-        self.value *= time_constant as f64 / previous.max(1) as f64;
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
-        self.value =
-            (self.value + amount) * time_constant as f64 / (time_constant + elapsed) as f64;
-        self.value
-    }
-}
+use crate::timeouts::GRANT_RETRY_NS;
 
 pub(super) struct GrantScheduler {
     /// Subflows whose announcements or arrivals may allow new grants.
@@ -43,14 +14,9 @@ pub(super) struct GrantScheduler {
     waiting: Vec<(u64, u32)>,
     /// Peers with granted bytes outstanding.
     granted: Vec<u32>,
-    arrival_totals: [u64; 2],
-    wire_bytes: DecayingSum,
-    /// Like `wire_bytes`, over `SATURATION_BURSTS`.
-    sustained_bytes: DecayingSum,
-    byte_delay: DecayingSum,
-    /// The target round trip of the peer that was granted last.
-    time_constant_ns: Nanos,
-
+    budget: GrantBudget,
+    /// The lowest target latency of the peers in `granted`, when it last had any.
+    round_trip_ns: Nanos,
     pub deadline: Nanos,
 }
 
@@ -60,12 +26,8 @@ impl Default for GrantScheduler {
             updates: Vec::new(),
             waiting: Vec::new(),
             granted: Vec::new(),
-            arrival_totals: [0; 2],
-            wire_bytes: DecayingSum::default(),
-            sustained_bytes: DecayingSum::default(),
-            byte_delay: DecayingSum::default(),
-            time_constant_ns: 1,
-
+            budget: GrantBudget::default(),
+            round_trip_ns: 1,
             deadline: Nanos::MAX,
         }
     }
@@ -102,6 +64,10 @@ impl GrantScheduler {
     }
 }
 
+fn find_window(subflows: &SubflowTable, index: u32) -> Option<&GrantWindow> {
+    Some(subflows.get(index)?.session.get_reassembly()?.get_window())
+}
+
 impl Engine {
     #[inline]
     pub(super) fn issue_grants(&mut self, now: Nanos) {
@@ -111,15 +77,6 @@ impl Engine {
     }
 
     fn update_grant_lists(&mut self, index: u32) {
-        if let Some(reassembly) = self
-            .subflows
-            .get_mut(index)
-            .and_then(|peer| peer.session.get_reassembly_mut())
-        {
-            reassembly
-                .get_window_mut()
-                .apply_arrivals(&mut self.link_state);
-        }
         let reassembly = self
             .subflows
             .get_mut(index)
@@ -128,82 +85,38 @@ impl Engine {
             index,
             reassembly.and_then(|reassembly| reassembly.get_priority()),
         );
-        if let Some(window) = reassembly
-            .map(|reassembly| reassembly.get_window())
-            .filter(|window| window.outstanding_bytes > 0)
+        if reassembly.is_some_and(|reassembly| reassembly.get_window().get_outstanding_bytes() > 0)
+            && !self.grants.granted.contains(&index)
         {
-            self.grants.time_constant_ns = window.get_target_rtt();
-            if !self.grants.granted.contains(&index) {
-                self.grants.granted.push(index);
-            }
+            self.grants.granted.push(index);
         }
     }
 
-    /// Returns the outstanding bytes that count against the budget. Those of a stopped or
-    /// unreachable sender, and those that kernel TCP paces, do not.
-    fn sum_outstanding_bytes(&mut self, now: Nanos) -> usize {
-        let mut total = 0;
-        self.grants.granted.retain(|&index| {
-            let Some(peer) = self.subflows.get_mut(index).filter(|peer| {
-                peer.session
-                    .get_path()
-                    .is_some_and(|path| path.get_flow().is_some())
-            }) else {
-                return false;
-            };
-            let Some(window) = peer
-                .session
-                .get_reassembly()
-                .map(|reassembly| reassembly.get_window())
-            else {
+    /// Returns the granted rate that counts against the budget. That of a stopped or unreachable
+    /// sender does not.
+    fn sum_granted_rates(&mut self, now: Nanos) -> f64 {
+        let grants = &mut self.grants;
+        let (mut total, mut min_target_ns) = (0.0, Nanos::MAX);
+        grants.granted.retain(|&index| {
+            let Some(window) = find_window(&self.subflows, index) else {
                 return false;
             };
             // On a saturated link, late bytes may be in its queue.
             let is_late = now >= window.get_stale_time();
-            let is_counted =
-                window.outstanding_bytes > 0 && (!is_late || self.link_state.is_link_saturated);
-            if is_counted {
-                total += window.outstanding_bytes;
-                self.grants.deadline = self.grants.deadline.min(if is_late {
-                    now + window.get_target_rtt()
-                } else {
-                    window.get_stale_time()
-                });
+            if window.get_outstanding_bytes() == 0 || (is_late && !self.link_state.is_saturated()) {
+                return false;
             }
-            is_counted
+            total += window.get_granted_rate();
+            min_target_ns = min_target_ns.min(window.get_target_latency());
+            grants.round_trip_ns = min_target_ns;
+            grants.deadline = grants.deadline.min(if is_late {
+                now + window.get_target_latency()
+            } else {
+                window.get_stale_time()
+            });
+            true
         });
         total
-    }
-
-    fn compute_budget(&mut self, now: Nanos) -> usize {
-        let grants = &mut self.grants;
-        let totals = self.link_state.link.read_arrivals();
-        let [wire_bytes, byte_delay] =
-            [0, 1].map(|index| totals[index].wrapping_sub(grants.arrival_totals[index]) as f64);
-        grants.arrival_totals = totals;
-        let time_constant = grants.time_constant_ns;
-        let in_transit = grants
-            .byte_delay
-            .add_amount(now, byte_delay * 1024.0, time_constant)
-            / time_constant as f64;
-        let parameters = &self.link_state.parameters;
-        let link_bytes = parameters.bytes_per_ns * time_constant as f64;
-        let unused_bytes =
-            (link_bytes - grants.wire_bytes.add_amount(now, wire_bytes, time_constant)).max(0.0);
-        let sustained_ns = SATURATION_BURSTS * parameters.burst_ns;
-        let sustained_rate = grants
-            .sustained_bytes
-            .add_amount(now, wire_bytes, sustained_ns)
-            / sustained_ns as f64;
-        self.link_state.is_link_saturated = unused_bytes < link_bytes / 8.0
-            || (parameters.is_paced() && sustained_rate > parameters.bytes_per_ns * 7.0 / 8.0);
-        let slack = parameters.budget_slack_bytes * self.link_state.get_burst_bytes(now)
-            / parameters.burst_bytes;
-        match self.config.tuning.congestion_control {
-            CongestionControl::GrantsOnly if parameters.is_paced() => link_bytes as usize + slack,
-            CongestionControl::Homa => 400_000,
-            _ => (in_transit + 2.0 * unused_bytes) as usize + slack,
-        }
     }
 
     fn run_grant_scheduler(&mut self, now: Nanos) {
@@ -212,36 +125,37 @@ impl Engine {
         }
         self.grants.deadline = Nanos::MAX;
 
-        let others = self.link_state.link.read_other_grants(now);
-        self.link_state.waiting_peer_count = others.waiting_peer_count + self.grants.waiting.len();
-        let budget = self
-            .compute_budget(now)
-            .saturating_sub(others.outstanding_bytes as usize);
-        let mut outstanding_bytes = self.sum_outstanding_bytes(now);
+        let others = self
+            .link_state
+            .read_other_grants(now, self.grants.waiting.len());
+        let mut granted_rate = self.sum_granted_rates(now);
+        self.grants
+            .budget
+            .update_rates(now, self.grants.round_trip_ns, &mut self.link_state);
         let mut blocked_priority = u64::MAX;
         let mut position = 0;
         while let Some(&(priority, index)) = self.grants.waiting.get(position) {
-            let room = if others.blocked_priority < priority {
-                0
-            } else {
-                budget.saturating_sub(outstanding_bytes)
+            let compute_room = |target_ns| {
+                if others.blocked_priority < priority {
+                    0
+                } else {
+                    self.grants
+                        .budget
+                        .compute_room(granted_rate + others.granted_rate, target_ns)
+                }
             };
             match self.subflows.get_mut(index).and_then(|peer| {
                 peer.session.issue_grant(
                     now,
-                    room,
+                    compute_room,
                     peer.dialer.fallback.allows_tags(now),
                     &self.link_state,
                     &mut self.receive_budget,
                 )
             }) {
                 None => {
-                    let reassembly = self
-                        .subflows
-                        .get_mut(index)
-                        .and_then(|peer| peer.session.get_reassembly());
-                    if let Some(resume_at) = reassembly
-                        .map(|reassembly| reassembly.get_window().resume_at)
+                    if let Some(resume_at) = find_window(&self.subflows, index)
+                        .map(GrantWindow::get_resume_time)
                         .filter(|&time| time > now)
                     {
                         self.grants.deadline = self.grants.deadline.min(resume_at);
@@ -253,24 +167,30 @@ impl Engine {
                     break;
                 }
                 Some(bytes) => {
-                    outstanding_bytes += bytes;
+                    granted_rate += find_window(&self.subflows, index).map_or(0.0, |window| {
+                        bytes as f64 / window.get_target_latency() as f64
+                    });
                     self.subflows.mark_ready(index);
                     self.update_grant_lists(index);
                 }
             }
         }
-        self.link_state.link.publish_grants(
+        self.link_state.publish_grants(
             now,
             &GrantSummary {
-                outstanding_bytes: outstanding_bytes as u64,
+                granted_rate,
                 blocked_priority,
                 waiting_peer_count: self.grants.waiting.len(),
             },
         );
         let retry_ns = match blocked_priority {
-            u64::MAX if self.grants.waiting.is_empty() && outstanding_bytes == 0 => return,
-            u64::MAX => MEMORY_RETRY_NS,
-            _ => self.link_state.parameters.burst_ns,
+            u64::MAX if self.grants.waiting.is_empty() && self.grants.granted.is_empty() => return,
+            u64::MAX => GRANT_RETRY_NS,
+            _ => self
+                .link_state
+                .get_receive_burst()
+                .duration_ns
+                .min(GRANT_RETRY_NS),
         };
         self.grants.deadline = self.grants.deadline.min(now + retry_ns);
     }

@@ -4,11 +4,12 @@ use super::group::Handoff;
 use super::handler::{Handler, Recipient};
 use super::{Engine, Route};
 use crate::collections::prefetch_value;
+use crate::congestion::PacketArrival;
 use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
-use crate::wire::packet::{self, ACK, PSH, ParseError, RST, SYN, Segment};
+use crate::wire::packet::{ACK, PSH, ParseError, RST, SYN, Segment};
 use crate::wire::{starts_with_offer, tag};
-use crate::{Action, CloseMode, Nanos, StreamId};
+use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
 
 /// Bounds the answers to a flood of stray packets between two `transmit` calls.
 const MAX_STRAY_RESETS: usize = 1024;
@@ -19,8 +20,7 @@ impl Engine {
     pub fn handle_packet(&mut self, now: Nanos, packet: &[u8], checksum_verified: bool) {
         self.receive_packet(
             now,
-            packet,
-            checksum_verified,
+            (packet, checksum_verified, now),
             &mut Recipient::without_handler(),
         );
     }
@@ -29,8 +29,7 @@ impl Engine {
     pub(super) fn receive_packet(
         &mut self,
         now: Nanos,
-        packet: &[u8],
-        checksum_verified: bool,
+        (packet, checksum_verified, arrived_at): ReceivedPacket<'_>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         self.counters.packets_received += 1;
@@ -42,15 +41,20 @@ impl Engine {
             }
             Ok(segment) => {
                 let length = segment.payload.len();
-                let header_length = packet::get_header_length(self.config.address.ip());
+                let header_length = packet.len() - length;
                 let segment_count = if packet.len() <= self.config.mtu {
                     1
                 } else {
-                    length.div_ceil(self.config.mtu - header_length)
+                    length.div_ceil(self.config.mtu.saturating_sub(header_length).max(1))
                 };
                 self.counters.bytes_received += length as u64;
-                self.link_state.link.unpublished_received_bytes +=
-                    (length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES)) as u64;
+                self.link_state.add_received_bytes(
+                    length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES),
+                );
+                self.link_state.set_arrival(PacketArrival {
+                    delay_ns: now.saturating_sub(arrived_at),
+                    is_marked: segment.is_ce(),
+                });
                 self.dispatch_segment(now, packet, &segment, self.index, recipient);
             }
         }
@@ -63,6 +67,10 @@ impl Engine {
         arrival_engine: usize,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
+            self.link_state.set_arrival(PacketArrival {
+                delay_ns: 0,
+                is_marked: segment.is_ce(),
+            });
             self.dispatch_segment(
                 now,
                 packet,

@@ -95,10 +95,9 @@ impl Engine {
 
     /// Creates the state of a subflow that the registry has assigned to this engine.
     pub(super) fn create_subflow(&mut self, now: Nanos, id: SubflowId) {
-        let parameters = &self.link_state.parameters;
         let session = Session::new(SessionSettings {
-            unscheduled_bytes: parameters.unscheduled_bytes,
-            aging_bytes_per_us: parameters.aging_bytes_per_us,
+            unscheduled_bytes: self.link_state.get_unscheduled_bytes(),
+            age_priority: self.link_state.get_age_priority(),
         });
         let dialer = Dialer::new(now, &mut self.random);
         self.subflows

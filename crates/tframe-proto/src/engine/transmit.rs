@@ -3,6 +3,7 @@
 
 use super::Engine;
 use super::group::Handoff;
+use crate::congestion::Pacer;
 use crate::path::{PacketWriter, Path, WriterSettings};
 use crate::session::BurstLimit;
 use crate::wire::packet;
@@ -10,11 +11,8 @@ use crate::{Nanos, Output};
 
 /// Long bytes per `transmit` call, so that input is not kept waiting.
 const MAX_LONG_BYTES_PER_CALL: usize = 192 << 10;
-/// A longer delay is a pause of the process, which says nothing about the next one.
-const MAX_LATENESS_NS: Nanos = 100 * crate::MICROSECOND;
-/// The limit rises to this while most calls are late, as on a core shared with busy processes.
-const MAX_REPEATED_LATENESS_NS: Nanos = 10 * crate::MILLISECOND;
-
+/// A peer that has had no long data for this many bursts gets one, whatever its priority.
+const FAIR_SHARE_BURSTS: u64 = 40;
 /// Choosing a burst compares at most this many peers. With more, a served peer goes to the back.
 const MAX_COMPARED_SENDERS: usize = 48;
 
@@ -24,7 +22,7 @@ pub(super) struct Scheduler {
     senders: Vec<u32>,
     short_resume_at: Nanos,
     long_resume_at: Nanos,
-    /// The deadline after the last `transmit`, if it was in the future.
+    /// When the pacer lets the data go that the last `transmit` held back.
     due_at: Option<Nanos>,
 }
 
@@ -38,12 +36,9 @@ impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
         if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
-            let limit =
-                (8 * self.link_state.lateness_ns).clamp(MAX_LATENESS_NS, MAX_REPEATED_LATENESS_NS);
-            self.link_state.lateness_ns =
-                (15 * self.link_state.lateness_ns + lateness.min(limit)) / 16;
+            self.link_state.record_host_delay(lateness);
         }
-        self.link_state.link.begin_transmit(now);
+        let pacer = self.link_state.begin_transmit(now);
         let settings = WriterSettings {
             source_ip: self.config.address.ip(),
             short_dscp: self.config.short_dscp,
@@ -63,20 +58,19 @@ impl Engine {
             self.transmit_handshake(now, index, &mut writer);
         }
         self.issue_grants(now);
-        self.transmit_short(now, &mut writer);
+        self.transmit_short(now, pacer, &mut writer);
         if !self.scheduler.senders.is_empty() {
-            self.transmit_long(now, &mut writer);
+            self.transmit_long(now, pacer, &mut writer);
         }
         let totals = writer.get_totals();
         if totals.has_short_messages {
-            self.link_state.short_message_at = Some(now);
+            self.link_state.record_short_message(now);
         }
         self.counters.packets_sent += totals.packets;
         self.counters.segments_sent += totals.segments;
         self.counters.bytes_sent += totals.payload_bytes;
         self.counters.bytes_retransmitted += totals.retransmitted_bytes;
-        self.link_state.link.set_sent_bytes(totals.wire_bytes);
-        self.link_state.link.end_transmit(now);
+        self.link_state.end_transmit(now, pacer, totals.wire_bytes);
         for (stream, records) in writer.into_loopback_records() {
             self.group
                 .post_handoff(self.index, Handoff::StreamRecords(stream, records));
@@ -84,9 +78,9 @@ impl Engine {
         self.write_buffer = buffer;
         self.flush_handoffs();
         self.scheduler.due_at = Some(
-            self.peer_timers
-                .get_next_deadline()
-                .min(self.get_transmit_deadline()),
+            self.scheduler
+                .short_resume_at
+                .max(self.scheduler.long_resume_at),
         )
         .filter(|&time| time > now);
     }
@@ -103,29 +97,26 @@ impl Engine {
     }
 
     #[inline]
-    fn transmit_short(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
+    fn transmit_short(
+        &mut self,
+        now: Nanos,
+        pacer: Pacer,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
         let limit = BurstLimit {
             max_bytes: self
                 .get_max_burst_payload()
-                .min(self.link_state.parameters.bulk_burst_bytes),
-            is_paced: self.link_state.parameters.is_paced(),
+                .min(self.link_state.get_short_burst_bytes()),
+            is_paced: self.link_state.is_paced(),
         };
 
         while self.subflows.has_ready() {
-            self.link_state
-                .link
-                .set_sent_bytes(writer.get_totals().wire_bytes);
-
-            // Waiting for a quarter of the backlog to drain lets the next call send a batch.
-            let backlog_ns =
-                self.link_state.parameters.short_backlog_ns + 4 * self.link_state.lateness_ns;
-            if self.link_state.link.get_idle_time() > now + backlog_ns {
-                self.scheduler.short_resume_at =
-                    self.link_state.link.get_idle_time() - backlog_ns * 3 / 4;
+            if let Some(resume_at) = pacer.find_short_resume_time(writer.get_totals().wire_bytes) {
+                self.scheduler.short_resume_at = resume_at;
                 return;
             }
             if !writer.has_capacity() {
-                self.scheduler.short_resume_at = now + self.link_state.parameters.burst_ns;
+                self.scheduler.short_resume_at = now + self.link_state.get_send_burst().duration_ns;
                 return;
             }
             let Some(peer) = self.subflows.pop_ready() else {
@@ -142,6 +133,7 @@ impl Engine {
             self.peer_timers.reschedule(index, peer.get_deadline());
             if !peer.is_sending && peer.session.find_long_data().is_some() {
                 peer.is_sending = true;
+                peer.session.update_scheduling(&self.link_state);
                 self.scheduler.senders.push(index);
             }
             if has_more {
@@ -150,17 +142,18 @@ impl Engine {
         }
     }
 
-    fn transmit_long(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
-        let max_bytes = self
-            .link_state
-            .get_burst_bytes(now)
-            .min(self.get_max_burst_payload());
+    fn transmit_long(
+        &mut self,
+        now: Nanos,
+        pacer: Pacer,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let burst = self.link_state.get_send_burst();
+        let burst_bytes = self.link_state.get_long_packet_bytes(now);
+        let max_bytes = burst_bytes.min(self.get_max_burst_payload());
         let senders = &mut self.scheduler.senders;
         self.scheduler.long_resume_at = 0;
-        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(self.link_state.get_burst_bytes(now)) {
-            self.link_state
-                .link
-                .set_sent_bytes(writer.get_totals().wire_bytes);
+        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(burst_bytes) {
             let mut best = None;
             let mut position = 0;
             senders.retain(|&index| {
@@ -174,8 +167,7 @@ impl Engine {
                 peer.is_sending = long_data.is_some();
                 if let Some((priority, remaining_bytes)) = long_data {
                     // A receiver learns that this sender is busy only from bytes that arrive late.
-                    let is_overdue =
-                        now >= peer.served_at + self.link_state.parameters.fair_share_ns;
+                    let is_overdue = now >= peer.served_at + FAIR_SHARE_BURSTS * burst.duration_ns;
                     let candidate = if is_overdue {
                         (false, peer.served_at, 0, position)
                     } else {
@@ -191,18 +183,14 @@ impl Engine {
             let Some((_, _, remaining_bytes, position)) = best else {
                 return;
             };
-            // The engines of a link compete for it. A shorter message tolerates a slightly longer
-            // backlog, so its engine sends first.
-            let advantage = u64::from(24_u32.saturating_sub((remaining_bytes | 1).ilog2())).min(12);
-            let backlog_ns = self.link_state.parameters.long_backlog_ns
-                + 2 * self.link_state.lateness_ns
-                + self.link_state.parameters.burst_ns * advantage / 32;
-            if self.link_state.link.get_idle_time() > now + backlog_ns {
-                self.scheduler.long_resume_at = self.link_state.link.get_idle_time() - backlog_ns;
+            if let Some(resume_at) =
+                pacer.find_long_resume_time(writer.get_totals().wire_bytes, remaining_bytes)
+            {
+                self.scheduler.long_resume_at = resume_at;
                 return;
             }
             if !writer.has_capacity() {
-                self.scheduler.long_resume_at = now + self.link_state.parameters.burst_ns;
+                self.scheduler.long_resume_at = now + burst.duration_ns;
                 return;
             }
             let index = senders[position];
@@ -216,10 +204,9 @@ impl Engine {
             let sent_bytes = writer.get_totals().payload_bytes;
             peer.session
                 .transmit_long(now, max_bytes, &mut self.records, writer);
-            self.balancer.add_peer_work(
-                index,
-                (writer.get_totals().payload_bytes - sent_bytes) as usize,
-            );
+            let sent_bytes = writer.get_totals().payload_bytes - sent_bytes;
+            self.balancer.add_peer_work(index, sent_bytes as usize);
+            self.link_state.add_sent_long_bytes(sent_bytes);
             self.peer_timers.arm(index, peer.get_deadline());
             if peer.session.get_path().is_some_and(Path::has_control) {
                 self.subflows.mark_ready(index);

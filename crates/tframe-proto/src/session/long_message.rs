@@ -32,6 +32,8 @@ pub struct LongMessage {
     /// 0 sends chunk frames.
     slot: u8,
     is_unscheduled: bool,
+    /// Set when the message first has bytes to send.
+    age_priority: Option<u64>,
     digest: Option<Digest>,
     /// When the checksum was sent. Before that the message cannot be delivered.
     finished_at: Option<Nanos>,
@@ -47,6 +49,7 @@ impl LongMessage {
             granted_bytes: 0,
             slot: 0,
             is_unscheduled: false,
+            age_priority: None,
             digest: None,
             finished_at: None,
         }
@@ -62,6 +65,11 @@ impl LongMessage {
 
     pub fn get_remaining_bytes(&self) -> usize {
         self.data.len() - self.sent_bytes
+    }
+
+    /// Returns the priority, where lower is better. Only the first `age_priority` counts.
+    pub fn update_priority(&mut self, age_priority: u64) -> u64 {
+        self.get_remaining_bytes() as u64 + *self.age_priority.get_or_insert(age_priority)
     }
 
     pub fn has_granted_bytes(&self) -> bool {

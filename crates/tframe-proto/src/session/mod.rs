@@ -15,6 +15,7 @@ mod query;
 mod reassembly;
 mod receive;
 mod repair;
+mod scheduling;
 mod send;
 mod shared_lease;
 mod slots;

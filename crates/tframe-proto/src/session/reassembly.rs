@@ -9,7 +9,7 @@ use super::incoming::{CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
 use super::slots::{Slot, SlotTable};
 use crate::Nanos;
-use crate::congestion::{GrantWindow, LinkState};
+use crate::congestion::{GrantWindow, LinkState, PathProfile};
 use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::RESERVATION_TIMEOUT_NS;
@@ -59,7 +59,7 @@ impl Reassembly {
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
         let is_waiting_for_peer = self.reserved_bytes > 0
-            && (self.window.outstanding_bytes > 0 || self.started.is_empty());
+            && (self.window.get_outstanding_bytes() > 0 || self.started.is_empty());
         if is_waiting_for_peer {
             self.progress_at + RESERVATION_TIMEOUT_NS
         } else {
@@ -251,12 +251,13 @@ impl Reassembly {
         true
     }
 
-    /// Grants bytes of the best message, at most `link_room` on a flow. Returns the bytes granted,
-    /// which are 0 if `link_room` is too small, or `None` if the peer can take no grant.
+    /// Grants bytes of the best message. `compute_link_room` gives the link's limit for a target
+    /// latency. Returns the bytes granted, which are 0 if that limit is too small, or `None` if the
+    /// peer can take no grant.
     pub fn issue_grant(
         &mut self,
         now: Nanos,
-        link_room: usize,
+        compute_link_room: impl FnOnce(Nanos) -> usize,
         allows_tags: bool,
         path: &mut Path,
         link_state: &LinkState,
@@ -265,10 +266,14 @@ impl Reassembly {
         let number = self.find_grantable(budget)?;
         let message = self.messages.get_mut(&number)?;
         let ungranted_bytes = message.length - message.granted_bytes;
+        let flow = path.get_flow();
+        let profile = PathProfile {
+            min_rtt_ns: flow.map_or(path.get_rtt(), |flow| flow.get_rtt().get_minimum()),
+            segment_size: flow.map(|flow| flow.receive_segment_size),
+        };
         let allowance = self
             .window
-            .update_allowance(now, ungranted_bytes, path, link_state)?;
-        let flow = path.get_flow();
+            .update_allowance(now, ungranted_bytes, profile, link_state)?;
         let is_first = message.granted_bytes == 0;
         let is_tagged = if is_first {
             flow.is_some_and(|flow| flow.receives_tags) && allows_tags
@@ -287,16 +292,13 @@ impl Reassembly {
         let min_bytes = ((allowance.min_grant_bytes / unit).max(1) * unit).min(ungranted_bytes);
         let peer_room = allowance.room_bytes.min(reach - message.granted_bytes);
         if peer_room < min_bytes
-            && (self.window.outstanding_bytes > 0 || reach - message.granted_bytes < min_bytes)
+            && (self.window.get_outstanding_bytes() > 0
+                || reach - message.granted_bytes < min_bytes)
         {
             return None;
         }
-        let link_room = if flow.is_some() {
-            link_room
-        } else {
-            usize::MAX
-        };
-        if link_room < min_bytes.min(link_state.parameters.burst_bytes) {
+        let link_room = compute_link_room(self.window.get_target_latency());
+        if link_room < min_bytes.min(link_state.get_receive_burst().bytes) {
             return Some(0);
         }
         let room = peer_room.min(link_room).max(min_bytes);
@@ -321,7 +323,7 @@ impl Reassembly {
         if bytes == ungranted_bytes {
             self.started.retain(|&started| started != number);
         }
-        if self.window.outstanding_bytes == 0 {
+        if self.window.get_outstanding_bytes() == 0 {
             self.progress_at = now;
         }
         self.window.add_grant(now, bytes);
@@ -336,7 +338,6 @@ impl Reassembly {
     /// Places the new segments of a tagged packet, and returns the number of their message.
     pub fn place_tagged(
         &mut self,
-        now: Nanos,
         window: u16,
         packet: &Cursor<'_>,
         ack_deadline: Nanos,
@@ -367,7 +368,7 @@ impl Reassembly {
                             let is_placed =
                                 is_whole && message.place_segments(position, offset, data);
                             if is_placed {
-                                self.window.add_arrival(now, data.len());
+                                self.window.add_arrival(data.len());
                             }
                             is_placed
                         })
@@ -386,13 +387,13 @@ impl Reassembly {
     }
 
     /// Places a chunk, and returns whether it was expected.
-    pub fn place_chunk(&mut self, now: Nanos, number: u64, offset: u64, data: &[u8]) -> bool {
+    pub fn place_chunk(&mut self, number: u64, offset: u64, data: &[u8]) -> bool {
         let Some(message) = self.messages.get_mut(&number) else {
             return false;
         };
         let is_placed = message.place_bytes(offset as usize, data);
         if is_placed && !message.is_unscheduled {
-            self.window.add_arrival(now, data.len());
+            self.window.add_arrival(data.len());
         }
         is_placed
     }

@@ -163,12 +163,7 @@ impl Session {
             let is_awaited_reply = matches!(role, Role::Reply { request } if self.outbox.get_mut(request).is_some_and(|call| call.submission.is_call()));
             let digest = create_digest(path, path.receive_key, number, length as usize);
             let times = QueueTimes::new(now, self.convert_deadline(role));
-            let message = Incoming::new(
-                announcement,
-                times,
-                self.settings.compute_age_priority(now),
-                digest,
-            );
+            let message = Incoming::new(announcement, times, self.settings.age_priority, digest);
             let is_added = self.reassembly.get_or_insert_default().add_message(
                 now,
                 number,
@@ -185,14 +180,14 @@ impl Session {
     pub fn issue_grant(
         &mut self,
         now: Nanos,
-        link_room: usize,
+        compute_link_room: impl FnOnce(Nanos) -> usize,
         allows_tags: bool,
         link_state: &LinkState,
         budget: &mut ReceiveBudget,
     ) -> Option<usize> {
         self.reassembly.as_mut()?.issue_grant(
             now,
-            link_room,
+            compute_link_room,
             allows_tags,
             self.path.as_mut()?,
             link_state,
@@ -249,7 +244,6 @@ impl Session {
         let path = self.path.as_mut()?;
         let ack_deadline = path.get_ack_deadline(now, AckPolicy::Prompt);
         self.reassembly.as_mut()?.place_tagged(
-            now,
             window,
             packet,
             ack_deadline,

@@ -89,8 +89,7 @@ impl Session {
             if self.lease.is_renewal_due(now) {
                 path.push_control_with(Frame::Padding, AckPolicy::Background);
             }
-            let priority = message.get_remaining_bytes() as u64
-                + self.settings.compute_age_priority(submission.accepted_at);
+            let priority = message.update_priority(self.settings.age_priority);
             self.sendable.push(Reverse((priority, number)));
         }
     }
@@ -105,8 +104,7 @@ impl Session {
 
     /// `slot` is 0 if the bytes must go as chunks.
     pub fn handle_grant(&mut self, now: Nanos, number: u64, slot: u8, limit: u64) {
-        let (Some(path), Some((message, accepted_at))) =
-            (&self.path, self.outbox.get_long_message(number))
+        let (Some(path), Some((message, _))) = (&self.path, self.outbox.get_long_message(number))
         else {
             return;
         };
@@ -115,8 +113,7 @@ impl Session {
             limit,
             path.get_segment_size(),
         ) {
-            let priority = message.get_remaining_bytes() as u64
-                + self.settings.compute_age_priority(accepted_at);
+            let priority = message.update_priority(self.settings.age_priority);
             self.sendable.push(Reverse((priority, number)));
         }
         if message.has_granted_bytes() {

@@ -10,25 +10,18 @@ use super::outbox::Outbox;
 use super::query::QuerySchedule;
 use super::reassembly::Reassembly;
 use super::shared_lease::SharedLease;
+use crate::Nanos;
 use crate::collections::RecordId;
+use crate::congestion::HoldingTimeReporter;
 use crate::path::Path;
 use crate::wire::frame::Frame;
-use crate::{MICROSECOND, Nanos};
 
 #[derive(Clone, Copy)]
 pub struct SessionSettings {
     /// Long messages up to this length are sent on a flow without a grant.
     pub unscheduled_bytes: usize,
-    /// Priority that a waiting long message gains, in bytes per microsecond.
-    pub aging_bytes_per_us: u64,
-}
-
-impl SessionSettings {
-    /// Returns what is added to a long message's remaining bytes to give its priority, so that a
-    /// stream of shorter messages cannot starve a longer one.
-    pub(super) fn compute_age_priority(&self, queued_at: Nanos) -> u64 {
-        queued_at / MICROSECOND * self.aging_bytes_per_us
-    }
+    /// What is added to a new long message's remaining bytes to give its priority.
+    pub age_priority: u64,
 }
 
 /// After any call that changes it, the owner must let it transmit and rearm its timer.
@@ -42,6 +35,7 @@ pub struct Session {
     /// Long messages with granted bytes to send, by priority.
     pub(super) sendable: BinaryHeap<Reverse<(u64, u64)>>,
     pub(super) granted_at: Nanos,
+    pub(super) holding_time: HoldingTimeReporter,
     pub(super) inbox: Inbox,
     pub(super) received_count: u64,
     /// Replies that the application has not confirmed. A drain waits for them.
@@ -65,6 +59,7 @@ impl Session {
             queries: QuerySchedule::default(),
             sendable: BinaryHeap::new(),
             granted_at: 0,
+            holding_time: HoldingTimeReporter::default(),
             inbox: Inbox::default(),
             received_count: 0,
             unconfirmed_replies: 0,

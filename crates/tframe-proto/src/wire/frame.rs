@@ -34,6 +34,7 @@ const HELLO: u8 = 23;
 const BIND: u8 = 24;
 const REJECT: u8 = 25;
 const REACHED: u8 = 32;
+const HOLDING_TIME: u8 = 48;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const FIRST_EXTENSION: u8 = offer::FRAME_TYPE + 1;
 
@@ -110,6 +111,8 @@ pub enum Frame<'a> {
         slot: u8,
         limit: u64,
     },
+    /// The nanoseconds that grants wait in the host of this frame's sender before it acts on them.
+    HoldingTime(u64),
     Cancel {
         number: u64,
     },
@@ -245,6 +248,7 @@ impl Frame<'_> {
                 slot,
                 limit,
             } => write_fields(buffer, GRANT, [number, slot.into(), limit]),
+            Self::HoldingTime(duration) => write_fields(buffer, HOLDING_TIME, [duration]),
             Self::Cancel { number } => write_fields(buffer, CANCEL, [number]),
             Self::Receipt(ref range) => write_range(buffer, RECEIPT, range),
             Self::Query(ref range) => write_range(buffer, QUERY, range),
@@ -367,6 +371,7 @@ impl<'a> Reader<'a> {
                     as u8,
                 limit: self.read_integer()?,
             },
+            HOLDING_TIME => Frame::HoldingTime(self.read_integer()?),
             CANCEL => Frame::Cancel {
                 number: self.read_integer()?,
             },

@@ -183,7 +183,13 @@ fn receive_input<P: Platform>(
     let mut read_clock = P::create_lease_clock();
     let mut has_input = platform.get_device().is_some_and(|device| {
         device.receive_batches(&mut |batch| {
-            let batch = batch.map(|packet| (packet.bytes, packet.is_checksum_verified));
+            let batch = batch.map(|packet| {
+                (
+                    packet.bytes,
+                    packet.is_checksum_verified,
+                    packet.arrived_at.unwrap_or(now),
+                )
+            });
             engine.handle_packets(now, batch, handler.as_mut(), &mut read_clock)
         }) > 0
     });

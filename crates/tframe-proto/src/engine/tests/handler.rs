@@ -80,7 +80,10 @@ fn calls_complete_once_despite_loss_duplication_and_reordering() {
                 1 => 2,
                 _ => 1,
             };
-            arrived.extend(std::iter::repeat_n((&packet[..], true), copy_count));
+            arrived.extend(std::iter::repeat_n(
+                (&packet[..], true, u64::MAX),
+                copy_count,
+            ));
         }
         random.shuffle(&mut arrived);
         let (engine, recorder) = (&mut pair.engines[side], &mut recorders[side]);
@@ -116,7 +119,7 @@ fn request_is_lent_only_with_a_valid_lease_and_an_empty_queue() {
         start_call(&mut pair, 2, b"request");
         let packets = transmit_packets(&mut pair, 0);
         let mut recorder = Recorder::default();
-        let packets = packets.iter().map(|packet| (&packet[..], true));
+        let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
         pair.engines[1].handle_packets(now, packets, Some(&mut recorder), || now + pause_ns);
         assert_eq!(recorder.request_count, expected_count);
         assert_eq!(pair.engines[1].has_events(), expected_count == 0);
@@ -133,7 +136,7 @@ fn receipts_of_replies_keep_up_when_request_records_are_full() {
         (0..128).for_each(|tag| start_call(&mut pair, tag, &[0; 4]));
         for side in [1, 0] {
             let packets = transmit_packets(&mut pair, 1 - side);
-            let packets = packets.iter().map(|packet| (&packet[..], true));
+            let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
             pair.engines[side].handle_packets(now, packets, Some(&mut recorders[side]), || now);
         }
         assert!(pair.engines[1].get_status().queued_short_messages < 1024);

@@ -44,6 +44,18 @@ impl RttEstimator {
         self.minimum_ns.into()
     }
 
+    /// Returns the last sample, including any delay of its acknowledgment.
+    #[inline(always)]
+    pub fn get_latest(&self) -> Nanos {
+        self.previous_sample.0.into()
+    }
+
+    /// Returns whether the last sample was taken at `time`.
+    #[inline(always)]
+    pub fn is_sampled_at(&self, time: Nanos) -> bool {
+        self.previous_sample.1 == time as u32
+    }
+
     #[inline(always)]
     pub(super) fn add_sample(&mut self, sample: Nanos) {
         self.variation_ns = saturate_duration(

@@ -1,0 +1,110 @@
+//! The rate that all peers of a link may be granted together.
+//!
+//! A peer's granted rate is its outstanding bytes over its target latency, so near and far peers
+//! share one budget. The budget is the rate at which long data arrives, plus twice what the link
+//! could carry and does not, plus a constant slack. A saturated link then queues about the slack.
+
+use super::state::LinkState;
+use super::tuning::CongestionControl;
+use crate::Nanos;
+
+const SLACK_BURSTS: f64 = 2.5;
+/// A link is saturated at this fraction of its capacity.
+const SATURATED_FRACTION: f64 = 0.875;
+/// It also counts as saturated if it was on average over this many bursts. A receiver that sleeps
+/// sees gaps of a round trip between batches, and must not take them for an empty queue.
+const SATURATION_BURSTS: u64 = 128;
+const HOMA_BUDGET_BYTES: f64 = 400_000.0;
+
+/// A rate, averaged with exponential weights.
+#[derive(Default)]
+struct MeanRate(f64);
+
+impl MeanRate {
+    /// Adds the `amount` of the last `elapsed_ns`, and returns the amount per nanosecond.
+    fn add_amount(&mut self, amount: f64, elapsed_ns: Nanos, time_constant_ns: Nanos) -> f64 {
+        self.0 = (self.0 * time_constant_ns as f64 + amount)
+            / (time_constant_ns + elapsed_ns).max(1) as f64;
+        self.0
+    }
+}
+
+#[derive(Default)]
+pub struct GrantBudget {
+    updated_at: Nanos,
+    arrival_totals: [u64; 2],
+    wire_rate: MeanRate,
+    /// Like `wire_rate`, over `SATURATION_BURSTS`.
+    sustained_rate: MeanRate,
+    long_rate: MeanRate,
+    rate: f64,
+    slack_bytes: f64,
+}
+
+impl GrantBudget {
+    /// Averages the link's arrivals over `round_trip_ns`.
+    pub fn update_rates(&mut self, now: Nanos, round_trip_ns: Nanos, link: &mut LinkState) {
+        let totals = link.read_arrival_totals(now);
+        let [wire_bytes, long_bytes] =
+            [0, 1].map(|index| totals[index].wrapping_sub(self.arrival_totals[index]) as f64);
+        self.arrival_totals = totals;
+        let elapsed_ns = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        let (capacity, burst) = (link.get_receive_rates().capacity, link.get_receive_burst());
+        let long_rate = self
+            .long_rate
+            .add_amount(long_bytes, elapsed_ns, round_trip_ns);
+        let rate = self
+            .wire_rate
+            .add_amount(wire_bytes, elapsed_ns, round_trip_ns);
+        let sustained_rate = self.sustained_rate.add_amount(
+            wire_bytes,
+            elapsed_ns,
+            SATURATION_BURSTS * burst.duration_ns,
+        );
+        link.set_saturated(rate.max(sustained_rate) > SATURATED_FRACTION * capacity);
+        let slack_bytes = SLACK_BURSTS * (burst.bytes * link.get_bulk_factor(now)) as f64;
+        (self.rate, self.slack_bytes) = match link.get_congestion_control() {
+            CongestionControl::DelayWindow => (
+                long_rate + 2.0 * (link.get_receive_rates().probed_capacity - rate).max(0.0),
+                slack_bytes,
+            ),
+            CongestionControl::GrantsOnly => (capacity, slack_bytes),
+            CongestionControl::Homa => (0.0, HOMA_BUDGET_BYTES),
+        };
+    }
+
+    /// Returns what a peer with `target_ns` may be granted while all peers have `granted_rate`.
+    pub fn compute_room(&self, granted_rate: f64, target_ns: Nanos) -> usize {
+        ((self.rate - granted_rate) * target_ns as f64 + self.slack_bytes) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::congestion::{Link, Tuning};
+
+    /// Returns the budget at a round trip of 20 µs, on a link that can carry 1,000 bytes in each
+    /// microsecond and receives the given ones.
+    fn compute_budget(short_bytes: usize, long_bytes: usize) -> usize {
+        let mut link = LinkState::new(&Link::new(Some(8_000_000_000)), &Tuning::default());
+        link.record_short_message(0);
+        let mut budget = GrantBudget::default();
+        for step in 1..500 {
+            link.add_received_bytes(short_bytes + long_bytes);
+            link.add_received_long_bytes(long_bytes);
+            budget.update_rates(step * 1000, 20_000, &mut link);
+        }
+        budget.compute_room(0.0, 20_000)
+    }
+
+    #[test]
+    fn a_saturated_link_queues_only_the_slack() {
+        assert!(compute_budget(600, 400).abs_diff(8000 + 15_000) < 10);
+    }
+
+    #[test]
+    fn unused_capacity_is_granted_twice() {
+        assert!(compute_budget(600, 100).abs_diff(2000 + 2 * 6000 + 15_000) < 10);
+    }
+}

@@ -1,0 +1,283 @@
+//! The capacity of one direction of a link, estimated from its traffic. Rates are in bytes per
+//! nanosecond.
+//!
+//! A rate that the link has sustained is a lower bound. It is also an upper bound if the link
+//! stays at that rate while a queue stands on every path. The stated rate is only the first estimate
+//! and its limit.
+
+use zerocopy::{FromBytes, IntoBytes};
+
+/// The first estimate of a link without a stated rate: 10 Gb/s.
+const DEFAULT_RATE: f64 = 1.25;
+/// The estimate falls to a plateau of this many samples. The queue may be elsewhere, so a small
+/// decrease, which steady demand could explain, takes more.
+const LARGE_DECREASE_SAMPLES: u32 = 5;
+const SMALL_DECREASE_SAMPLES: u32 = 24;
+const LARGE_DECREASE_FRACTION: f64 = 0.6;
+/// The samples of a plateau are within this factor of its rate.
+const PLATEAU_TOLERANCE: f64 = 1.05;
+/// A plateau is dropped after this many consecutive lower samples with a standing queue.
+const MAX_PLATEAU_MISSES: u32 = 12;
+/// An estimate that is far too high makes traffic too uneven for a plateau. The first standing
+/// queues lower it to this multiple of the highest rate so far.
+const COARSE_FACTOR: f64 = 2.0;
+/// A sample reaches the estimate at this fraction of it.
+const REACHED_FRACTION: f64 = 0.93;
+/// A rate within this factor of the estimate is averaged with it. A higher one replaces it.
+const NOISE_FACTOR: f64 = 1.1;
+/// An estimate above this fraction of the stated rate confirms that rate.
+const CONFIRMED_FRACTION: f64 = 0.97;
+/// Pacing stays below a measured estimate, because any excess would accumulate in a queue.
+const PACING_GAIN: f64 = 0.98;
+/// Pacing hides a higher capacity, so a probe exceeds the estimate for two samples. The first
+/// probe after a change has the higher gain.
+const PROBE_GAIN: f64 = 1.25;
+const FIRST_PROBE_GAIN: f64 = 2.0;
+/// The number of paced samples between probes doubles this many times.
+const MAX_PROBE_BACKOFF: u32 = 5;
+
+/// The traffic of one interval.
+#[derive(Clone, Copy)]
+pub struct RateSample {
+    pub rate: f64,
+    /// Whether every round trip of the interval passed through a queue.
+    pub has_standing_queue: bool,
+}
+
+/// What is known about one direction of a link.
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    pub capacity: f64,
+    /// The part of `capacity` that traffic has reached; 0 before the first samples.
+    pub proven_capacity: f64,
+    /// `capacity`, or more during a probe.
+    pub probed_capacity: f64,
+    /// Infinite while no limit is known.
+    pub pacing_rate: f64,
+    /// Whether `capacity` is a measured limit below the stated rate.
+    pub is_measured: bool,
+}
+
+/// The highest recent rate below the estimate. A link's limit shows as the same rate again and again.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes)]
+#[repr(C)]
+struct Plateau {
+    rate: f64,
+    /// Samples with a standing queue at that rate, and below it since the last of those.
+    sample_count: u32,
+    miss_count: u32,
+}
+
+impl Plateau {
+    fn add_sample(&mut self, sample: RateSample) {
+        if sample.rate > PLATEAU_TOLERANCE * self.rate || self.miss_count >= MAX_PLATEAU_MISSES {
+            *self = Self::default();
+        }
+        self.rate = self.rate.max(sample.rate);
+        if sample.rate * PLATEAU_TOLERANCE >= self.rate {
+            self.sample_count += u32::from(sample.has_standing_queue);
+            self.miss_count = 0;
+        } else {
+            self.miss_count += u32::from(sample.has_standing_queue);
+        }
+    }
+}
+
+/// Plain data, so that processes can share it. Each `stated_rate` is infinite if there is none.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes)]
+#[repr(C)]
+pub struct CapacityEstimator {
+    /// 0 unless a standing queue has shown that the link is slower than stated.
+    measured_rate: f64,
+    peak_rate: f64,
+    previous_rate: f64,
+    plateau: Plateau,
+    /// Samples that reached the estimate since the last probe.
+    paced_count: u64,
+    probe_backoff: u32,
+    remaining_probe_samples: u32,
+}
+
+impl CapacityEstimator {
+    pub fn get_rates(&self, stated_rate: f64) -> Rates {
+        let is_measured = self.measured_rate > 0.0;
+        let gain = match (self.remaining_probe_samples, self.probe_backoff) {
+            (0, _) => PACING_GAIN,
+            (_, 0) => FIRST_PROBE_GAIN,
+            _ => PROBE_GAIN,
+        };
+        let (capacity, pacing_rate) = if is_measured {
+            (
+                self.measured_rate,
+                stated_rate.min(gain * self.measured_rate),
+            )
+        } else if stated_rate.is_finite() {
+            (stated_rate, stated_rate)
+        } else {
+            (DEFAULT_RATE.max(PROBE_GAIN * self.peak_rate), stated_rate)
+        };
+        Rates {
+            capacity,
+            proven_capacity: capacity.min(self.peak_rate),
+            probed_capacity: if is_measured {
+                capacity.max(pacing_rate)
+            } else {
+                capacity
+            },
+            pacing_rate,
+            is_measured,
+        }
+    }
+
+    pub fn add_sample(&mut self, sample: RateSample, stated_rate: f64) {
+        // One sample can be too high: a token bucket was full, or a host was catching up.
+        let previous_rate = std::mem::replace(&mut self.previous_rate, sample.rate);
+        let rate = sample.rate.min(previous_rate).min(stated_rate);
+        let sample = RateSample { rate, ..sample };
+        self.peak_rate = self.peak_rate.max(rate);
+        if self.measured_rate > 0.0 {
+            self.refine_measurement(sample);
+            if self.measured_rate > CONFIRMED_FRACTION * stated_rate {
+                self.measured_rate = 0.0;
+            }
+        }
+        let limit = if self.measured_rate > 0.0 {
+            self.measured_rate
+        } else {
+            stated_rate
+        };
+        if rate > REACHED_FRACTION * limit {
+            self.plateau = Plateau::default();
+            self.paced_count += 1;
+            if self.remaining_probe_samples == 0 && self.paced_count >= 1 << self.probe_backoff {
+                (self.paced_count, self.remaining_probe_samples) = (0, 2);
+            }
+            return;
+        }
+        self.plateau.add_sample(sample);
+        let required_count = if self.plateau.rate < LARGE_DECREASE_FRACTION * limit {
+            LARGE_DECREASE_SAMPLES
+        } else {
+            SMALL_DECREASE_SAMPLES
+        };
+        if self.plateau.sample_count >= required_count {
+            self.measured_rate = std::mem::take(&mut self.plateau).rate;
+            self.probe_backoff = 0;
+        } else if self.plateau.sample_count + self.plateau.miss_count >= 2
+            && 2.0 * COARSE_FACTOR * self.peak_rate < self.get_rates(stated_rate).capacity
+        {
+            self.measured_rate = COARSE_FACTOR * self.peak_rate;
+        }
+    }
+
+    fn refine_measurement(&mut self, sample: RateSample) {
+        let ends_probe = self.remaining_probe_samples == 1;
+        self.remaining_probe_samples = self.remaining_probe_samples.saturating_sub(1);
+        self.probe_backoff = (self.probe_backoff + u32::from(ends_probe)).min(MAX_PROBE_BACKOFF);
+        let ratio = sample.rate / self.measured_rate;
+        if ratio > NOISE_FACTOR {
+            (self.measured_rate, self.probe_backoff) = (sample.rate, 0);
+        } else if ratio > 1.0
+            || (ends_probe && sample.has_standing_queue && ratio * NOISE_FACTOR > 1.0)
+        {
+            self.measured_rate = self.measured_rate.midpoint(sample.rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends as fast as pacing allows through a link of `true_rate`, and returns the pacing rates.
+    fn saturate_link(
+        estimator: &mut CapacityEstimator,
+        stated_rate: f64,
+        true_rate: f64,
+        sample_count: usize,
+    ) -> Vec<f64> {
+        let add_sample = |_| {
+            let pacing_rate = estimator.get_rates(stated_rate).pacing_rate;
+            let sample = RateSample {
+                rate: pacing_rate.min(true_rate),
+                has_standing_queue: pacing_rate > true_rate,
+            };
+            estimator.add_sample(sample, stated_rate);
+            pacing_rate
+        };
+        (0..sample_count).map(add_sample).collect()
+    }
+
+    #[test]
+    fn a_standing_queue_lowers_the_estimate_and_probes_become_rare() {
+        for stated_rate in [0.2, 1.0, f64::INFINITY] {
+            let mut estimator = CapacityEstimator::default();
+            saturate_link(&mut estimator, stated_rate, 0.1, 10);
+            assert_eq!(estimator.get_rates(stated_rate).capacity, 0.1);
+            let pacing_rates = saturate_link(&mut estimator, stated_rate, 0.1, 1000);
+            let excess_count = pacing_rates.iter().filter(|&&rate| rate >= 0.1).count();
+            assert!(
+                excess_count < 80,
+                "{excess_count} samples were paced above the capacity"
+            );
+        }
+    }
+
+    #[test]
+    fn low_demand_leaves_the_estimate_unchanged() {
+        let mut estimator = CapacityEstimator::default();
+        for _ in 0..100 {
+            estimator.add_sample(
+                RateSample {
+                    rate: 0.1,
+                    has_standing_queue: false,
+                },
+                3.0,
+            );
+        }
+        let rates = estimator.get_rates(3.0);
+        assert_eq!(
+            (rates.capacity, rates.pacing_rate, rates.proven_capacity),
+            (3.0, 3.0, 0.1)
+        );
+    }
+
+    #[test]
+    fn a_varying_rate_behind_a_queue_is_not_the_links_limit() {
+        let mut estimator = CapacityEstimator::default();
+        for rate in [1.0, 1.3, 1.6, 2.0, 2.4, 2.4, 1.8, 1.2].repeat(10) {
+            estimator.add_sample(
+                RateSample {
+                    rate,
+                    has_standing_queue: true,
+                },
+                3.0,
+            );
+        }
+        assert_eq!(estimator.get_rates(3.0).capacity, 3.0);
+    }
+
+    #[test]
+    fn probes_return_to_the_stated_rate_and_never_exceed_it() {
+        let mut estimator = CapacityEstimator::default();
+        saturate_link(&mut estimator, 3.0, 0.03, 200);
+        let pacing_rates = saturate_link(&mut estimator, 3.0, 10.0, 60);
+        assert!(pacing_rates.iter().all(|&rate| rate <= 3.0));
+        assert_eq!(pacing_rates.last(), Some(&3.0));
+        assert!(!estimator.get_rates(3.0).is_measured);
+    }
+
+    #[test]
+    fn the_burst_of_a_token_bucket_does_not_raise_the_estimate() {
+        let mut estimator = CapacityEstimator::default();
+        saturate_link(&mut estimator, 3.0, 0.1, 20);
+        estimator.add_sample(
+            RateSample {
+                rate: 2.0,
+                has_standing_queue: false,
+            },
+            3.0,
+        );
+        assert_eq!(estimator.get_rates(3.0).capacity, 0.1);
+    }
+}

@@ -1,0 +1,140 @@
+//! Dividing the traffic of all engines in one direction into samples for the capacity estimate.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use zerocopy::{FromBytes, transmute};
+
+use super::capacity::{CapacityEstimator, RateSample};
+use crate::Nanos;
+
+/// A sample covers at least this many bytes, so that one burst changes it by about 2%.
+const SAMPLE_BYTES: u64 = 256 << 10;
+/// It also covers this many round trips, within which traffic comes in batches.
+const SAMPLE_ROUND_TRIPS: u64 = 4;
+/// A queue counts as standing if it always held this many of the link's own long bytes.
+const STANDING_QUEUE_BYTES: f64 = 1500.0;
+
+const ESTIMATOR_WORDS: usize = size_of::<CapacityEstimator>() / 8;
+
+/// What one engine has seen in one direction since it last added to the meter.
+pub struct Traffic {
+    pub wire_bytes: u64,
+    pub long_bytes: u64,
+    /// The least excess of a round trip over its path's minimum; `Nanos::MAX` without a round trip.
+    pub min_queue_delay_ns: Nanos,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self {
+            wire_bytes: 0,
+            long_bytes: 0,
+            min_queue_delay_ns: Nanos::MAX,
+        }
+    }
+}
+
+/// It has no lock, so a process that stops during an update blocks no other.
+#[derive(Debug, FromBytes)]
+#[repr(C, align(64))]
+pub struct Meter {
+    wire_bytes: AtomicU64,
+    long_bytes: AtomicU64,
+    /// The minimum in the current sample.
+    min_queue_delay_ns: AtomicU64,
+    /// The time, `wire_bytes` and `long_bytes` at its start.
+    start_time: AtomicU64,
+    start_bytes: AtomicU64,
+    start_long_bytes: AtomicU64,
+    estimator: [AtomicU64; ESTIMATOR_WORDS],
+}
+
+impl Meter {
+    pub fn get_wire_bytes(&self) -> u64 {
+        self.wire_bytes.load(Relaxed)
+    }
+
+    pub fn get_long_bytes(&self) -> u64 {
+        self.long_bytes.load(Relaxed)
+    }
+
+    pub fn load_estimator(&self) -> CapacityEstimator {
+        transmute!(self.estimator.each_ref().map(|word| word.load(Relaxed)))
+    }
+
+    /// Adds an engine's traffic. `round_trip_ns` includes the delay in hosts.
+    pub fn add_traffic(
+        &self,
+        now: Nanos,
+        traffic: Traffic,
+        round_trip_ns: Nanos,
+        stated_rate: f64,
+    ) {
+        let total = self.wire_bytes.fetch_add(traffic.wire_bytes, Relaxed) + traffic.wire_bytes;
+        if traffic.long_bytes > 0 {
+            self.long_bytes.fetch_add(traffic.long_bytes, Relaxed);
+        }
+        if traffic.min_queue_delay_ns < self.min_queue_delay_ns.load(Relaxed) {
+            self.min_queue_delay_ns
+                .fetch_min(traffic.min_queue_delay_ns, Relaxed);
+        }
+        let start_bytes = self.start_bytes.load(Relaxed);
+        let duration = now.saturating_sub(self.start_time.load(Relaxed));
+        if total < start_bytes + SAMPLE_BYTES
+            || duration <= SAMPLE_ROUND_TRIPS * round_trip_ns
+            || self
+                .start_bytes
+                .compare_exchange(start_bytes, total, Relaxed, Relaxed)
+                .is_err()
+        {
+            return;
+        }
+        self.start_time.store(now, Relaxed);
+        let long_bytes = self.get_long_bytes();
+        let long_rate = long_bytes.saturating_sub(self.start_long_bytes.swap(long_bytes, Relaxed))
+            as f64
+            / duration as f64;
+        let queue_delay = self.min_queue_delay_ns.swap(Nanos::MAX, Relaxed);
+        let sample = RateSample {
+            rate: (total - start_bytes) as f64 / duration as f64,
+            has_standing_queue: queue_delay != Nanos::MAX
+                && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
+        };
+        let mut estimator = self.load_estimator();
+        estimator.add_sample(sample, stated_rate);
+        let words: [u64; ESTIMATOR_WORDS] = transmute!(estimator);
+        for (target, word) in self.estimator.iter().zip(words) {
+            target.store(word, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    /// Returns the capacity after 10 ms at 1 byte per nanosecond on a link stated as 3.
+    fn measure_capacity(long_bytes: u64, queue_delays: &[Nanos]) -> f64 {
+        let meter = Meter::new_zeroed();
+        for (step, &min_queue_delay_ns) in (1..=1000).zip(queue_delays.iter().cycle()) {
+            let traffic = Traffic {
+                wire_bytes: 10_000,
+                long_bytes,
+                min_queue_delay_ns,
+            };
+            meter.add_traffic(step * 10_000, traffic, 20_000, 3.0);
+        }
+        meter.load_estimator().get_rates(3.0).capacity
+    }
+
+    #[test]
+    fn only_a_queue_of_own_bytes_on_every_path_limits_the_capacity() {
+        assert_eq!(measure_capacity(5000, &[8000, 20_000]), 1.0);
+        assert_eq!(measure_capacity(5000, &[0, 20_000]), 3.0);
+        assert_eq!(measure_capacity(100, &[8000, 20_000]), 3.0);
+        assert_eq!(measure_capacity(5000, &[Nanos::MAX]), 3.0);
+    }
+}

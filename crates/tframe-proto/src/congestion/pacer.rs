@@ -1,0 +1,134 @@
+//! Pacing, which keeps the queue in and behind the NIC short. Rates are in bytes per nanosecond.
+
+use super::capacity::Rates;
+use super::link::LinkMemory;
+use crate::Nanos;
+
+/// Short messages wait, and so share segments, above a backlog of this many bursts.
+const SHORT_BACKLOG_BURSTS: u64 = 16;
+
+/// The backlog of the uplink during one call of `transmit`. Each `sent_bytes` is the number of wire
+/// bytes that the call has sent so far.
+#[derive(Clone, Copy)]
+pub struct Pacer {
+    now: Nanos,
+    /// When the NIC will have sent what it was given before this call.
+    idle_at: Nanos,
+    /// 0 while no limit is known.
+    ns_per_byte: f64,
+    is_measured: bool,
+    burst_ns: Nanos,
+    host_delay_ns: Nanos,
+}
+
+impl Pacer {
+    #[inline]
+    pub(super) fn new(
+        now: Nanos,
+        memory: &LinkMemory,
+        rates: &Rates,
+        burst_ns: Nanos,
+        host_delay_ns: Nanos,
+    ) -> Self {
+        Self {
+            now,
+            idle_at: now.max(memory.get_idle_time()),
+            ns_per_byte: rates.pacing_rate.recip(),
+            is_measured: rates.is_measured,
+            burst_ns,
+            host_delay_ns,
+        }
+    }
+
+    #[inline]
+    fn get_idle_time(&self, sent_bytes: u64) -> Nanos {
+        self.idle_at + (sent_bytes as f64 * self.ns_per_byte + 0.5) as Nanos
+    }
+
+    #[inline]
+    fn get_short_backlog(&self) -> Nanos {
+        SHORT_BACKLOG_BURSTS * self.burst_ns + 4 * self.host_delay_ns
+    }
+
+    /// Returns until when short messages must wait, if they must. A measured capacity may be too
+    /// low, so it never delays them.
+    #[inline]
+    pub fn find_short_resume_time(&self, sent_bytes: u64) -> Option<Nanos> {
+        let (idle_at, backlog_ns) = (self.get_idle_time(sent_bytes), self.get_short_backlog());
+        // Waiting for a quarter of the backlog to drain lets the next call send a batch.
+        (idle_at > self.now + backlog_ns && !self.is_measured).then(|| idle_at - backlog_ns * 3 / 4)
+    }
+
+    /// Returns until when a long message with `remaining_bytes` must wait, if it must.
+    pub fn find_long_resume_time(&self, sent_bytes: u64, remaining_bytes: usize) -> Option<Nanos> {
+        // The engines of a link compete for it. A shorter message tolerates a slightly longer
+        // backlog, so its engine sends first.
+        let advantage = u64::from(24_u32.saturating_sub((remaining_bytes | 1).ilog2())).min(12);
+        // The backlog must last until this engine runs again.
+        let backlog_ns = self.burst_ns * (16 + advantage) / 32 + 2 * self.host_delay_ns;
+        let idle_at = self.get_idle_time(sent_bytes);
+        (idle_at > self.now + backlog_ns).then(|| idle_at - backlog_ns)
+    }
+
+    /// Adds the call's bytes to the link's backlog.
+    #[inline]
+    pub(super) fn commit_bytes(self, sent_bytes: u64, memory: &LinkMemory) {
+        let mut idle_at = self.get_idle_time(sent_bytes);
+        if self.is_measured {
+            // Short messages above the measured capacity must not delay long ones without limit.
+            idle_at = idle_at.min(self.now + self.get_short_backlog());
+        }
+        if idle_at > self.idle_at {
+            memory.add_backlog(self.now, idle_at - self.idle_at);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    /// Returns a pacer of 1 byte per nanosecond with bursts of 2,000 bytes.
+    fn create_pacer(memory: &LinkMemory, is_measured: bool, host_delay_ns: Nanos) -> Pacer {
+        let rates = Rates {
+            capacity: 1.0,
+            proven_capacity: 1.0,
+            probed_capacity: 1.0,
+            pacing_rate: 1.0,
+            is_measured,
+        };
+        Pacer::new(0, memory, &rates, 2000, host_delay_ns)
+    }
+
+    #[test]
+    fn long_data_waits_for_the_backlog_of_another_engine_and_short_messages_pass() {
+        let memory = LinkMemory::new_zeroed();
+        create_pacer(&memory, false, 0).commit_bytes(5000, &memory);
+        let pacer = create_pacer(&memory, false, 0);
+        assert_eq!(pacer.find_long_resume_time(0, 1 << 24), Some(4000));
+        assert!(pacer.find_long_resume_time(0, 10_000) < Some(4000));
+        assert_eq!(pacer.find_short_resume_time(0), None);
+    }
+
+    #[test]
+    fn a_late_engine_keeps_a_longer_backlog() {
+        let pacer = create_pacer(&LinkMemory::new_zeroed(), false, 50_000);
+        assert_eq!(pacer.find_long_resume_time(100_000, 1 << 24), None);
+    }
+
+    #[test]
+    fn only_a_stated_rate_delays_short_messages() {
+        let memory = LinkMemory::new_zeroed();
+        assert!(
+            create_pacer(&memory, false, 0)
+                .find_short_resume_time(1 << 20)
+                .is_some()
+        );
+        let pacer = create_pacer(&memory, true, 0);
+        assert_eq!(pacer.find_short_resume_time(1 << 20), None);
+        pacer.commit_bytes(1 << 20, &memory);
+        assert_eq!(memory.get_idle_time(), 32_000);
+    }
+}
