@@ -13,7 +13,7 @@ from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor
 from tframe_checker.network import PORT
 from tframe_checker.payload import MAX_BYTES, encode_payload
-from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, RawSession, encode_frame
+from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, MISSING, RawSession, encode_frame
 from tframe_checker.record import CONFIRMED_FRAMED
 from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
 
@@ -152,30 +152,34 @@ def test_stray_resets_and_data_cost_at_most_a_resend(lab: Lab, sequence_range: i
 def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     lab: Lab, host_index: int, is_paused: bool
 ) -> None:
-    """Both values are known to every peer of the client."""
+    """Every peer of the client knows both. A paused client loses only its name, as to any successor."""
     network, cluster = lab.create_network(3), lab.cluster
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
+    incarnation = int(str(pair.client.incarnation.identifier), 16)
     if is_paused:
         pair.client.stop()
-    indices, received = [], b""
+    indices, received = [cluster.send(pair.server, pair.to_client, 100)], b""
     for _ in range(8):
         with network.hosts[host_index].namespace.enter():
             connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
-        with connection, suppress(ConnectionError, TimeoutError):
+        with connection, suppress(ConnectionError):
             session = RawSession(connection)
-            session.run_handshake(
-                pair.client.name, incarnation=int(str(pair.client.incarnation.identifier), 16)
-            )
-            indices.append(cluster.send(pair.server, pair.to_client, 100))
+            session.run_handshake(pair.client.name, incarnation=incarnation)
+            session.send_record(encode_frame(MISSING, 1, len(indices)))
+            if not is_paused:
+                indices.append(cluster.send(pair.server, pair.to_client, 100))
             received += session.read_until_idle(0.1)
         cluster.run_for(0.1)
+    assert received, "no handshake reached its verdict"
     assert [index for index in indices if base64.b64decode(encode_payload(index, 100)) in received] == []
+    assert any(event.get("change") == "restarted" for event in pair.server.events) == is_paused
     if is_paused:
         pair.client.resume()
+        assert lab.wait_for_confirmation(pair.client, pair.to_server) < 1
     lab.check_delivery(pair.server, pair.to_client, pair.client)
     lab.check_delivery(pair.client, pair.to_server, pair.server)
-    cluster.check_promises()
+    cluster.check_promises(allow_failures=is_paused)
 
 
 def test_false_claim_of_another_port_is_ignored_unless_claims_are_trusted(lab: Lab) -> None:

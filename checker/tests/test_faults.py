@@ -1,12 +1,14 @@
 """The delivery promises under load while processes and links fail."""
 
+import re
 import time
+from functools import partial
 
 import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.faults import BLOCK_FRAMING, PARTITIONS, PROCESS_FAULTS, FaultSchedule
-from tframe_checker.filters import Impair, KeepHalfOpenEntries
+from tframe_checker.filters import Impair, KeepHalfOpenEntries, QueueOutOfOrder
 from tframe_checker.identity_faults import HOST_COUNT, IDENTITY_FAULTS, IdentityFaultSchedule
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
@@ -76,11 +78,33 @@ def test_promises_hold_under_faults_with_small_limits_and_an_impaired_link(
     limits = "flow_budget = 4\nreceive_short_messages = 16\nreceive_long_bytes = 4194304"
     schedule = FaultSchedule(cluster, network, 3_000, f"{APPLICATIONS[application]}\n[limits]\n{limits}")
     fault_count = 300 if lab.is_full else 15
-    schedule.inject_faults(
-        (*FAULTS, BLOCK_FRAMING), 0.3, lambda: schedule.fault_counts.total() >= fault_count
-    )
+    schedule.inject_faults((*FAULTS, BLOCK_FRAMING), 0.3, partial(schedule.has_injected, fault_count))
     lab.figures.update(messages=cluster.summarize())
     schedule.check_promises_and_liveness()
+
+
+@pytest.mark.parametrize("application", ["pipe", "three_engines"])
+def test_promises_hold_under_faults_with_extra_subflows(lab: Lab, application: str) -> None:
+    """Loss in front of a firewall that queues out-of-order segments makes the endpoints open them."""
+    cluster, network = lab.cluster, lab.create_network(3)
+    impairment = Impair(cluster.seed, loss=0.05, duplication=0, delay=0, corruption=0)
+    lab.insert_middlebox(network, network.hosts[0], impairment, QueueOutOfOrder())
+    config = f'{APPLICATIONS[application]}\nmetrics_address = "127.0.0.1:9400"'
+    schedule = FaultSchedule(cluster, network, 1_500, config)
+    for load in schedule.loads:
+        load.draw_length = lambda generator: generator.choices((500, 100_000), (50, 1))[0]
+    extra_count = 0
+    for round_number in range(1, 21 if lab.is_full else 3):
+        schedule.inject_faults(
+            (*FAULTS, BLOCK_FRAMING), 0.5, partial(schedule.has_injected, 10 * round_number)
+        )
+        cluster.run_for(1)
+        for host in network.hosts:
+            status = host.namespace.run_command(f"{cluster.binary} stat --json 127.0.0.1:9400")
+            extra_count += sum(map(int, re.findall(r'"extra_subflows_opened": ?(\d+)', status)))
+    lab.figures.update(extra_subflows=extra_count, messages=cluster.summarize())
+    schedule.check_promises_and_liveness()
+    assert extra_count > 0
 
 
 @pytest.mark.parametrize("limits", ["", "flow_budget = 5\nmax_peers = 12"], ids=["default", "small_limits"])
@@ -97,7 +121,7 @@ def test_promises_hold_while_names_and_addresses_move(lab: Lab, application: str
     )
     fault_count = 600 if lab.is_full else 50
     kinds = (*FAULTS, BLOCK_FRAMING, *IDENTITY_FAULTS)
-    schedule.inject_faults(kinds, 0.25, lambda: schedule.fault_counts.total() >= fault_count)
+    schedule.inject_faults(kinds, 0.25, partial(schedule.has_injected, fault_count))
     lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
     schedule.check_promises_and_liveness()
 

@@ -5,18 +5,18 @@ import time
 import pytest
 
 from tframe_checker.filters import HoldHole, QueueOutOfOrder
-from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import Load, by_address
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load
 from tframe_checker.measurements import get_latencies, get_percentile, select_sent_between
 from tframe_checker.middlebox import Filter
-from tframe_checker.network import PORT
+from tframe_checker.network import SYN_ONLY
 from tframe_checker.payload import MAX_BYTES
 
 # Shorter than the stall timer, so the flow is not replaced.
 HOLE_S = 0.15
 
 
-def measure_short_latency(lab: Lab, ending: str, *filters: Filter, has_second_flow: bool = False) -> float:
+def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second_flow: bool = True) -> float:
     """Returns the median latency of short messages sent in the first half of holes in 4 MiB messages.
 
     Messages that waited for the hole would have a median above HOLE_S / 2.
@@ -25,27 +25,24 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, has_second_fl
     lab.insert_middlebox(network, network.hosts[0], hole, *filters)
     # The rate of the middlebox process, so that its socket does not become a queue.
     config = "link_gbps = 0.2"
-    pair = long_pair = lab.start_pair(network, config)
+    pair = lab.start_pair(network, config)
     lab.connect_pair(pair)
-    if has_second_flow:
-        client = cluster.start_process("bulk", network.hosts[0], port=PORT + 1, config=config)
-        long_pair = Pair(client, pair.server, pair.to_server, by_address(client))
-    assert cluster.send_and_wait(long_pair.client, pair.to_server, 100_000).event == "confirmed"
+    if not allows_second_flow:
+        network.set_rules("one_flow", f"{SYN_ONLY} drop")
+    assert cluster.send_and_wait(pair.client, pair.to_server, 100_000).event == "confirmed"
     load = cluster.add_load(Load(pair.client, [pair.to_server], 1000))
     hole_starts, outcomes = [], set()
     # On a busy machine a hole can outlast the stall timer, after which the sender uses no tags.
     for _ in range(10 if lab.is_full else 1):
         hole.is_enabled.value = True
-        index = cluster.send(
-            long_pair.client, pair.to_server, MAX_BYTES, 40 if ending == "timeout" else 10_000
-        )
+        index = cluster.send(pair.client, pair.to_server, MAX_BYTES, 40 if ending == "timeout" else 10_000)
         cluster.wait_until(lambda: not hole.is_enabled.value, 5, "tagged segment")
         if ending == "cancelled":
-            cluster.run_pipe_command(long_pair.client, command="cancel", id=index)
+            cluster.run_pipe_command(pair.client, command="cancel", id=index)
         outcomes.add(cluster.wait_for_outcome(index).detail)
         hole_starts.append(hole.start_time.value)
         cluster.run_for(hole.start_time.value + 2 * HOLE_S - time.monotonic())
-    assert cluster.send_and_wait(long_pair.client, pair.to_server, MAX_BYTES).event == "confirmed"
+    assert cluster.send_and_wait(pair.client, pair.to_server, MAX_BYTES).event == "confirmed"
     cluster.check_promises(allow_failures=True)
     cluster.check_confirmed(load.indices)
     assert outcomes == {ending}
@@ -68,14 +65,14 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, has_second_fl
     ids=["repaired", "timeout", "cancelled"],
 )
 def test_short_messages_pass_a_hole(lab: Lab, ending: str) -> None:
-    assert measure_short_latency(lab, ending) < HOLE_S / 4
+    assert measure_short_latency(lab, ending, allows_second_flow=False) < HOLE_S / 4
 
 
-def test_queueing_firewall_makes_short_messages_wait_for_the_hole(lab: Lab) -> None:
-    """A documented limit, and the control which shows that the measurement detects waiting."""
-    assert measure_short_latency(lab, "framed", QueueOutOfOrder()) > HOLE_S / 2
+def test_short_messages_pass_a_hole_behind_a_queueing_firewall(lab: Lab) -> None:
+    """The sender opens a second flow for them."""
+    assert measure_short_latency(lab, "framed", QueueOutOfOrder()) < HOLE_S / 4
 
 
-@pytest.mark.full
-def test_second_flow_for_long_messages_avoids_the_queueing_firewall(lab: Lab) -> None:
-    assert measure_short_latency(lab, "framed", QueueOutOfOrder(), has_second_flow=True) < HOLE_S / 4
+def test_queueing_firewall_makes_short_messages_wait_without_a_second_flow(lab: Lab) -> None:
+    """The control which shows that the measurement detects waiting."""
+    assert measure_short_latency(lab, "framed", QueueOutOfOrder(), allows_second_flow=False) > HOLE_S / 2

@@ -199,7 +199,7 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
 @pytest.mark.parametrize("is_fail_fast", [False, True], ids=["default", "fail_fast"])
 @pytest.mark.parametrize("port_count", [1, 200], ids=["same_port", "new_ports"])
 def test_closed_port_fails_a_send_after_one_syn(lab: Lab, is_fail_fast: bool, port_count: int) -> None:
-    """The times include the checker's pipes and its polling interval of about 0.3 ms."""
+    """The times include the pipes, and waking the sender from sleep."""
     network, cluster, record = lab.create_network(), lab.cluster, lab.cluster.record
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
@@ -208,8 +208,9 @@ def test_closed_port_fails_a_send_after_one_syn(lab: Lab, is_fail_fast: bool, po
     for number in range(200 if lab.is_full else 10):
         address = f"{pair.server.host.address}:{8000 + number % port_count}"
         destination = Destination(address, Ownership(), is_fail_fast)
-        index = cluster.send(pair.client, destination, 100)
-        assert cluster.wait_for_outcome(index) == ("failed", "unreachable", "no")
+        index = cluster.send_and_poll(pair.client, destination)
+        cluster.run_for(0.005)
+        assert record.outcomes[index] == ("failed", "unreachable", "no")
         delays_ms.append(1000 * (record.outcome_times[index] - record.submit_times[index]))
     cluster.check_promises(allow_failures=True)
     lab.figures.update(p50_ms=get_percentile(delays_ms, 0.5), worst_ms=max(delays_ms))

@@ -150,6 +150,15 @@ class Cluster:
     ) -> Outcome:
         return self.wait_for_outcome(self.send(sender, destination, length, timeout_ms))
 
+    def send_and_poll(self, sender: PipeProcess, destination: Destination) -> int:
+        """Sends a short message and reads its outcome on this thread, so that its time is precise."""
+        with self._lock:
+            index, poller = self.send(sender, destination, 100), select.poll()
+            poller.register(sender.output, select.POLLIN)
+            while self.record.outcomes[index] is PENDING and poller.poll(10_000):
+                self._read_outputs([sender])
+        return index
+
     def wait_for_outcome(self, index: int) -> Outcome:
         timeout_s = self.record.timeouts_ms[index] / 1000 + OUTCOME_WAIT_S
         self.wait_until(lambda: self.record.outcomes[index] is not PENDING, timeout_s, f"outcome of {index}")

@@ -66,6 +66,9 @@ class FaultSchedule:
             self._run_repairs()
         self.cluster.wait_for_ready(*self.nodes)
 
+    def has_injected(self, fault_count: int) -> bool:
+        return self.fault_counts.total() >= fault_count
+
     def check_promises_and_liveness(self) -> None:
         """Ends the run, after every pair has exchanged a short and a long message."""
         self.cluster.stop_loads()

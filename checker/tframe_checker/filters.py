@@ -4,6 +4,7 @@ import ctypes
 import random
 import struct
 import time
+from bisect import insort
 from collections import deque
 from dataclasses import replace
 from multiprocessing.sharedctypes import RawValue
@@ -160,24 +161,23 @@ class QueueOutOfOrder(Filter):
     def __init__(self) -> None:
         super().__init__()
         self._next_sequences: dict[Flow, int] = {}
-        self._queues: dict[Flow, dict[int, Segment]] = {}
+        self._queues: dict[Flow, list[Segment]] = {}
 
     def transform(self, segment: Segment, is_outbound: bool) -> list[Segment]:
         flow = segment.flow
         if segment.flags & SYN:
             self._next_sequences[flow] = (segment.sequence + 1) % SEQUENCE_MODULUS
-            self._queues[flow] = {}
+            self._queues[flow] = []
         if not segment.payload or flow not in self._queues:
             return [segment]
         queue, expected = self._queues[flow], self._next_sequences[flow]
-        if subtract_sequences(segment.sequence, expected) < 0:
-            return [segment]
-        self.hit_count.value += segment.sequence != expected
-        queue[segment.sequence] = segment
+        self.hit_count.value += subtract_sequences(segment.sequence, expected) > 0
+        insort(queue, segment, key=lambda each: subtract_sequences(segment.sequence, each.sequence))
         released = []
-        while expected in queue:
-            released.append(queue.pop(expected))
-            expected = (expected + len(released[-1].payload)) % SEQUENCE_MODULUS
+        while queue and subtract_sequences(queue[-1].sequence, expected) <= 0:
+            released.append(queue.pop())
+            advance = subtract_sequences(released[-1].sequence + len(released[-1].payload), expected)
+            expected = (expected + max(advance, 0)) % SEQUENCE_MODULUS
         self._next_sequences[flow] = expected
         return released
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 import xxhash
 
 VERSION = 2
-PADDING, ANNOUNCE, CHUNK, HELLO, BIND, OFFER = 0, 5, 9, 23, 24, 128
+PADDING, ANNOUNCE, CHUNK, MISSING, HELLO, BIND, OFFER = 0, 5, 9, 15, 23, 24, 128
 MAX_INTEGER = (1 << 62) - 1
 MASK = (1 << 64) - 1
 
@@ -56,7 +56,8 @@ class RawSession:
         local_ip, local_port = self._connection.getsockname()
         # Features, epoch, key, incarnation and fencing token.
         hello = encode_integers(0, 0) + struct.pack("!QQQ", 1, incarnation or local_port, 0)
-        hello += encode_address(local_ip, claimed_port or local_port)
+        # The stated address, the bound one and the recipient's.
+        hello += 2 * encode_address(local_ip, claimed_port or local_port)
         hello += encode_address(*self._connection.getpeername())
         # The name, with no subflow request and no credentials.
         hello += encode_integers(len(name)) + name.encode() + encode_integers(0, 0)

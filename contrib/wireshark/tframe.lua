@@ -40,7 +40,7 @@ local frame_layouts = {
     [22] = { "Goodbye" },
     [HELLO] = {
         "Hello", "body_length", "features", "epoch", "key", "incarnation", "fencing_token", "address",
-        "port", "recipient_address", "recipient_port", "name",
+        "port", "bound_address", "bound_port", "recipient_address", "recipient_port", "name",
         { "has_request", "expected_incarnation", "subflow" },
         { "has_credentials", "session", "age_ns", "masked", "secret" },
     },
@@ -75,6 +75,7 @@ local fields = {
     data = ProtoField.bytes("tframe.data", "Data"),
     name = ProtoField.string("tframe.name", "Name"),
     address = ProtoField.ipv6("tframe.address", "Address"),
+    bound_address = ProtoField.ipv6("tframe.bound_address", "Bound address"),
     recipient_address = ProtoField.ipv6("tframe.recipient_address", "Recipient address"),
     secret = ProtoField.bytes("tframe.secret", "Secret"),
 }
@@ -82,7 +83,7 @@ local fields = {
 -- The length in bytes and the display base of each fixed-length integer.
 local fixed_integers = {
     lowest_version = { 1 }, highest_version = { 1 }, offer_flags = { 1, base.HEX }, window_scale = { 1 },
-    segment_size = { 2 }, port = { 2 }, recipient_port = { 2 }, fencing_token = { 8 },
+    segment_size = { 2 }, port = { 2 }, bound_port = { 2 }, recipient_port = { 2 }, fencing_token = { 8 },
     key = { 8, base.HEX }, incarnation = { 8, base.HEX }, expected_incarnation = { 8, base.HEX },
     subflow = { 8, base.HEX }, nonce = { 8, base.HEX }, echoed_nonce = { 8, base.HEX },
     message_checksum = { 8, base.HEX },
@@ -159,6 +160,7 @@ local readers = {
     data = add_prefixed,
     name = add_prefixed,
     address = create_fixed_reader(16),
+    bound_address = create_fixed_reader(16),
     recipient_address = create_fixed_reader(16),
     secret = create_fixed_reader(16),
 }
