@@ -103,6 +103,24 @@ fn ring_hosts_fall_back_to_their_kernel_when_framing_is_blocked() {
 }
 
 #[test]
+#[cfg(feature = "dpdk")]
+fn dpdk_hosts_cross_the_middleboxes_framed_and_in_fallback() {
+    let directory = tempfile::tempdir().unwrap();
+    let report = run_bench(
+        directory.path(),
+        &format!("{SMALL_RUN} --attach vhost --cores 2"),
+    );
+    assert_eq!(report["attach"], "vhost");
+    assert!(report["firewall"]["peak_entries"].as_u64() >= Some(4));
+    assert_eq!(report["fallback_sessions"], 0);
+
+    let network = "[[firewall.rules]]\nmatches = \"framed\"\n";
+    std::fs::write(directory.path().join("network.toml"), network).unwrap();
+    let arguments = format!("{SMALL_RUN} --attach vhost --network network.toml --cold");
+    assert!(run_bench(directory.path(), &arguments)["fallback_sessions"].as_u64() >= Some(4));
+}
+
+#[test]
 fn trace_is_replayed_and_captured() {
     let directory = tempfile::tempdir().unwrap();
     let trace = "time_ns,source,destination,request_bytes,reply_bytes\n\

@@ -81,3 +81,22 @@ fn invalid_options_are_refused_with_the_cause() {
         );
     }
 }
+
+#[test]
+#[cfg(feature = "dpdk")]
+fn dpdk_device_carries_segments_and_bursts_on_several_queues() {
+    for arguments in ["--cores 2 --size 0-70000 --baselines", "--baselines raw"] {
+        let report = measure_rate(&format!(
+            "--device dpdk --peers 6 --peer-threads 1 {arguments}"
+        ));
+        assert_eq!(report["device"], "dpdk");
+        assert_eq!(report["skipped"], serde_json::json!([]));
+    }
+}
+
+#[test]
+#[cfg(not(feature = "dpdk"))]
+fn dpdk_device_names_its_cargo_feature() {
+    let errors = String::from_utf8(run_rate("--device dpdk").stderr).unwrap();
+    assert!(errors.contains("--features dpdk"), "{errors}");
+}

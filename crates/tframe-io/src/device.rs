@@ -84,6 +84,8 @@ pub enum DeviceKind {
     Packet,
     /// `AF_XDP` beside `AF_PACKET`.
     Xdp,
+    /// A port that DPDK drives.
+    Dpdk,
     /// Shared memory.
     Ring,
 }
@@ -93,6 +95,7 @@ impl fmt::Display for DeviceKind {
         formatter.pad(match self {
             Self::Packet => "packet",
             Self::Xdp => "xdp",
+            Self::Dpdk => "dpdk",
             Self::Ring => "ring",
         })
     }

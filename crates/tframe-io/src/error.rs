@@ -50,6 +50,17 @@ pub enum Error {
         /// The kernel's answer.
         cause: io::Error,
     },
+    /// The DPDK device was requested, and the address is not on a TAP interface that is free.
+    #[error(
+        "cannot attach to {interface} ({cause}); the dpdk device needs its address on a TAP \
+         interface that no other process uses; create one with `ip tuntap add NAME mode tap`"
+    )]
+    TapUnavailable {
+        /// Name of the interface that has the address.
+        interface: String,
+        /// The kernel's answer.
+        cause: io::Error,
+    },
     /// A parameter is outside its range.
     #[error("{0}")]
     InvalidParameter(String),
@@ -64,7 +75,8 @@ pub enum Error {
 }
 
 /// Converts the failure of a system call to [`Error::System`].
-pub(crate) trait Context<T> {
+pub trait Context<T> {
+    /// `operation` completes the phrase "cannot".
     fn context(self, operation: impl Into<String>) -> Result<T, Error>;
 }
 

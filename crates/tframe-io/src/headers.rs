@@ -3,9 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 
 use internet_checksum::Checksum;
-use tframe_proto::Packet;
 
-pub(crate) const ETHERNET_HEADER_BYTES: usize = 14;
+use crate::PacketHead;
+
+/// Length of an Ethernet header without a VLAN tag.
+pub const ETHERNET_HEADER_BYTES: usize = 14;
 pub(crate) const VIRTIO_HEADER_BYTES: usize = 10;
 /// An IPv6 header with the largest payload.
 pub(crate) const MAX_PACKET_BYTES: usize = 40 + 65_535;
@@ -39,6 +41,8 @@ pub(crate) mod tcp {
 
     /// NOP, NOP, timestamp kind and length: how Linux starts the options after the handshake.
     pub(crate) const TIMESTAMP_PREFIX: u32 = 0x0101_080a;
+    /// A framed segment has no NOPs before its timestamps.
+    pub(crate) const FRAMED_TIMESTAMP_PREFIX: [u8; 2] = [8, 10];
 }
 
 /// Field offsets of an IP header without options.
@@ -53,7 +57,7 @@ pub(crate) struct IpLayout {
     pub(crate) uncounted_bytes: usize,
 }
 
-const IPV4: IpLayout = IpLayout {
+pub(crate) const IPV4: IpLayout = IpLayout {
     ethertype: libc::ETH_P_IP as u16,
     header_bytes: 20,
     protocol: 9,
@@ -62,7 +66,7 @@ const IPV4: IpLayout = IpLayout {
     length: 2,
     uncounted_bytes: 0,
 };
-const IPV6: IpLayout = IpLayout {
+pub(crate) const IPV6: IpLayout = IpLayout {
     ethertype: libc::ETH_P_IPV6 as u16,
     header_bytes: 40,
     protocol: 6,
@@ -94,7 +98,7 @@ impl IpLayout {
 }
 
 #[inline]
-fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+pub(crate) fn read_u16(bytes: &[u8], offset: usize) -> u16 {
     u16::from_be_bytes([bytes[offset], bytes[offset + 1]])
 }
 
@@ -183,7 +187,7 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 2] {
 
 /// Turns the pseudo-header sum in the checksum field of a TCP packet into its checksum.
 #[inline]
-pub(crate) fn complete_checksum(packet: &mut [u8]) {
+pub fn complete_checksum(packet: &mut [u8]) {
     let tcp_offset = IpLayout::for_packet(packet).header_bytes;
     let segment = &mut packet[tcp_offset..];
     let checksum = compute_checksum(segment);
@@ -210,11 +214,11 @@ pub(crate) fn verify_checksum(packet: &[u8], accepts_offloaded: bool) -> bool {
 
 /// Does the work of segmentation and checksum offload, and passes each segment to `handler`.
 pub(crate) fn segment_packet(
-    packet: &Packet<'_>,
+    packet: PacketHead<'_>,
+    payload: &[u8],
     buffer: &mut Vec<u8>,
     mut handler: impl FnMut(&[u8]),
 ) {
-    let payload = packet.payload.as_slice();
     let segment_size = packet
         .segment_size
         .map_or(payload.len(), usize::from)

@@ -9,6 +9,7 @@ mod bpf;
 mod device;
 mod error;
 mod ethtool;
+pub mod exception;
 mod filter;
 mod headers;
 mod interface;
@@ -30,13 +31,16 @@ pub use device::{
     Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, LentPacket, PacketBatch,
     PacketHead, open_devices, open_subnet_devices,
 };
-pub use error::Error;
+pub use error::{Context, Error};
 pub use ethtool::{Offloads, set_offloads};
+pub use headers::complete_checksum;
 pub use interface::Interface;
 pub use ipsec::IpsecPolicies;
 pub use ports::Ports;
 pub use stream::close_stream;
-pub use sys::{prefetch, prefetch_for_write};
+pub use sys::{
+    Mapping, prefetch, prefetch_for_write, prefetch_range_for_write, request_huge_pages,
+};
 pub use tcp::{defer_port_selection, get_tcp_byte_counts};
 pub use thread::{drop_capabilities, list_allowed_cpus, pin_thread};
 pub use tun::{TunLayer, TunPacket, TunQueue};

@@ -12,6 +12,7 @@ use socket2::{Domain, Protocol, SockAddr, SockAddrStorage, Socket, Type};
 use crate::error::{Context, Error};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Converts the C convention of -1 and `errno`.
 pub(crate) fn check_status(status: c_int) -> io::Result<c_int> {
@@ -140,7 +141,7 @@ pub(crate) fn bind_packet_socket(socket: &Socket, interface_index: u32) -> io::R
 
 /// Readable and writable memory that is shared with the kernel or with other processes.
 #[derive(Debug)]
-pub(crate) struct Mapping {
+pub struct Mapping {
     start: NonNull<u8>,
     length: usize,
 }
@@ -163,10 +164,7 @@ impl Mapping {
     }
 
     /// Maps `length` bytes of a memory file, in huge pages if the kernel can provide them.
-    pub(crate) fn map_huge_pages(file: impl AsFd, length: usize) -> io::Result<Self> {
-        const HUGE_PAGE_BYTES: usize = 2 << 20;
-        /// `libc` defines it for glibc only.
-        const MADV_COLLAPSE: c_int = 25;
+    pub fn map_huge_pages(file: impl AsFd, length: usize) -> io::Result<Self> {
         let length = length.next_multiple_of(rustix::param::page_size());
         // A huge page must be aligned in both the file and the address space.
         let reservation = Self::map_anonymous(length + HUGE_PAGE_BYTES)?;
@@ -180,9 +178,8 @@ impl Mapping {
             rustix::mm::mmap(start.cast(), length, protection, flags, file, 0)?;
             let _ = rustix::mm::munmap(reservation.start.as_ptr().cast(), head_length);
             let _ = rustix::mm::munmap(start.add(length).cast(), HUGE_PAGE_BYTES - head_length);
-            // After a failure the mapping keeps its small pages.
-            libc::madvise(start.cast(), length, MADV_COLLAPSE);
         }
+        request_huge_pages(start, length);
         std::mem::forget(reservation);
         let start = NonNull::new(start).expect("mmap does not return address 0");
         Ok(Self { start, length })
@@ -201,7 +198,7 @@ impl Mapping {
 
     /// Returns a pointer to `length` bytes at `offset`. Panics unless they are inside the mapping.
     #[inline]
-    pub(crate) fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
+    pub fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         assert!(offset <= self.length && length <= self.length - offset);
         self.start.as_ptr().wrapping_add(offset)
     }
@@ -214,22 +211,40 @@ impl Drop for Mapping {
     }
 }
 
+/// Asks the kernel to move the mapped part of a range to transparent huge pages. The content is
+/// unchanged, and after a failure the range keeps its small pages.
+pub fn request_huge_pages(start: *mut u8, length: usize) {
+    /// `libc` defines it for glibc only.
+    const MADV_COLLAPSE: c_int = 25;
+    let first_page = start.addr() & !(HUGE_PAGE_BYTES - 1);
+    for page in (first_page..start.addr() + length).step_by(HUGE_PAGE_BYTES) {
+        let page = ptr::without_provenance_mut(page);
+        // SAFETY: This advice changes neither the content nor the protection of any memory.
+        unsafe { libc::madvise(page, HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+    }
+}
+
 /// Starts loading `values` into the cache.
 #[inline]
 pub fn prefetch<T>(values: &[T]) {
-    iter_cache_lines(values).for_each(prefetch_line);
+    iter_cache_lines(values.as_ptr().cast(), size_of_val(values)).for_each(prefetch_line);
 }
 
 /// Like [`prefetch`], and takes the lines from other cores' caches.
 #[inline]
 pub fn prefetch_for_write<T>(values: &[T]) {
-    iter_cache_lines(values).for_each(prefetch_line_for_write);
+    prefetch_range_for_write(values.as_ptr().cast(), size_of_val(values));
+}
+
+/// Like [`prefetch_for_write`], for addresses that need not be valid.
+#[inline]
+pub fn prefetch_range_for_write(start: *const u8, length: usize) {
+    iter_cache_lines(start, length).for_each(prefetch_line_for_write);
 }
 
 #[inline]
-fn iter_cache_lines<T>(values: &[T]) -> impl Iterator<Item = *const u8> {
-    let start = values.as_ptr().cast::<u8>();
-    (0..size_of_val(values).div_ceil(CACHE_LINE_BYTES))
+fn iter_cache_lines(start: *const u8, length: usize) -> impl Iterator<Item = *const u8> {
+    (0..length.div_ceil(CACHE_LINE_BYTES))
         .map(move |line| start.wrapping_add(line * CACHE_LINE_BYTES))
 }
 

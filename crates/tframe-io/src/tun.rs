@@ -43,38 +43,71 @@ pub struct TunQueue {
 impl TunQueue {
     /// Creates an interface, which is down and exists until its last queue is closed.
     pub fn create_all(name: &str, layer: TunLayer, queue_count: usize) -> Result<Vec<Self>, Error> {
-        let create_queue = |_| -> io::Result<_> {
-            let file = File::options()
-                .read(true)
-                .write(true)
-                .custom_flags(libc::O_NONBLOCK)
-                .open("/dev/net/tun")?;
-            let mut request = ethtool::build_interface_request(name);
-            let layer_flag = if layer == TunLayer::Ip {
-                libc::IFF_TUN
-            } else {
-                libc::IFF_TAP
-            };
-            let queue_flag = if queue_count > 1 {
-                libc::IFF_MULTI_QUEUE
-            } else {
-                0
-            };
-            request.ifr_ifru.ifru_flags =
-                (layer_flag | queue_flag | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
-            let offloads =
-                libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6);
-            // SAFETY: `TUNSETIFF` accesses one `ifreq`, and `TUNSETOFFLOAD` takes an integer.
-            unsafe {
-                sys::check_status(libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request))?;
-                sys::check_status(libc::ioctl(file.as_raw_fd(), libc::TUNSETOFFLOAD, offloads))?;
-            }
-            Ok(Self { file, layer })
+        let queue_flag = if queue_count > 1 {
+            libc::IFF_MULTI_QUEUE
+        } else {
+            0
         };
+        let offloads = libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6;
         (0..queue_count)
-            .map(create_queue)
+            .map(|_| Self::open(name, layer, queue_flag, offloads))
             .collect::<Result<_, _>>()
             .context(format!("create {name} through /dev/net/tun"))
+    }
+
+    /// Creates a TAP interface that outlives its users, as `ip tuntap add` does.
+    pub fn create_persistent_tap(name: &str) -> Result<(), Error> {
+        let persist = |queue: Self| {
+            // SAFETY: `TUNSETPERSIST` takes an integer.
+            sys::check_status(unsafe {
+                libc::ioctl(
+                    queue.file.as_raw_fd(),
+                    libc::TUNSETPERSIST,
+                    1 as libc::c_ulong,
+                )
+            })
+        };
+        Self::attach_tap(name)
+            .and_then(persist)
+            .map(drop)
+            .context(format!("create {name} through /dev/net/tun"))
+    }
+
+    /// Opens the only queue of a TAP interface, and creates that if necessary. The kernel segments
+    /// what it sends, and completes the checksums.
+    pub fn attach_tap(name: &str) -> io::Result<Self> {
+        Self::open(name, TunLayer::Ethernet, 0, 0)
+    }
+
+    fn open(
+        name: &str,
+        layer: TunLayer,
+        flags: libc::c_int,
+        offloads: libc::c_uint,
+    ) -> io::Result<Self> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .custom_flags(libc::O_NONBLOCK)
+            .open("/dev/net/tun")?;
+        let mut request = ethtool::build_interface_request(name);
+        let layer_flag = if layer == TunLayer::Ip {
+            libc::IFF_TUN
+        } else {
+            libc::IFF_TAP
+        };
+        request.ifr_ifru.ifru_flags =
+            (layer_flag | flags | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
+        // SAFETY: `TUNSETIFF` accesses one `ifreq`, and `TUNSETOFFLOAD` takes an integer.
+        unsafe {
+            sys::check_status(libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request))?;
+            sys::check_status(libc::ioctl(
+                file.as_raw_fd(),
+                libc::TUNSETOFFLOAD,
+                libc::c_ulong::from(offloads),
+            ))?;
+        }
+        Ok(Self { file, layer })
     }
 
     /// Receives and sends the Ethernet frames of one end of a veth pair. Unlike a TAP interface,

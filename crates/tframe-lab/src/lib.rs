@@ -8,4 +8,5 @@ pub mod rate;
 pub mod report;
 pub mod sim;
 pub mod transport;
+pub mod vhost;
 pub mod workload;

@@ -141,12 +141,10 @@ impl Poller {
     /// It returns at once. The endpoint is then silent for about 300 ms, until the lease of any
     /// previous incarnation has ended, and queues what is sent meanwhile.
     pub fn bind(address: impl ToSocketAddrs, config: &Config) -> Result<Vec<Self>, BindError> {
-        let choice = match config.device {
-            DeviceChoice::Auto => tframe_io::DeviceChoice::Auto,
-            DeviceChoice::Packet => tframe_io::DeviceChoice::Packet,
-            DeviceChoice::Xdp => tframe_io::DeviceChoice::Xdp,
-        };
-        create_pollers(attach_to_host(address, config, &choice)?, config)
+        create_pollers(
+            attach_to_host(address, config, |ports| open_devices(ports, config))?,
+            config,
+        )
     }
 
     /// Like [`bind`](Self::bind), but framed packets use one side of the shared-memory link at
@@ -162,7 +160,13 @@ impl Poller {
             path: path.into(),
             side,
         };
-        create_pollers(attach_to_host(address, config, &choice)?, config)
+        let open = |ports: &Ports| tframe_io::open_devices(ports, &choice, config.engines);
+        let attachment = Attachment {
+            // The host's side of a ring may face an emulator, which also carries kernel TCP.
+            has_separate_link: side == Side::Network,
+            ..attach_to_host(address, config, open)?
+        };
+        create_pollers(attachment, config)
     }
 }
 
@@ -179,10 +183,33 @@ pub(crate) fn check_arguments(
     Ok(address)
 }
 
+type OpenedDevices = Result<(Vec<Box<dyn tframe_io::Device>>, DeviceInfo), tframe_io::Error>;
+
+fn open_devices(ports: &Ports, config: &Config) -> OpenedDevices {
+    let choice = match config.device {
+        DeviceChoice::Auto => tframe_io::DeviceChoice::Auto,
+        DeviceChoice::Packet => tframe_io::DeviceChoice::Packet,
+        DeviceChoice::Xdp => tframe_io::DeviceChoice::Xdp,
+        #[cfg(feature = "dpdk")]
+        DeviceChoice::Dpdk => {
+            let dpdk = &config.dpdk;
+            return tframe_dpdk::open_devices(
+                ports,
+                &dpdk.port,
+                &dpdk.eal_arguments,
+                config.engines,
+            );
+        }
+        #[cfg(not(feature = "dpdk"))]
+        DeviceChoice::Dpdk => unreachable!("validation rejects the device"),
+    };
+    tframe_io::open_devices(ports, &choice, config.engines)
+}
+
 fn attach_to_host(
     address: impl ToSocketAddrs,
     config: &Config,
-    choice: &tframe_io::DeviceChoice,
+    open_devices: impl FnOnce(&Ports) -> OpenedDevices,
 ) -> Result<Attachment, BindError> {
     let dial_port_count = if config.tcp_only { 0 } else { DIAL_PORT_COUNT };
     let ports = Arc::new(Ports::reserve(
@@ -192,14 +219,7 @@ fn attach_to_host(
     let tcp_only = Attachment {
         address: ports.get_address(),
         dial_ports: ports.get_dial_ports(),
-        // The host's side of a ring may face an emulator, which also carries kernel TCP.
-        has_separate_link: matches!(
-            choice,
-            tframe_io::DeviceChoice::Ring {
-                side: Side::Network,
-                ..
-            }
-        ),
+        has_separate_link: false,
         mtu: 1500,
         max_burst_bytes: 0,
         link: Arc::new(Link::new(config.get_link_rate())),
@@ -211,7 +231,7 @@ fn attach_to_host(
     if config.tcp_only {
         return Ok(tcp_only);
     }
-    let (devices, info) = tframe_io::open_devices(&ports, choice, config.engines)?;
+    let (devices, info) = open_devices(&ports)?;
     Ok(Attachment {
         mtu: info.mtu,
         max_burst_bytes: info.max_burst_bytes,

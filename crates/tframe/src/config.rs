@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use ipnet::IpNet;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tframe_proto::{Limits, Tuning};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -24,6 +24,31 @@ pub enum DeviceChoice {
     Packet,
     /// `AF_XDP` for short messages, `AF_PACKET` for long ones.
     Xdp,
+    /// The DPDK port of [`Config::dpdk`]. It needs the cargo feature `dpdk`.
+    Dpdk,
+}
+
+/// Settings of the DPDK device. The bound address must be on a TAP interface, which stands for the
+/// port in the kernel.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DpdkConfig {
+    /// A full PCI address or the name of a virtual device, optionally followed by the driver's
+    /// `,key=value` arguments.
+    pub port: String,
+    /// Further arguments of DPDK's EAL. All endpoints of a process must have the same.
+    pub eal_arguments: Vec<String>,
+}
+
+impl DpdkConfig {
+    /// Returns an error if tframe was built without the DPDK device.
+    pub fn check_support() -> Result<(), ConfigError> {
+        let message =
+            "this build has no dpdk device; install libdpdk-dev and build with `--features dpdk`";
+        cfg!(feature = "dpdk")
+            .then_some(())
+            .ok_or(ConfigError::Value(message.into()))
+    }
 }
 
 /// Settings of an endpoint. The field names are the keys of the configuration file.
@@ -52,6 +77,8 @@ pub struct Config {
     pub trust_address_claims: bool,
     /// The device that carries framed packets.
     pub device: DeviceChoice,
+    /// Settings for `device = "dpdk"`.
+    pub dpdk: DpdkConfig,
     /// Use kernel TCP alone. It needs no privileges, and gives up the latency target: turn it on
     /// where the capabilities for framing are unavailable. See `journal/library-polling.md`.
     pub tcp_only: bool,
@@ -124,6 +151,7 @@ impl Default for Config {
             advertised_address: None,
             trust_address_claims: true,
             device: DeviceChoice::Auto,
+            dpdk: DpdkConfig::default(),
             tcp_only: false,
             engines: 1,
             cores: Vec::new(),
@@ -224,6 +252,19 @@ impl Config {
         if self.tcp_only && self.device != DeviceChoice::Auto {
             return Err(ConfigError::Value(
                 "tcp_only = true uses no device; remove either tcp_only or device".into(),
+            ));
+        }
+        if self.device == DeviceChoice::Dpdk {
+            DpdkConfig::check_support()?;
+            if self.dpdk.port.is_empty() {
+                return Err(ConfigError::Value(
+                    "device = \"dpdk\" needs dpdk.port; give a PCI address, such as 0000:3b:02.0"
+                        .into(),
+                ));
+            }
+        } else if self.dpdk != DpdkConfig::default() && !self.tcp_only {
+            return Err(ConfigError::Value(
+                "the dpdk table has no effect; set device = \"dpdk\" or remove it".into(),
             ));
         }
         if let Some(address) = self.advertised_address

@@ -46,7 +46,7 @@ pub use bind::{BindError, resolve};
 pub use blocking::block_on;
 pub use bytes::Bytes;
 pub use clock::read_clock;
-pub use config::{Config, ConfigError, DeviceChoice};
+pub use config::{Config, ConfigError, DeviceChoice, DpdkConfig};
 pub use endpoint::{Call, Client, Endpoint, Failure, PeerChange, PeerChanges, Receipt, Received};
 pub use ipnet::IpNet;
 pub use memory::MemoryNetwork;

@@ -67,7 +67,7 @@ impl PacketDevice {
         {
             self.relieve_rings();
         }
-        let Some(next_hop) = self.routes.find_next_hop(&head) else {
+        let Some(&next_hop) = self.routes.find_next_hop(&head) else {
             return self.send_through_kernel(head, payload);
         };
         if !self.has_capacity() {
@@ -86,23 +86,15 @@ impl PacketDevice {
     #[cold]
     fn send_through_kernel(&mut self, head: PacketHead<'_>, payload: PayloadSource<'_>) {
         self.flush();
-        let mut buffer = Vec::new();
-        let payload = match payload {
-            PayloadSource::Tagged(bytes) => PacketPayload::Tagged(bytes),
+        let is_sent = match payload {
+            PayloadSource::Tagged(bytes) => self
+                .routes
+                .send_through_kernel(head, &mut |buffer| buffer.copy_from_slice(&bytes)),
             PayloadSource::Writer(write_payload) => {
-                buffer.resize(head.payload_bytes, 0);
-                write_payload(&mut buffer);
-                PacketPayload::Records(&buffer)
+                self.routes.send_through_kernel(head, write_payload)
             }
         };
-        let packet = Packet {
-            class: head.class,
-            destination: head.destination,
-            headers: head.headers,
-            payload,
-            segment_size: head.segment_size,
-        };
-        self.sender.dropped_packets += u64::from(!self.routes.send_through_kernel(&packet));
+        self.sender.dropped_packets += u64::from(!is_sent);
     }
 }
 

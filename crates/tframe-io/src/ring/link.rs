@@ -183,8 +183,14 @@ impl LinkMemory {
             self.get_byte(HAS_STEERED_OFFSET + side as usize)
                 .store(1, Ordering::Relaxed);
         }
-        self.get_steering_entry(side, flow_hash)
-            .store(queue.map_or(0, |queue| queue as u8 + 1), Ordering::Relaxed);
+        let (entry, value) = (
+            self.get_steering_entry(side, flow_hash),
+            queue.map_or(0, |queue| queue as u8 + 1),
+        );
+        // A store would take the cache line from the threads that read it.
+        if entry.load(Ordering::Relaxed) != value {
+            entry.store(value, Ordering::Relaxed);
+        }
     }
 
     #[inline]

@@ -98,6 +98,16 @@ impl RingQueue {
         Ok(queues.collect())
     }
 
+    /// Returns a queue that takes over all sending, for another thread. This one then only receives.
+    pub fn split_sender(&mut self) -> Self {
+        Self {
+            memory: self.memory.clone(),
+            producers: std::mem::take(&mut self.producers),
+            consumers: Vec::new(),
+            ..*self
+        }
+    }
+
     /// Returns a device without [`Ports`](crate::Ports), for a load generator that runs many
     /// endpoints on one queue.
     pub fn into_device(self) -> Box<dyn Device> {
@@ -280,6 +290,13 @@ impl RingQueue {
                 .set_steering(self.side, hash_connection(source, destination), Some(queue));
         }
     }
+
+    /// Makes the other side send what `remote` sends to `local_port` to `queue` of this side.
+    #[inline]
+    pub fn steer_flow(&self, remote: SocketAddr, local_port: u16, queue: Option<usize>) {
+        self.memory
+            .set_steering(self.side, hash_flow(remote, local_port), queue);
+    }
 }
 
 impl AsFd for RingQueue {
@@ -403,8 +420,7 @@ impl Device for RingDevice {
     }
 
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
-        let RingQueue { memory, side, .. } = &self.queue;
-        memory.set_steering(*side, hash_flow(remote, local_port), engine);
+        self.queue.steer_flow(remote, local_port, engine);
     }
 
     fn get_counters(&mut self) -> DeviceCounters {

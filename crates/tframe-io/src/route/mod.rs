@@ -13,10 +13,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 
-use rustc_hash::FxHashMap;
+use indexmap::IndexSet;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
-use tframe_proto::{Ipv4Key, Ipv4Map, Nanos, Packet};
+use tframe_proto::{Ipv4Key, Ipv4Map, Nanos};
 
 use self::resolver::{Resolver, lock_resolver};
 use crate::error::{Context, Error};
@@ -29,7 +30,7 @@ const KERNEL_PATH_BUFFER_BYTES: usize = 8 << 20;
 const PROBE_INTERVAL_NS: Nanos = 1_000_000_000;
 
 /// How to put a packet on the wire.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct NextHop {
     pub(crate) interface_index: u32,
     /// `None` on a layer-3 interface.
@@ -47,14 +48,13 @@ struct Destination {
 }
 
 impl Destination {
-    #[inline]
-    fn from_packet(packet: &PacketHead<'_>) -> Option<Self> {
-        let tcp_offset = headers::IpLayout::for_address(packet.destination).header_bytes;
-        let ports = u32::from_be_bytes(*packet.headers.get(tcp_offset..)?.first_chunk()?);
+    #[inline(always)]
+    fn from_headers(headers: &[u8]) -> Option<Self> {
+        let (source, destination) = headers::parse_flow(headers)?;
         Some(Self {
-            ip: packet.destination,
-            port: ports as u16,
-            source_port: (ports >> 16) as u16,
+            ip: destination.ip(),
+            port: destination.port(),
+            source_port: source.port(),
         })
     }
 }
@@ -101,8 +101,10 @@ impl Drop for ResolverHandle {
 /// One device's copy of the next hops.
 pub(crate) struct RouteCache {
     next_hops: FxHashMap<Destination, Option<NextHop>>,
-    /// The IPv4 entries of `next_hops` that packets use, in a faster map.
-    usable_next_hops: Ipv4Map<NextHop>,
+    /// The IPv4 entries of `next_hops` that packets use, as indices into `distinct_next_hops`.
+    usable_next_hops: Ipv4Map<u32>,
+    /// Flows share few next hops, so these stay in the cache.
+    distinct_next_hops: IndexSet<NextHop, FxBuildHasher>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
     updates: Receiver<Update>,
     /// The count of published updates when `updates` was last read.
@@ -134,6 +136,7 @@ impl RouteCache {
         let caches = updates.into_iter().map(|updates| Self {
             next_hops: FxHashMap::default(),
             usable_next_hops: Ipv4Map::default(),
+            distinct_next_hops: IndexSet::default(),
             next_probe_times: FxHashMap::default(),
             updates,
             applied_update_count: 0,
@@ -168,39 +171,50 @@ impl RouteCache {
     }
 
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
-    #[inline]
-    pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<NextHop> {
-        let destination = Destination::from_packet(packet)?;
-        build_ipv4_key(&destination)
-            .and_then(|key| self.usable_next_hops.get(key))
-            .or_else(|| self.find_published_next_hop(destination, packet))
+    #[inline(always)]
+    pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<&NextHop> {
+        let index = Destination::from_headers(packet.headers)
+            .and_then(|destination| self.usable_next_hops.get(build_ipv4_key(&destination)?))
+            .or_else(|| {
+                self.find_published_next_hop(packet.headers, packet.segment_size.is_some())
+            })?;
+        self.distinct_next_hops.get_index(index as usize)
     }
 
-    fn find_published_next_hop(
-        &mut self,
-        destination: Destination,
-        packet: &PacketHead<'_>,
-    ) -> Option<NextHop> {
+    #[inline(never)]
+    fn find_published_next_hop(&mut self, headers: &[u8], is_burst: bool) -> Option<u32> {
+        let destination = Destination::from_headers(headers)?;
         if !self.next_hops.contains_key(&destination) {
             lock_resolver(&self.resolver.state).track_destination(destination);
             self.apply_updates();
         }
         let next_hop = self.next_hops.get_mut(&destination)?.as_mut()?;
-        if next_hop.is_stale && packet.segment_size.is_none() {
+        if next_hop.is_stale && !is_burst {
             next_hop.is_stale = false;
             return None;
         }
+        if self.distinct_next_hops.len() >= MAX_DESTINATIONS {
+            self.distinct_next_hops.clear();
+            self.usable_next_hops.clear();
+        }
+        let index = self.distinct_next_hops.insert_full(*next_hop).0 as u32;
         if !next_hop.is_stale
             && let Some(key) = build_ipv4_key(&destination)
         {
-            self.usable_next_hops.insert(key, *next_hop);
+            self.usable_next_hops.insert(key, index);
         }
-        Some(*next_hop)
+        Some(index)
     }
 
     /// Sends `packet` through the kernel's IP layer. Returns whether all of it was accepted.
     #[cold]
-    pub(crate) fn send_through_kernel(&mut self, packet: &Packet<'_>) -> bool {
+    pub(crate) fn send_through_kernel(
+        &mut self,
+        packet: PacketHead<'_>,
+        write_payload: &mut dyn FnMut(&mut [u8]),
+    ) -> bool {
+        let mut payload = vec![0; packet.payload_bytes];
+        write_payload(&mut payload);
         // A copy of the source keeps the scope of a link-local address.
         let mut destination = self.source;
         destination.set_ip(packet.destination);
@@ -214,7 +228,7 @@ impl RouteCache {
             .entry(packet.destination)
             .or_insert(now);
         let mut is_sent = true;
-        headers::segment_packet(packet, &mut self.segment_buffer, |segment| {
+        headers::segment_packet(packet, &payload, &mut self.segment_buffer, |segment| {
             let socket = if *next_probe_time <= now {
                 *next_probe_time = now + PROBE_INTERVAL_NS;
                 &self.resolver.probe_socket

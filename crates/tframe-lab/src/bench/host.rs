@@ -47,7 +47,7 @@ fn spawn_load_loops(config: &HostConfig) -> Result<Vec<LoopHandle>> {
     let network = Network::new(config.network.clone(), config.host_count as usize)?;
     let mut handles = Vec::new();
     for (traffic_index, traffic) in config.traffic.iter().enumerate() {
-        for load_loop in LoadLoop::open_all(config.host, &network, traffic, &config.rings)? {
+        for load_loop in LoadLoop::open_all(config, &network, traffic)? {
             let (commands, command_receiver) = mpsc::channel();
             let (response_sender, responses) = mpsc::channel();
             let name = format!("host-{}.{}", config.host, handles.len());

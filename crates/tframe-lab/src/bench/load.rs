@@ -1,7 +1,6 @@
 //! The open-loop load generator of one core of a host.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
@@ -10,7 +9,7 @@ use anyhow::{Context, Result};
 use tframe_fabric::Network;
 use tframe_io::get_time;
 
-use super::control::{Command, Progress};
+use super::control::{Command, HostConfig, Progress};
 use super::owners::OwnerSnapshots;
 use super::traffic::Traffic;
 use crate::report::{Distribution, Window};
@@ -61,12 +60,12 @@ pub(super) struct LoadLoop {
 }
 
 fn create_transport_config(
-    host: u32,
+    host_config: &HostConfig,
     endpoint: usize,
     network: &Network,
     traffic: &Traffic,
-    ring: Option<PathBuf>,
 ) -> TransportConfig {
+    let host = host_config.host;
     let (index, port) = (host as usize, traffic.port + endpoint as u16);
     let last_host = traffic.host_count as usize - 1;
     let address = SocketAddr::from((network.get_host_address(index), port));
@@ -74,7 +73,10 @@ fn create_transport_config(
     config.host_index = host;
     config.framed.short_dscp = network.get_config().switch.get_priority_dscp();
     config.core_count = traffic.core_count / traffic.endpoint_count;
-    config.ring = ring;
+    config.ring = host_config.rings.get(endpoint).cloned();
+    if let Some(dpdk) = host_config.dpdk.clone() {
+        (config.framed.device, config.framed.dpdk) = (tframe::DeviceChoice::Dpdk, dpdk);
+    }
     config.advertised_address = network.get_forwarded_address(index, port).map(Into::into);
     config.link_bits_per_second = Some((network.get_config().link_gbps * 1e9) as u64);
     config.round_trip = (config.round_trip)
@@ -88,18 +90,17 @@ fn create_transport_config(
 impl LoadLoop {
     /// Binds the host's transport and returns a loop for each of its cores.
     pub fn open_all(
-        host: u32,
+        host_config: &HostConfig,
         network: &Network,
         traffic: &Traffic,
-        rings: &[PathBuf],
     ) -> Result<Vec<Self>> {
+        let host = host_config.host;
         let (core_count, endpoint_count) = (traffic.core_count, traffic.endpoint_count);
         let cores_per_endpoint = core_count / endpoint_count;
         // The endpoints wait for their start-up silence concurrently.
         let endpoints = std::thread::scope(|scope| {
             let spawn_thread = |endpoint| {
-                let ring = rings.get(endpoint).cloned();
-                let config = create_transport_config(host, endpoint, network, traffic, ring);
+                let config = create_transport_config(host_config, endpoint, network, traffic);
                 scope.spawn(move || open_transports(&config))
             };
             let threads: Vec<_> = (0..endpoint_count).map(spawn_thread).collect();

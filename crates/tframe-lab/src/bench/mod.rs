@@ -76,7 +76,7 @@ pub struct BenchOptions {
     /// Emulator threads [default: as many as are useful and have a core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_threads: Option<u16>,
-    /// How many of them run the network model [default: one per 8.5 Gb/s of rings]
+    /// How many of them run the network model [default: one per 8.5 Gb/s of rings, or 17 of vhost]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_shards: Option<u16>,
     /// Write what one host sends and receives to a pcap file
@@ -205,6 +205,8 @@ impl Bench {
         bar.set_message("draining");
         drain_traffic(&mut hosts, &emulator, main)?;
         let results = hosts.stop()?;
+        // DPDK reports errors if its back end ends first.
+        drop(hosts);
         let interface = emulator.get_interface_kind();
         report::create_report(self, results, &emulator.stop()?, interface, &noise)
     }
@@ -216,12 +218,14 @@ impl Bench {
             host_count: self.options.run.hosts,
             network: self.network.get_config().clone(),
             rings: Vec::new(),
+            dpdk: None,
             traffic: self.traffic.clone(),
             cpus: Vec::new(),
         };
         for host in 0..self.layout.host_count {
             config.host = host as u32;
             config.cpus = cpus.get_host_cpus(host).into();
+            config.dpdk = emulator.get_dpdk_config(host);
             config.rings = emulator.list_ring_paths(host);
             hosts.spawn(emulator.get_namespace(host), &config)?;
         }

@@ -12,6 +12,8 @@ const GBPS_PER_HOST_CORE: f64 = 7.0;
 const MAX_DEFAULT_HOST_CORES: usize = 4;
 /// Sum of the ring-attached links' rates that one shard serves.
 const GBPS_PER_SHARD: f64 = 8.5;
+/// The same for vhost, where a shard copies no payload.
+const GBPS_PER_VHOST_SHARD: f64 = 17.0;
 const MAX_THREADS: usize = 64;
 
 #[derive(Debug)]
@@ -39,6 +41,13 @@ pub(super) fn plan_threads(
         TransportKind::Framed => options.attach,
         _ => Attachment::Tap,
     };
+    if attachment == Attachment::Vhost {
+        tframe::DpdkConfig::check_support()?;
+        ensure!(
+            options.endpoints != Some(EndpointMode::PerCore),
+            "with --attach vhost one endpoint owns the host's port; remove --endpoints per-core"
+        );
+    }
     // Under Zipf(1.0) the busiest peer has this share of the traffic, and one core serves a peer.
     let peer_share = 1.0 / (1..host_count).map(|rank| 1.0 / rank as f64).sum::<f64>();
     let is_per_core = options.endpoints.map_or(
@@ -61,12 +70,15 @@ pub(super) fn plan_threads(
     let useful_shards = match (options.emulator_shards, attachment) {
         (Some(shards), _) => shards.into(),
         (None, Attachment::Tap) => 1,
+        (None, Attachment::Vhost) => {
+            ((host_count as f64 * link_gbps / GBPS_PER_VHOST_SHARD).ceil() as usize).min(max_shards)
+        }
         (None, Attachment::Ring) => {
             ((host_count as f64 * link_gbps / GBPS_PER_SHARD).ceil() as usize).min(max_shards)
         }
     };
     // A writer for each host and a reader for every two.
-    let useful_port_threads = match attachment == Attachment::Tap || options.tcp_share.is_some() {
+    let useful_port_threads = match attachment != Attachment::Ring || options.tcp_share.is_some() {
         true => host_count + host_count.div_ceil(2),
         false => 0,
     };

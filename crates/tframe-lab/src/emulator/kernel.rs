@@ -13,12 +13,11 @@ use tframe_io::{TunLayer, TunQueue};
 
 use super::ingress::{PayloadArena, Transmission};
 use crate::namespace::{self, Namespace};
+use crate::vhost::{ETHERNET_HEADER, HARDWARE_ADDRESS};
 
 const INTERFACE: &str = "eth0";
 /// The emulator's end, if the interface is a veth pair.
 const VETH_PEER: &str = "wire0";
-const HARDWARE_ADDRESS: [u8; 6] = [2, 0, 0, 0, 0, 1];
-const ETHERNET_HEADER: [u8; 14] = [2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 0x08, 0x00];
 const QUEUE_PACKETS: u32 = 4096;
 const BUFFER_BYTES: usize = 65_600;
 /// Preamble, frame check sequence and gap, which the kernel does not count.
@@ -68,9 +67,6 @@ impl KernelPort {
             namespace::set_link_up(VETH_PEER, mtu)?;
             ("veth", vec![TunQueue::open_packet_socket(VETH_PEER)?])
         };
-        namespace::set_hardware_address(INTERFACE, HARDWARE_ADDRESS)?;
-        namespace::disable_arp(INTERFACE)?;
-        namespace::set_queue_length(INTERFACE, QUEUE_PACKETS)?;
         // The kernel adds the overhead once per burst, not per segment. Scaling the rate makes
         // bursts exact, and half the overhead then brings single packets within 1%.
         let frame_bytes = (config.mtu + ETHERNET_HEADER.len()) as f64;
@@ -82,9 +78,7 @@ impl KernelPort {
             bucket_bytes,
             FRAMING_BYTES / 2,
         )?;
-        namespace::set_link_up(INTERFACE, mtu)?;
-        namespace::add_address(INTERFACE, network.get_host_address(host).into(), 32)?;
-        namespace::add_route(INTERFACE, Ipv4Addr::UNSPECIFIED.into(), 0, None)?;
+        configure_interface(network, host)?;
         let queues: Vec<_> = queues.into_iter().map(Arc::new).collect();
         let add_coalescer = |queue| (queue, Coalescer::new(config.nic.receive_offload));
         Ok(Self {
@@ -100,6 +94,21 @@ impl KernelPort {
             },
         })
     }
+}
+
+/// Creates the TAP interface of `host` that its DPDK device attaches to, in the calling thread's namespace.
+pub(super) fn create_exception_interface(network: &Network, host: usize) -> Result<()> {
+    TunQueue::create_persistent_tap(INTERFACE)?;
+    configure_interface(network, host)
+}
+
+fn configure_interface(network: &Network, host: usize) -> Result<()> {
+    namespace::set_hardware_address(INTERFACE, HARDWARE_ADDRESS)?;
+    namespace::disable_arp(INTERFACE)?;
+    namespace::set_queue_length(INTERFACE, QUEUE_PACKETS)?;
+    namespace::set_link_up(INTERFACE, network.get_config().mtu as u32)?;
+    namespace::add_address(INTERFACE, network.get_host_address(host).into(), 32)?;
+    namespace::add_route(INTERFACE, Ipv4Addr::UNSPECIFIED.into(), 0, None)
 }
 
 impl KernelReader {

@@ -127,7 +127,9 @@ impl ThreadLayout {
         );
         match self.attachment {
             Attachment::Ring => [shard; 3],
-            Attachment::Tap => [self.get_reader(source), shard, self.get_writer(destination)],
+            Attachment::Tap | Attachment::Vhost => {
+                [self.get_reader(source), shard, self.get_writer(destination)]
+            }
         }
     }
 

@@ -3,7 +3,8 @@
 //! Each host has a namespace with a [`KernelPort`], and optionally a shared-memory ring for its
 //! framed packets. Threads take three roles. A *shard* runs the network model for a set of flows and
 //! serves their rings. *Readers* and *writers* make the system calls on kernel ports, which cost
-//! many times as much as the model. See [`ThreadLayout`].
+//! many times as much as the model. See [`ThreadLayout`]. A host on the DPDK device has a
+//! [`VhostPort`] instead, which its reader and its writer poll.
 
 mod capture;
 mod channel;
@@ -11,9 +12,11 @@ mod ingress;
 mod kernel;
 mod layout;
 mod link_work;
+mod model;
 mod ring;
 mod shard;
 mod staging;
+mod vhost;
 mod worker;
 
 use std::path::PathBuf;
@@ -27,6 +30,7 @@ use serde::Serialize;
 use tframe_fabric::{Network, Stats};
 use tframe_io::ring::RingLink;
 
+use crate::vhost::VhostPort;
 use capture::Capture;
 
 use crate::namespace::Namespace;
@@ -48,6 +52,8 @@ pub enum Attachment {
     Tap,
     /// A shared-memory ring for framed packets, beside the TAP interface for the kernel's
     Ring,
+    /// The DPDK device, on a virtio NIC that the emulator serves as a vhost-user back end
+    Vhost,
 }
 
 /// Settings of an [`Emulator`].
@@ -115,6 +121,26 @@ impl Shared {
         tframe_io::get_time() - self.epoch_ns
     }
 
+    /// Repeats `run_iteration`, which takes the time and returns whether it moved a packet. Returns
+    /// the thread's load.
+    fn run_until_stopped(&self, mut run_iteration: impl FnMut(u64) -> Result<bool>) -> Result<f64> {
+        rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+        let (mut busy_ns, mut last_busy_ns, mut now_ns) = (0, 0, self.get_time());
+        while !self.is_stopping.load(Ordering::Relaxed) {
+            let is_busy = run_iteration(now_ns)?;
+            let start_ns = std::mem::replace(&mut now_ns, self.get_time());
+            if is_busy && self.is_measured(start_ns) {
+                busy_ns += now_ns - start_ns;
+                last_busy_ns = now_ns;
+            }
+        }
+        let start_ns = self
+            .timeline
+            .get()
+            .map_or(0, |timeline| timeline.warmup_end_ns);
+        Ok(busy_ns as f64 / last_busy_ns.saturating_sub(start_ns).max(1) as f64)
+    }
+
     fn is_measured(&self, time_ns: u64) -> bool {
         (self.timeline.get()).is_some_and(|timeline| time_ns >= timeline.warmup_end_ns)
     }
@@ -126,6 +152,8 @@ pub struct Emulator {
     namespaces: Vec<Namespace>,
     /// Indexed by host and endpoint.
     rings: Vec<Vec<RingLink>>,
+    /// Indexed by host. Empty without [`Attachment::Vhost`].
+    vhost_ports: Vec<VhostPort>,
     interface_kind: &'static str,
     threads: Vec<JoinHandle<Result<EmulatorResult>>>,
 }
@@ -145,9 +173,17 @@ impl Emulator {
         let (mut namespaces, mut ports, mut rings) = (Vec::new(), Vec::new(), Vec::new());
         for host in 0..network.get_host_count() {
             let namespace = Namespace::create()?;
-            let port = (namespace.run(|| KernelPort::create(network, host, layout.queue_count))?)
-                .with_context(|| format!("cannot attach host {host}"))?;
-            ports.push(port);
+            let attach = || match layout.attachment {
+                Attachment::Vhost => {
+                    kernel::create_exception_interface(network, host).map(|()| None)
+                }
+                _ => KernelPort::create(network, host, layout.queue_count).map(Some),
+            };
+            ports.extend(
+                namespace
+                    .run(attach)?
+                    .with_context(|| format!("cannot attach host {host}"))?,
+            );
             namespaces.push(namespace);
             if layout.attachment == Attachment::Ring {
                 let queue_count = layout.queue_count / layout.endpoint_count;
@@ -172,27 +208,54 @@ impl Emulator {
             link_work: LinkWorkTable::new(layout),
             capture,
         });
-        let interface_kind = ports[0].kind;
-        let workers = Worker::create_all(&shared, ports, &rings)?;
         let mut emulator = Self {
             shared,
             namespaces,
             rings,
-            interface_kind,
+            vhost_ports: Vec::new(),
+            interface_kind: ports.first().map_or("tap", |port| port.kind),
             threads: Vec::new(),
         };
-        for (index, (worker, queues)) in workers.into_iter().enumerate() {
-            let builder = thread::Builder::new().name(format!("emulator-{index}"));
-            let shared = emulator.shared.clone();
-            let cpu = config.cpus.get(index).copied();
+        let seed = config.seed;
+        if layout.attachment == Attachment::Vhost {
+            let workers;
+            (emulator.vhost_ports, workers) = vhost::Worker::create_all(&emulator.shared)?;
+            for worker in workers {
+                emulator.start_thread(&config.cpus, move |index, shared| {
+                    worker.run(index, &shared, seed)
+                })?;
+            }
+            return Ok(emulator);
+        }
+        for (worker, queues) in Worker::create_all(&emulator.shared, ports, &emulator.rings)? {
             // A shard is not `Send`, so its thread creates it.
-            emulator.threads.push(builder.spawn(move || {
-                cpu.map_or(Ok(()), tframe_io::pin_thread)?;
+            emulator.start_thread(&config.cpus, move |index, shared| {
                 let is_shard = index < shared.layout.shard_count;
-                worker.run(is_shard.then(|| Shard::new(index, shared, config.seed, queues)))
-            })?);
+                worker.run(is_shard.then(|| Shard::new(index, shared, seed, queues)))
+            })?;
         }
         Ok(emulator)
+    }
+
+    /// Starts the next thread, and passes its index to `run`.
+    fn start_thread(
+        &mut self,
+        cpus: &[usize],
+        run: impl FnOnce(usize, Arc<Shared>) -> Result<EmulatorResult> + Send + 'static,
+    ) -> Result<()> {
+        let (index, shared) = (self.threads.len(), self.shared.clone());
+        let cpu = cpus.get(index).copied();
+        let builder = thread::Builder::new().name(format!("emulator-{index}"));
+        self.threads.push(builder.spawn(move || {
+            cpu.map_or(Ok(()), tframe_io::pin_thread)?;
+            run(index, shared)
+        })?);
+        Ok(())
+    }
+
+    /// Returns the settings of a host's device, with [`Attachment::Vhost`].
+    pub fn get_dpdk_config(&self, host: usize) -> Option<tframe::DpdkConfig> {
+        self.vhost_ports.get(host).map(VhostPort::get_dpdk_config)
     }
 
     /// Returns a host's namespace, whose interface has the host's address and a route to the others.

@@ -4,51 +4,29 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use tframe_fabric::{
-    Checksum, Delivery, DropReason, Header, Layout, Output, Packet, Partition, Stats, Transit,
-};
+use tframe_fabric::{Checksum, Delivery, DropReason, Header, Stats};
 use tframe_io::ring::RingQueue;
 use tframe_proto::wire::FIRST_RECORD_BYTES;
 
 use super::channel::{Message, Senders};
 use super::ingress::{PayloadArena, Transmission};
-use super::link_work::LinkWorkReader;
+use super::model::Model;
 use super::ring::{Receiver, Ring, RingPort};
 use super::staging::{LocalPayload, Staging};
 use super::{EmulatorResult, Shared};
 
 /// Most packets read from one ring in one iteration.
 const RING_BATCH: usize = 64;
-/// Least time between two exchanges of link work, each of which misses the cache once per shard.
-const EXCHANGE_INTERVAL_NS: u64 = 1000;
-
-/// The packets that the model has emitted ahead of their time, indexed by host.
-struct PendingDeliveries(Vec<VecDeque<Delivery<LocalPayload>>>);
-
-impl Output<LocalPayload> for PendingDeliveries {
-    #[inline]
-    fn deliver(&mut self, delivery: Delivery<LocalPayload>) {
-        self.0[delivery.host].push_back(delivery);
-    }
-
-    fn forward(&mut self, _: usize, _: Transit<LocalPayload>) {
-        unreachable!("a network of one partition forwards nothing");
-    }
-}
 
 pub(super) struct Shard {
     index: usize,
     shared: Arc<Shared>,
-    partition: Partition<LocalPayload>,
-    pending: PendingDeliveries,
+    model: Model<LocalPayload>,
     /// Indexed by host. Empty without rings.
     ports: Vec<RingPort>,
     staging: Staging,
     /// Holds the payloads that go to other threads.
     arena: PayloadArena,
-    link_work: LinkWorkReader,
-    next_exchange_ns: u64,
-    has_origin: bool,
 }
 
 impl Shard {
@@ -57,13 +35,9 @@ impl Shard {
             network, layout, ..
         } = &*shared;
         let offload = network.get_config().nic.receive_offload;
-        let seed = seed.wrapping_add(index as u64);
-        let mut partition = network.create_partitions(Layout::Single, seed).remove(0);
-        partition.restrict_nat_ports(index as u8, layout.shard_count as u8);
         Self {
             index,
-            partition,
-            pending: PendingDeliveries((0..layout.host_count).map(|_| VecDeque::new()).collect()),
+            model: Model::new(index, shared.clone(), seed),
             ports: (rings.into_iter())
                 .map(|queues| {
                     RingPort::new(queues, layout.queue_count / layout.endpoint_count, offload)
@@ -71,9 +45,6 @@ impl Shard {
                 .collect(),
             staging: Staging::default(),
             arena: PayloadArena::default(),
-            link_work: LinkWorkReader::new(index, layout.host_count),
-            next_exchange_ns: if layout.shard_count > 1 { 0 } else { u64::MAX },
-            has_origin: false,
             shared,
         }
     }
@@ -93,8 +64,7 @@ impl Shard {
     #[inline]
     fn send_staged_packets(&mut self, time_ns: u64, host: usize) {
         self.staging.drain(|packet, segment_size| {
-            capture_packet(&self.shared, time_ns, host, &packet);
-            (self.partition).send(time_ns, host, packet, segment_size, &mut self.pending);
+            self.model.send_packet(time_ns, host, packet, segment_size);
         });
     }
 
@@ -107,9 +77,7 @@ impl Shard {
     ) -> bool {
         let is_measured = self.shared.is_measured(now_ns);
         let mut has_packets = false;
-        if now_ns >= self.next_exchange_ns {
-            self.shared.link_work.prefetch_totals();
-        }
+        self.model.prefetch_link_work(now_ns);
         self.iter_rings_mut()
             .for_each(|ring| ring.queue.prefetch_positions());
         self.iter_rings_mut()
@@ -172,28 +140,13 @@ impl Shard {
         result: &mut EmulatorResult,
     ) -> bool {
         let shared = &*self.shared;
-        if !self.has_origin
-            && let Some(timeline) = shared.timeline.get()
-        {
-            (self.partition).schedule_configured_changes(timeline.origin_ns);
-            self.has_origin = true;
-        }
-        if now_ns >= self.next_exchange_ns {
-            (self.link_work).exchange(&shared.link_work, &mut self.partition, now_ns);
-            self.next_exchange_ns = now_ns + EXCHANGE_INTERVAL_NS;
-        }
-        self.partition.advance(now_ns + 1, &mut self.pending);
+        self.model.advance(now_ns);
         let is_measured = shared.is_measured(now_ns);
         let mut has_packets = false;
-        for (host, queue) in self.pending.0.iter_mut().enumerate() {
-            if queue.front().is_none_or(|next| next.time_ns > now_ns) {
-                continue;
-            }
-            has_packets = true;
-            let writer = shared.layout.get_writer(host);
+        for host in 0..shared.layout.host_count {
             let mut ring = self.ports.get_mut(host);
-            while let Some(delivery) = queue.pop_front_if(|next| next.time_ns <= now_ns) {
-                capture_packet(shared, delivery.time_ns, host, &delivery.packet);
+            while let Some(delivery) = self.model.pop_delivery(host, now_ns) {
+                has_packets = true;
                 let header = &delivery.packet.header;
                 let receiver = (ring.as_ref()).map_or(Receiver::Kernel, |ring| {
                     ring.select_receiver(header, delivery.packet.payload.as_ref())
@@ -209,7 +162,7 @@ impl Shard {
                         .arena
                         .create_packet(*header, delivery.packet.payload.as_ref());
                     senders.send(
-                        writer,
+                        shared.layout.get_writer(host),
                         Message::Deliver(Delivery {
                             time_ns,
                             host,
@@ -243,10 +196,7 @@ impl Shard {
         if !self.iter_rings_mut().all(|ring| ring.queue.prepare_sleep()) {
             return Some(0);
         }
-        let deliveries = self.pending.0.iter().filter_map(VecDeque::front);
-        (deliveries.map(|delivery| delivery.time_ns))
-            .chain(self.partition.get_next_event_time())
-            .min()
+        self.model.get_next_time()
     }
 
     /// Records that the rings were empty until `now_ns`.
@@ -267,16 +217,6 @@ impl Shard {
     }
 
     pub fn get_stats(&self) -> Stats {
-        self.partition.get_stats()
-    }
-}
-
-#[inline]
-fn capture_packet(shared: &Shared, time_ns: u64, host: usize, packet: &Packet<LocalPayload>) {
-    if let Some((captured_host, capture)) = &shared.capture
-        && *captured_host == host
-        && let Ok(mut capture) = capture.lock()
-    {
-        capture.write_packet(time_ns, packet);
+        self.model.get_stats()
     }
 }

@@ -2,7 +2,6 @@
 
 use std::mem::MaybeUninit;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -110,24 +109,14 @@ impl Worker {
     }
 
     pub fn run(mut self, mut shard: Option<Shard>) -> Result<EmulatorResult> {
-        rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         let shared = self.shared.clone();
-        let (mut busy_ns, mut last_busy_ns, mut now_ns) = (0, 0, shared.get_time());
-        while !shared.is_stopping.load(Ordering::Relaxed) {
+        self.result.busiest_thread_load = shared.run_until_stopped(|now_ns| {
             let is_busy = self.run_iteration(&mut shard, now_ns)?;
             if !is_busy && !shared.layout.busy_poll {
                 self.sleep(shard.as_mut().expect("the only thread is a shard"))?;
             }
-            let start_ns = std::mem::replace(&mut now_ns, shared.get_time());
-            if is_busy && shared.is_measured(start_ns) {
-                busy_ns += now_ns - start_ns;
-                last_busy_ns = now_ns;
-            }
-        }
-        if let Some(timeline) = shared.timeline.get() {
-            let measured_ns = last_busy_ns.saturating_sub(timeline.warmup_end_ns).max(1);
-            self.result.busiest_thread_load = busy_ns as f64 / measured_ns as f64;
-        }
+            Ok(is_busy)
+        })?;
         if let Some(shard) = shard {
             self.result.stats.merge(&shard.get_stats());
         }

@@ -78,7 +78,7 @@ impl EnginePeers {
         Self {
             device,
             acceptor,
-            has_separate_link: trial.ring.is_some(),
+            has_separate_link: trial.ring.is_some() && trial.nic_cpus.is_empty(),
             addresses: indexes
                 .clone()
                 .map(|index| trial.get_peer_address(index))

@@ -9,13 +9,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tframe::{Endpoint, Monitor, Nanos, read_clock};
+use tframe_io::TunQueue;
 use tframe_io::ring::RingLink;
 
 use super::call_loop::{CallLoop, Plan, SlotExchange, Totals};
 use super::callers::{BlockingCaller, Caller, HandlerCaller, PollCaller, TokioCaller};
 use super::report::IdleCost;
 use super::trial::{
-    GATEWAY, HOST_ADDRESS, PEER_PREFIX_LENGTH, PEER_SUBNET, Role, Trial, run_pinned,
+    GATEWAY, HOST_ADDRESS, HOST_INTERFACE, PEER_INTERFACE, PEER_PREFIX_LENGTH, PEER_SUBNET, Role,
+    Trial, run_pinned,
 };
 use super::{Device, Interface, Measurement, SizeRange, raw};
 use crate::namespace::{self, Namespace};
@@ -23,8 +25,6 @@ use crate::transport::framed::{FramedTransport, bind_pollers};
 use crate::transport::{TransportConfig, TransportKind, open_transports};
 use crate::workload::get_expected_content;
 
-const HOST_INTERFACE: &str = "host";
-const PEER_INTERFACE: &str = "peers";
 /// Handshakes in progress per core.
 const CONNECT_CONCURRENCY: usize = 16;
 /// Limit on the bytes of outstanding requests, which is tframe's default limit for one peer.
@@ -32,7 +32,7 @@ const MAX_OUTSTANDING_BYTES: usize = 128 << 20;
 /// Time for the last receipts and acknowledgments before the idle host is observed.
 const SETTLE_TIME: Duration = Duration::from_millis(100);
 
-/// The peers' process. It prints a line when it is ready, and the number of requests that it has
+/// The peers' process. It prints the settings of its NIC when it is ready, and the number of requests that it has
 /// served when its input is closed.
 struct Peers {
     child: Child,
@@ -40,10 +40,15 @@ struct Peers {
 }
 
 impl Peers {
-    fn start(trial: &Trial) -> Result<Self> {
+    fn start(trial: &mut Trial) -> Result<Self> {
         let namespace = Namespace::create()?;
         let queue_count = trial.options.cores.max(trial.peer_cpus.len() as u32);
-        namespace::create_veth(HOST_INTERFACE, PEER_INTERFACE, &namespace, queue_count)?;
+        if trial.nic_cpus.is_empty() {
+            namespace::create_veth(HOST_INTERFACE, PEER_INTERFACE, &namespace, queue_count)?;
+        } else {
+            TunQueue::create_persistent_tap(HOST_INTERFACE)?;
+            namespace.run(|| TunQueue::create_persistent_tap(PEER_INTERFACE))??;
+        }
         namespace::set_link_up(HOST_INTERFACE, 1500)?;
         namespace::add_address(HOST_INTERFACE, HOST_ADDRESS.ip(), 24)?;
         let mut child = namespace.run(|| -> Result<Child> {
@@ -64,7 +69,8 @@ impl Peers {
                 .context("the peers have no output pipe")?,
         );
         let mut peers = Self { child, output };
-        peers.read_line()?;
+        trial.dpdk = serde_json::from_str(&peers.read_line()?)?;
+        trial.ring.take_if(|_| trial.dpdk.is_some());
         Ok(peers)
     }
 
@@ -86,12 +92,12 @@ impl Peers {
 }
 
 pub(super) fn run_host(mut trial: Trial) -> Result<Measurement> {
-    let ring = (trial.uses_device() && trial.options.device == Device::Ring)
+    let ring = (trial.uses_device() && matches!(trial.options.device, Device::Ring | Device::Dpdk))
         .then(|| RingLink::create(trial.options.cores as usize, trial.peer_cpus.len()))
         .transpose()?;
     trial.ring = ring.as_ref().map(RingLink::get_path);
     check_descriptor_limit(&trial)?;
-    let peers = Peers::start(&trial)?;
+    let peers = Peers::start(&mut trial)?;
     let Some(kind) = trial.subject.get_transport() else {
         let measurement = raw::measure_device(&trial)?;
         peers.stop()?;
@@ -99,6 +105,8 @@ pub(super) fn run_host(mut trial: Trial) -> Result<Measurement> {
     };
     let mut host = Host::open(&trial, kind)?;
     let (measurement, call_count) = host.measure()?;
+    // DPDK reports errors if its back end ends first.
+    drop(host);
     let request_count = peers.stop()?;
     ensure!(
         request_count == call_count,

@@ -7,6 +7,7 @@ mod call_loop;
 mod callers;
 mod engine_peers;
 mod host;
+mod nic;
 mod options;
 mod peer_streams;
 mod peers;

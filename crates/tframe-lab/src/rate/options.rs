@@ -22,6 +22,8 @@ pub enum Device {
     Xdp,
     /// Shared-memory rings, standing in for a zero-copy NIC queue
     Ring,
+    /// DPDK on an emulated virtio NIC
+    Dpdk,
 }
 
 /// The library interface that the host under test calls.
@@ -173,6 +175,9 @@ impl RateOptions {
             "--interface and --fallback apply to the framed transport; remove them or --transport {}",
             self.transport.as_str()
         );
+        if self.device == Device::Dpdk {
+            tframe::DpdkConfig::check_support()?;
+        }
         let call_count = self.peers * self.depth;
         let limit = tframe::Limits::default().short_messages as u32 * self.cores;
         ensure!(

@@ -9,6 +9,7 @@ use tframe_io::ring::{RingQueue, Side};
 use tframe_io::{Device, DeviceChoice};
 
 use super::engine_peers::EnginePeers;
+use super::nic::create_nic;
 use super::peer_streams::Acceptor;
 use super::raw;
 use super::trial::{CALL_TIMEOUT, GATEWAY, PEER_PREFIX_LENGTH, PEER_SUBNET, Trial, run_pinned};
@@ -16,6 +17,7 @@ use crate::transport::framed::{FramedTransport, bind_silent_pollers};
 use crate::transport::{
     Event, MessageKind, Transport, TransportConfig, TransportKind, open_transports,
 };
+use crate::vhost::VhostPort;
 
 /// The peers of one thread.
 pub(super) trait PeerGroup: Send {
@@ -24,7 +26,15 @@ pub(super) trait PeerGroup: Send {
 }
 
 pub(super) fn run_peers(trial: &Trial) -> Result<()> {
-    let groups = open_groups(trial)?;
+    let mut groups = open_groups(trial)?;
+    let mut port = None;
+    if let Some(link) = trial.ring.as_ref().filter(|_| !trial.nic_cpus.is_empty()) {
+        let (nic, threads) = create_nic(trial, link)?;
+        groups.extend(threads);
+        port = Some(nic);
+    }
+    let ready_line = serde_json::to_string(&port.as_ref().map(VhostPort::get_dpdk_config))?;
+    let cpus = [&trial.peer_cpus[..], &trial.nic_cpus].concat();
     let is_stopping = AtomicBool::new(false);
     let serve = |mut group: Box<dyn PeerGroup>| {
         let mut total = 0;
@@ -36,8 +46,8 @@ pub(super) fn run_peers(trial: &Trial) -> Result<()> {
         }
         Ok(total)
     };
-    let (totals, _) = run_pinned(&trial.peer_cpus, groups, serve, || {
-        println!("ready");
+    let (totals, _) = run_pinned(&cpus, groups, serve, || {
+        println!("{ready_line}");
         let result = io::copy(&mut io::stdin(), &mut io::sink());
         is_stopping.store(true, Ordering::Relaxed);
         Ok(result?)

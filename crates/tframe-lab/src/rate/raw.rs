@@ -16,8 +16,8 @@ use super::peers::PeerGroup;
 use super::trial::{HOST_ADDRESS, Trial, convert_to_ipv4, run_pinned};
 use crate::workload::get_expected_content;
 
-const HEADER_BYTES: usize = 40;
-const SEGMENT_BYTES: usize = 1460;
+const HEADER_BYTES: usize = 52;
+const SEGMENT_BYTES: usize = 1448;
 const MAX_BURST_BYTES: usize = 44 * SEGMENT_BYTES;
 /// Payload bytes in flight per core, few enough that no queue drops.
 const MAX_WINDOW_BYTES: usize = 1 << 20;
@@ -87,11 +87,11 @@ impl PeerGroup for Reflector {
     }
 }
 
-/// Builds IPv4 and TCP headers with the window tag of slot 0, or of slot 1 for a burst.
+/// Builds IPv4 and TCP headers with timestamps and the window tag of slot 0, or of slot 1 for a burst.
 #[inline]
 fn build_headers(packet: &Reflection) -> [u8; HEADER_BYTES] {
     const TCP: u8 = 6;
-    let tcp_length = (20 + packet.length) as u16;
+    let tcp_length = (HEADER_BYTES - 20 + packet.length) as u16;
     let mut headers = [0; HEADER_BYTES];
     headers[0] = 0x45;
     headers[2..4].copy_from_slice(&(20 + tcp_length).to_be_bytes());
@@ -107,7 +107,8 @@ fn build_headers(packet: &Reflection) -> [u8; HEADER_BYTES] {
     } else {
         0x80
     };
-    headers[32..35].copy_from_slice(&[0x50, 0x18, window_tag]);
+    headers[32..35].copy_from_slice(&[0x80, 0x18, window_tag]);
+    headers[40..].copy_from_slice(&[8, 10, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1]);
     let mut pseudo_header = Checksum::new();
     pseudo_header.add_bytes(&headers[12..20]);
     pseudo_header.add_bytes(&(u32::from(TCP) << 16 | u32::from(tcp_length)).to_be_bytes());
@@ -122,15 +123,22 @@ fn get_octets(address: SocketAddr) -> [u8; 4] {
 /// Keeps one packet of the mean message length, or one burst, in flight per call of the other trials.
 pub(super) fn measure_device(trial: &Trial) -> Result<Measurement> {
     let options = &trial.options;
-    let choice = match trial.ring.clone() {
-        Some(path) => DeviceChoice::Ring {
-            path,
-            side: Side::Host,
-        },
-        None => trial.get_kernel_device(),
-    };
-    let ports = Ports::reserve(HOST_ADDRESS, 1)?;
-    let (devices, info) = open_devices(&ports, &choice, options.cores as usize)?;
+    let (ports, engine_count) = (Ports::reserve(HOST_ADDRESS, 1)?, options.cores as usize);
+    let (devices, info) = match (trial.ring.clone(), &trial.dpdk) {
+        (Some(path), _) => open_devices(
+            &ports,
+            &DeviceChoice::Ring {
+                path,
+                side: Side::Host,
+            },
+            engine_count,
+        ),
+        #[cfg(feature = "dpdk")]
+        (_, Some(dpdk)) => {
+            tframe_dpdk::open_devices(&ports, &dpdk.port, &dpdk.eal_arguments, engine_count)
+        }
+        _ => open_devices(&ports, &trial.get_kernel_device(), engine_count),
+    }?;
     let length = (options.size.get_mean() as usize).min(MAX_BURST_BYTES);
     let packets_per_call = options
         .size

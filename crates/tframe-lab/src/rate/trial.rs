@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Device, RateOptions, Subject};
 use crate::transport::{TransportConfig, TransportKind};
 
+pub(super) const HOST_INTERFACE: &str = "host";
+pub(super) const PEER_INTERFACE: &str = "peers";
 const PORT: u16 = 7000;
 pub(super) const HOST_ADDRESS: SocketAddr =
     SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1)), PORT);
@@ -38,9 +40,13 @@ pub(super) struct Trial {
     pub host_cpus: Vec<usize>,
     /// The CPU of each peer thread.
     pub peer_cpus: Vec<usize>,
+    /// The CPU of each thread of the emulated NIC.
+    pub nic_cpus: Vec<usize>,
     /// There are more threads than CPUs, so idle threads must yield.
     pub shares_cpus: bool,
+    /// The link to the peers, from the host or from its emulated NIC.
     pub ring: Option<PathBuf>,
+    pub dpdk: Option<tframe::DpdkConfig>,
 }
 
 impl Trial {
@@ -52,7 +58,10 @@ impl Trial {
         } else {
             2 * cores
         };
-        let spare_cpus = cpus.len().saturating_sub(host_threads);
+        let has_nic =
+            options.device == Device::Dpdk && matches!(subject, Subject::Framed | Subject::Raw);
+        let nic_threads = if has_nic { 2 * cores } else { 0 };
+        let spare_cpus = cpus.len().saturating_sub(host_threads + nic_threads);
         let default_threads = spare_cpus.clamp(
             1,
             (PEER_THREADS_PER_CORE * cores).clamp(MIN_PEER_THREADS, 64),
@@ -66,9 +75,11 @@ impl Trial {
             options: options.clone(),
             subject,
             host_cpus: assignment.by_ref().take(host_threads).collect(),
+            nic_cpus: assignment.by_ref().take(nic_threads).collect(),
             peer_cpus: assignment.take(peer_threads).collect(),
             shares_cpus: peer_threads > spare_cpus,
             ring: None,
+            dpdk: None,
         })
     }
 
@@ -96,7 +107,7 @@ impl Trial {
     /// Returns the choice for a device on the veth pair.
     pub(super) fn get_kernel_device(&self) -> tframe_io::DeviceChoice {
         match self.options.device {
-            Device::Auto | Device::Ring => tframe_io::DeviceChoice::Auto,
+            Device::Auto | Device::Ring | Device::Dpdk => tframe_io::DeviceChoice::Auto,
             Device::Packet => tframe_io::DeviceChoice::Packet,
             Device::Xdp => tframe_io::DeviceChoice::Xdp,
         }
@@ -108,7 +119,8 @@ impl Trial {
         address: SocketAddr,
     ) -> TransportConfig {
         let device = match self.options.device {
-            Device::Auto | Device::Ring => tframe::DeviceChoice::Auto,
+            _ if self.dpdk.is_some() => tframe::DeviceChoice::Dpdk,
+            Device::Auto | Device::Ring | Device::Dpdk => tframe::DeviceChoice::Auto,
             Device::Packet => tframe::DeviceChoice::Packet,
             Device::Xdp => tframe::DeviceChoice::Xdp,
         };
@@ -116,6 +128,7 @@ impl Trial {
             timeout: CALL_TIMEOUT,
             framed: tframe::Config {
                 device,
+                dpdk: self.dpdk.clone().unwrap_or_default(),
                 tcp_only: self.options.fallback,
                 ..Default::default()
             },

@@ -50,7 +50,7 @@ fn errors_name_the_key_or_the_expected_value() {
         ("engines = \"two\"", "line 1"),
         ("name = \"\"", "length of name"),
         (
-            "device = \"dpdk\"",
+            "device = \"rdma\"",
             "expected one of `auto`, `packet`, `xdp`",
         ),
         ("link_gbps = nan", "link_gbps is NaN"),

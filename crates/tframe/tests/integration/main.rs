@@ -1,6 +1,8 @@
 //! Tests of the library through its public interface.
 
 mod config;
+#[cfg(feature = "dpdk")]
+mod dpdk;
 mod handles;
 mod isolation;
 mod metrics;

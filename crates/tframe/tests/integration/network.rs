@@ -21,7 +21,7 @@ fn wait_for_path(endpoint: &Endpoint, path: PathKind) {
 }
 
 /// Echoes messages of every size over `path`, and returns the pair with its server still running.
-fn check_traffic(pair: Pair, path: PathKind) -> Pair {
+pub fn check_traffic(pair: Pair, path: PathKind) -> Pair {
     let pair = pair.connect();
     spawn_echo_server(&pair.server);
     wait_for_path(&pair.client, path);

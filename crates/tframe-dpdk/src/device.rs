@@ -1,0 +1,344 @@
+//! One engine's queues on a port.
+
+use std::collections::VecDeque;
+use std::mem::ManuallyDrop;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use tframe_io::exception::{ETHERNET_HEADER_BYTES, ExceptionPath};
+use tframe_io::{Device, DeviceCounters, PacketBatch, PacketHead};
+
+use crate::ffi::{self, Mbuf};
+use crate::port::{Port, QueuePair};
+
+pub const RECEIVE_BATCH: usize = 64;
+pub const TRANSMIT_BATCH: usize = 32;
+/// A batch also ends at this size, so that the NIC starts on its first bursts.
+const TRANSMIT_BATCH_BYTES: usize = 32 << 10;
+/// A batch that the driver refuses for this long is dropped, as when the link is down.
+const TRANSMIT_TIMEOUT_NS: u64 = 100_000_000;
+/// How many packets ahead of the lent one the payload is prefetched.
+const PREFETCH_DISTANCE: usize = 2;
+
+pub struct DpdkDevice {
+    port: Arc<Port>,
+    queue: ManuallyDrop<QueuePair>,
+    kernel: ExceptionPath,
+    transmit_offloads: u64,
+    /// Taken from the driver and not yet lent.
+    received: Vec<*mut Mbuf>,
+    /// Not yet taken by the driver.
+    unsent: Vec<*mut Mbuf>,
+    unsent_bytes: usize,
+    /// The latest mbufs, up to a ring of them. It is only a hint for prefetching.
+    sent: VecDeque<*mut Mbuf>,
+    /// Since when the driver has taken none of them.
+    refused_since: Option<u64>,
+    is_interrupt_enabled: bool,
+    counters: DeviceCounters,
+}
+
+// SAFETY: The device owns its mbufs, and ethdev lets any one thread at a time use a queue.
+unsafe impl Send for DpdkDevice {}
+
+/// # Safety
+/// The caller must own `mbuf` for as long as it uses the result.
+#[inline(always)]
+unsafe fn read_frame<'a>(mbuf: *mut Mbuf) -> (&'a [u8], bool) {
+    // SAFETY: The driver has written `data_length` bytes at `data_offset`.
+    unsafe {
+        let mbuf = &*mbuf;
+        let data = mbuf.buffer.add(mbuf.data_offset.into());
+        let is_verified = mbuf.offload_flags & ffi::RX_L4_CHECKSUM_GOOD != 0;
+        (
+            std::slice::from_raw_parts(data, mbuf.data_length.into()),
+            is_verified,
+        )
+    }
+}
+
+/// Returns the `ol_flags` and `tx_offload` fields for a port with TCP checksum offload.
+#[inline(always)]
+fn describe_offload(head: &PacketHead<'_>, transmit_offloads: u64) -> (u64, u64) {
+    let (mut flags, ip_header_bytes) = match head.destination.is_ipv4() {
+        true => (ffi::TX_TCP_CHECKSUM | ffi::TX_IPV4, 20),
+        false => (ffi::TX_TCP_CHECKSUM | ffi::TX_IPV6, 40),
+    };
+    if head.segment_size.is_some() {
+        flags |= ffi::TX_TCP_SEGMENTATION;
+        if head.destination.is_ipv4() && transmit_offloads & ffi::OFFLOAD_IPV4_CHECKSUM != 0 {
+            flags |= ffi::TX_IP_CHECKSUM;
+        }
+    }
+    let lengths =
+        ETHERNET_HEADER_BYTES | ip_header_bytes << 7 | (head.headers.len() - ip_header_bytes) << 16;
+    (
+        flags,
+        lengths as u64 | u64::from(head.segment_size.unwrap_or(0)) << 24,
+    )
+}
+
+impl DpdkDevice {
+    pub fn new(
+        port: Arc<Port>,
+        queue: QueuePair,
+        kernel: ExceptionPath,
+        transmit_offloads: u64,
+    ) -> Self {
+        Self {
+            port,
+            queue: ManuallyDrop::new(queue),
+            kernel,
+            transmit_offloads,
+            received: Vec::with_capacity(RECEIVE_BATCH),
+            unsent: Vec::with_capacity(TRANSMIT_BATCH),
+            unsent_bytes: 0,
+            sent: VecDeque::new(),
+            refused_since: None,
+            is_interrupt_enabled: false,
+            counters: DeviceCounters::default(),
+        }
+    }
+
+    /// Reads the driver's queue unless packets are left, and returns whether there are any.
+    #[inline]
+    fn poll_driver(&mut self) -> bool {
+        if self.received.is_empty() {
+            // SAFETY: The vector has room for the batch, of which the driver writes `count`.
+            unsafe {
+                let count = ffi::tframe_receive_burst(
+                    self.port.id,
+                    self.queue.index,
+                    self.received.as_mut_ptr(),
+                    RECEIVE_BATCH as u16,
+                );
+                self.received.set_len(count.into());
+            }
+            if !self.received.is_empty() {
+                self.queue.frames.prefetch_posted_mbufs(&self.received);
+            }
+        }
+        !self.received.is_empty()
+    }
+
+    fn transmit_batch(&mut self) {
+        // SAFETY: The mbufs are complete, and the driver owns those that it takes.
+        let count = unsafe {
+            ffi::tframe_transmit_burst(
+                self.port.id,
+                self.queue.index,
+                self.unsent.as_mut_ptr(),
+                self.unsent.len() as u16,
+            )
+        };
+        self.unsent.drain(..usize::from(count));
+        self.unsent_bytes = 0;
+        if count > 0 || self.unsent.is_empty() {
+            self.refused_since = None;
+        } else {
+            self.handle_refusal();
+        }
+    }
+
+    #[cold]
+    fn handle_refusal(&mut self) {
+        let now = tframe_io::get_time();
+        if now - *self.refused_since.get_or_insert(now) > TRANSMIT_TIMEOUT_NS {
+            self.refused_since = None;
+            self.counters.send_drops += self.unsent.len() as u64;
+            for mbuf in self.unsent.drain(..) {
+                // SAFETY: The driver has not taken the mbuf.
+                unsafe { ffi::tframe_free_mbuf(mbuf) };
+            }
+        }
+    }
+
+    /// Returns `None` if the packet is dropped.
+    #[inline(always)]
+    fn queue_packet(
+        &mut self,
+        head: PacketHead<'_>,
+        write_payload: &mut dyn FnMut(&mut [u8]),
+    ) -> Option<()> {
+        self.has_capacity().then_some(())?;
+        let Some(ethernet_header) = self.kernel.find_ethernet_header(&head) else {
+            return self
+                .kernel
+                .send_through_kernel(head, write_payload)
+                .then_some(());
+        };
+        let queue = &mut *self.queue;
+        let pool = match head.segment_size {
+            None => &mut queue.frames,
+            Some(_) => queue.bursts.as_mut()?,
+        };
+        let length = ETHERNET_HEADER_BYTES + head.headers.len() + head.payload_bytes;
+        let (mbuf, frame) = pool.allocate_frame(length)?;
+        let (link_header, packet) = frame.split_at_mut(ETHERNET_HEADER_BYTES);
+        link_header.copy_from_slice(ethernet_header);
+        write_payload(&mut packet[head.headers.len()..]);
+        packet[..head.headers.len()].copy_from_slice(head.headers);
+        if self.transmit_offloads == 0 {
+            tframe_io::complete_checksum(packet);
+        } else {
+            (mbuf.offload_flags, mbuf.transmit_offload) =
+                describe_offload(&head, self.transmit_offloads);
+        }
+        let mut mbuf = &raw mut *mbuf;
+        // SAFETY: The mbuf is complete, and this function owns it.
+        unsafe {
+            // Drivers agree on the checksum field of a single segment, and differ on that of a burst.
+            if head.segment_size.is_some()
+                && ffi::tframe_prepare_burst(self.port.id, queue.index, &mut mbuf, 1) == 0
+            {
+                ffi::tframe_free_mbuf(mbuf);
+                return None;
+            }
+        }
+        self.unsent.push(mbuf);
+        self.unsent_bytes += length;
+        // A driver frees an mbuf when it needs the descriptor again.
+        if self.sent.len() + 2 * TRANSMIT_BATCH > queue.transmit_descriptor_count
+            && let Some(oldest) = self.sent.pop_front()
+        {
+            tframe_io::prefetch_range_for_write(oldest.cast(), size_of::<Mbuf>());
+        }
+        self.sent.push_back(mbuf);
+        Some(())
+    }
+
+    #[cold]
+    fn queue_kernel_frames(&mut self) {
+        while self.unsent.len() < TRANSMIT_BATCH
+            && let Some(frame) = self.kernel.take_kernel_frame()
+        {
+            match self.queue.frames.allocate_frame(frame.len()) {
+                Some((mbuf, data)) => {
+                    data.copy_from_slice(&frame);
+                    self.unsent.push(mbuf);
+                }
+                None => self.counters.send_drops += 1,
+            }
+        }
+    }
+}
+
+impl Device for DpdkDevice {
+    fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
+        if std::mem::take(&mut self.is_interrupt_enabled) {
+            // SAFETY: The device owns the queue.
+            unsafe { ffi::rte_eth_dev_rx_intr_disable(self.port.id, self.queue.index) };
+            self.kernel.end_sleep();
+        }
+        if !self.poll_driver() {
+            return 0;
+        }
+        let get_frame = |index: usize| {
+            let mbuf = *self.received.get(index)?;
+            // SAFETY: The device owns the received mbufs, and frees them after `handler` returns.
+            Some(unsafe { read_frame(mbuf) })
+        };
+        let prefetch_frame = |index: usize| {
+            if let Some((frame, _)) = get_frame(index) {
+                tframe_io::prefetch(frame);
+            }
+        };
+        (0..PREFETCH_DISTANCE).for_each(prefetch_frame);
+        let (mut frame_count, mut packet_count) = (0, 0);
+        handler(&mut std::iter::from_fn(|| {
+            loop {
+                let (frame, is_verified) = get_frame(frame_count)?;
+                prefetch_frame(frame_count + PREFETCH_DISTANCE);
+                frame_count += 1;
+                if let Some(packet) = self.kernel.dispatch_frame(frame, is_verified) {
+                    packet_count += 1;
+                    return Some(packet);
+                }
+            }
+        }));
+        // SAFETY: The mbufs are from the queue's pool, and are no longer lent.
+        unsafe { self.queue.frames.free_mbufs(&self.received[..frame_count]) };
+        self.received.drain(..frame_count);
+        self.kernel.flush();
+        self.counters.received_packets += packet_count as u64;
+        packet_count
+    }
+
+    #[inline]
+    fn has_capacity(&mut self) -> bool {
+        if self.unsent.len() == TRANSMIT_BATCH || self.unsent_bytes >= TRANSMIT_BATCH_BYTES {
+            self.transmit_batch();
+        }
+        self.unsent.len() < TRANSMIT_BATCH
+    }
+
+    #[inline(always)]
+    fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
+        self.counters.sent_packets += 1;
+        self.counters.send_drops += u64::from(self.queue_packet(head, write_payload).is_none());
+    }
+
+    fn flush(&mut self) {
+        if !self.unsent.is_empty() {
+            self.transmit_batch();
+        }
+        if self.kernel.has_kernel_frames() {
+            self.queue_kernel_frames();
+            self.transmit_batch();
+        }
+        self.kernel.flush();
+    }
+
+    fn prepare_sleep(&mut self) -> bool {
+        self.flush();
+        let Some(interrupt) = self
+            .queue
+            .interrupt
+            .as_ref()
+            .filter(|_| self.unsent.is_empty())
+        else {
+            return false;
+        };
+        // This fails if there has been no interrupt.
+        let _ = rustix::io::read(interrupt, &mut [0; 8]);
+        self.is_interrupt_enabled = true;
+        // SAFETY: The device owns the queue.
+        let status = unsafe { ffi::rte_eth_dev_rx_intr_enable(self.port.id, self.queue.index) };
+        status == 0 && !self.poll_driver() && self.kernel.prepare_sleep()
+    }
+
+    fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        let interrupt = self.queue.interrupt.as_ref().map(AsFd::as_fd);
+        interrupt
+            .into_iter()
+            .chain(self.kernel.get_descriptor())
+            .collect()
+    }
+
+    fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
+        self.kernel
+            .set_flow_framed(remote, local_port, engine.is_some());
+    }
+
+    fn get_counters(&mut self) -> DeviceCounters {
+        // The port has one count, which the first queue reports.
+        let missed_count = if self.queue.index == 0 {
+            self.port.count_missed_packets()
+        } else {
+            0
+        };
+        DeviceCounters {
+            receive_drops: missed_count + self.kernel.get_drop_count(),
+            ..self.counters
+        }
+    }
+}
+
+impl Drop for DpdkDevice {
+    fn drop(&mut self) {
+        // SAFETY: The field is not used again.
+        self.port
+            .retire_queue(unsafe { ManuallyDrop::take(&mut self.queue) });
+    }
+}

@@ -1,0 +1,78 @@
+//! The DPDK device for tframe. The crate is empty without its `dpdk` feature.
+//!
+//! The device uses only the generic ethdev interface, and chooses offloads by capability. Whatever
+//! is not a framed packet passes between the port and the kernel through a TAP interface: see
+//! [`tframe_io::exception`]. `docs/devices.md` describes the set-up.
+#![cfg(feature = "dpdk")]
+#![allow(unsafe_code)]
+
+mod device;
+mod eal;
+mod ffi;
+mod pool;
+mod port;
+
+use std::sync::Arc;
+
+use tframe_io::exception::{ETHERNET_HEADER_BYTES, Tap};
+use tframe_io::{Device, DeviceInfo, DeviceKind, Error, Ports};
+
+use self::device::DpdkDevice;
+use self::port::{BURST_FRAME_BYTES, Port};
+
+/// Opens one device per engine for the address and ports that `ports` holds.
+///
+/// `port_arguments` is a PCI address or the name of a virtual device, optionally followed by the
+/// driver's `,key=value` arguments. `eal_arguments` must be the same throughout a process.
+pub fn open_devices(
+    ports: &Ports,
+    port_arguments: &str,
+    eal_arguments: &[String],
+    engine_count: usize,
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
+    let tap = Tap::attach(ports)?;
+    let interface = tap.get_interface().clone();
+    eal::initialize_eal(eal_arguments)?;
+    let mut port = Port::probe(port_arguments)?;
+    let (features, queues) = port.start(engine_count, interface.mtu)?;
+    let paths = tap.start(port.get_hardware_address()?, engine_count)?;
+
+    let has_tso = features.transmit_offloads & ffi::OFFLOAD_TSO != 0;
+    let accelerations = [
+        ("TSO", has_tso),
+        ("transmit checksums", features.transmit_offloads != 0),
+        (
+            "receive checksums",
+            features.receive_offloads & ffi::OFFLOAD_TCP_CHECKSUM != 0,
+        ),
+        ("RSS", features.rss_types != 0),
+        ("receive interrupts", queues[0].interrupt.is_some()),
+    ]
+    .map(|(name, is_used)| format!("{}{name}", if is_used { "" } else { "no " }));
+    let info = DeviceInfo {
+        kind: DeviceKind::Dpdk,
+        interface: interface.name,
+        mtu: interface.mtu,
+        max_burst_bytes: if has_tso {
+            BURST_FRAME_BYTES - ETHERNET_HEADER_BYTES
+        } else {
+            0
+        },
+        link_bits_per_second: port.get_link_rate(),
+        description: format!(
+            "DPDK {}, {}",
+            port.get_driver_name(),
+            accelerations.join(", ")
+        ),
+    };
+    let port = Arc::new(port);
+    let devices = queues.into_iter().zip(paths).map(|(queue, path)| {
+        Box::new(DpdkDevice::new(
+            port.clone(),
+            queue,
+            path,
+            features.transmit_offloads,
+        )) as _
+    });
+    Ok((devices.collect(), info))
+}

@@ -1,0 +1,304 @@
+//! An Ethernet port: probing, the choice of offloads, and the set-up of its queues.
+
+use std::ffi::{CStr, CString};
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::{Mutex, PoisonError};
+use std::{io, ptr};
+
+use tframe_io::{Context, Error};
+
+use crate::device::{RECEIVE_BATCH, TRANSMIT_BATCH};
+use crate::eal::lock_control;
+use crate::ffi::{
+    self, Features, OFFLOAD_IPV4_CHECKSUM, OFFLOAD_TCP_CHECKSUM, OFFLOAD_TSO, PortInfo,
+    check_status,
+};
+use crate::pool::Pool;
+
+const RECEIVE_DESCRIPTORS: u16 = 4096;
+const TRANSMIT_DESCRIPTORS: u16 = 512;
+/// A burst is one buffer, and Intel's descriptors hold less than 16 KiB.
+pub const BURST_FRAME_BYTES: usize = (16 << 10) - 128;
+/// An Ethernet header, two VLAN tags and the frame check sequence.
+const MAX_FRAMING_BYTES: usize = 26;
+
+/// What belongs to one receive and one transmit queue.
+pub struct QueuePair {
+    pub index: u16,
+    pub transmit_descriptor_count: usize,
+    pub frames: Pool,
+    /// Present with TSO.
+    pub bursts: Option<Pool>,
+    /// Present if the driver has receive interrupts.
+    pub interrupt: Option<OwnedFd>,
+}
+
+pub struct Port {
+    pub id: u16,
+    info: PortInfo,
+    /// The driver refers to their buffers until the port is closed.
+    retired_queues: Mutex<Vec<QueuePair>>,
+}
+
+// SAFETY: The pointers of `info` are valid on any thread, and are used under the control lock.
+unsafe impl Send for Port {}
+// SAFETY: As for `Send`.
+unsafe impl Sync for Port {}
+
+/// Returns what to request of a port that has the `offered` features.
+fn select_features(offered: &Features, queue_count: u16) -> Features {
+    let transmit_offloads = match offered.transmit_offloads & OFFLOAD_TCP_CHECKSUM {
+        0 => 0,
+        _ => OFFLOAD_IPV4_CHECKSUM | OFFLOAD_TCP_CHECKSUM | OFFLOAD_TSO,
+    };
+    Features {
+        receive_offloads: offered.receive_offloads & (OFFLOAD_IPV4_CHECKSUM | OFFLOAD_TCP_CHECKSUM),
+        transmit_offloads: offered.transmit_offloads & transmit_offloads,
+        rss_types: if queue_count > 1 {
+            offered.rss_types & ffi::RSS_TCP
+        } else {
+            0
+        },
+        queue_count,
+    }
+}
+
+impl Port {
+    /// Attaches the device that `arguments` names. The EAL must be initialized.
+    pub fn probe(arguments: &str) -> Result<Self, Error> {
+        let name = arguments.split(',').next().unwrap_or_default();
+        let operation = format!("open dpdk.port = {arguments:?}");
+        let arguments = CString::new(arguments).context(&operation)?;
+        let name = CString::new(name).context(&operation)?;
+        let (mut id, mut info) = (0, PortInfo::default());
+        let _guard = lock_control();
+        // SAFETY: The strings are terminated, and the lock is held.
+        unsafe {
+            if ffi::rte_eth_dev_get_port_by_name(name.as_ptr(), &mut id) == 0 {
+                let cause = "another endpoint uses it; give each endpoint its own port";
+                return Err(io::Error::other(cause)).context(operation);
+            }
+            if ffi::rte_dev_probe(arguments.as_ptr()) < 0
+                || ffi::rte_eth_dev_get_port_by_name(name.as_ptr(), &mut id) < 0
+            {
+                let cause = "no DPDK driver took it; give a full PCI address, such as 0000:3b:02.0, \
+                             and bind the device with `dpdk-devbind.py --bind vfio-pci`";
+                return Err(io::Error::other(cause)).context(operation);
+            }
+            check_status(ffi::tframe_get_port_info(id, &mut info)).context(operation)?;
+        }
+        Ok(Self {
+            id,
+            info,
+            retired_queues: Mutex::default(),
+        })
+    }
+
+    /// Starts the port with one queue pair per engine.
+    pub fn start(
+        &mut self,
+        engine_count: usize,
+        mtu: usize,
+    ) -> Result<(Features, Vec<QueuePair>), Error> {
+        let max_count = self.info.features.queue_count;
+        if !(1..=max_count.into()).contains(&engine_count) {
+            return Err(Error::InvalidParameter(format!(
+                "engines is {engine_count}, but dpdk.port has {max_count} queues; use 1 to {max_count} engines"
+            )));
+        }
+        // Virtio has a header before each frame, which would otherwise take another cache line.
+        let line_offset = if self.get_driver_name().starts_with("net_virtio") {
+            16
+        } else {
+            0
+        };
+        let features = select_features(&self.info.features, engine_count as u16);
+        let _guard = lock_control();
+        let queues = self
+            .retired_queues
+            .get_mut()
+            .unwrap_or_else(PoisonError::into_inner);
+        // No capability says whether a driver has receive interrupts.
+        start_queues(self.id, &features, mtu, line_offset, true, queues)
+            .or_else(|_| start_queues(self.id, &features, mtu, line_offset, false, queues))?;
+        Ok((features, std::mem::take(queues)))
+    }
+
+    /// Keeps the buffers of `queue` until the port is closed.
+    pub fn retire_queue(&self, queue: QueuePair) {
+        self.retired_queues
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .push(queue);
+    }
+
+    pub fn get_driver_name(&self) -> String {
+        // SAFETY: The name is a terminated string in the driver, which is never unloaded.
+        unsafe { CStr::from_ptr(self.info.driver_name) }
+            .to_string_lossy()
+            .into()
+    }
+
+    pub fn get_hardware_address(&self) -> Result<[u8; 6], Error> {
+        let mut words = [0; 3];
+        let _guard = lock_control();
+        // SAFETY: The port is open, and the lock is held.
+        check_status(unsafe { ffi::rte_eth_macaddr_get(self.id, &mut words) })
+            .context("read the hardware address of dpdk.port")?;
+        Ok(std::array::from_fn(|index| {
+            words[index / 2].to_ne_bytes()[index % 2]
+        }))
+    }
+
+    /// Returns the rate in bits per second, if the link is up and the driver knows it.
+    pub fn get_link_rate(&self) -> Option<u64> {
+        let _guard = lock_control();
+        // SAFETY: The port is open, and the lock is held.
+        let mbps = unsafe { ffi::tframe_get_link_mbps(self.id) };
+        (1..u32::MAX)
+            .contains(&mbps)
+            .then(|| u64::from(mbps) * 1_000_000)
+    }
+
+    pub fn count_missed_packets(&self) -> u64 {
+        let _guard = lock_control();
+        // SAFETY: The port is open, and the lock is held.
+        unsafe { ffi::tframe_count_missed_packets(self.id) }
+    }
+}
+
+/// Configures and starts a stopped port, and adds the missing `queues`. The caller holds the control lock.
+fn start_queues(
+    port: u16,
+    features: &Features,
+    mtu: usize,
+    line_offset: u16,
+    has_interrupts: bool,
+    queues: &mut Vec<QueuePair>,
+) -> Result<(), Error> {
+    let check =
+        |status| check_status(status).context(format!("start dpdk.port with an MTU of {mtu}"));
+    let (mut receive_count, mut transmit_count) = (RECEIVE_DESCRIPTORS, TRANSMIT_DESCRIPTORS);
+    // SAFETY: This is the order that ethdev requires, and the pools outlive the port.
+    unsafe {
+        check(ffi::tframe_configure_port(
+            port,
+            features,
+            mtu as u32,
+            has_interrupts,
+        ))?;
+        check(ffi::rte_eth_dev_adjust_nb_rx_tx_desc(
+            port,
+            &mut receive_count,
+            &mut transmit_count,
+        ))?;
+        let socket = ffi::rte_eth_dev_socket_id(port);
+        // A driver may keep a transmitted buffer until it reuses the descriptor.
+        let burst_count = usize::from(transmit_count) + TRANSMIT_BATCH;
+        // Drivers also stage received buffers outside their rings.
+        let frame_count = burst_count + usize::from(receive_count) + 4 * RECEIVE_BATCH;
+        for index in queues.len() as u16..features.queue_count {
+            let create_pool = |kind, count, frame_bytes| {
+                Pool::create(
+                    &format!("{kind}-{port}-{index}"),
+                    count,
+                    frame_bytes,
+                    line_offset,
+                    socket,
+                )
+                .context(format!(
+                    "allocate {count} buffers of {frame_bytes} bytes in DPDK's huge pages"
+                ))
+            };
+            let has_tso = features.transmit_offloads & OFFLOAD_TSO != 0;
+            // Some NICs count the size of a receive buffer in KiB.
+            let frame_bytes = (mtu + MAX_FRAMING_BYTES).next_multiple_of(1024).max(2048);
+            queues.push(QueuePair {
+                index,
+                transmit_descriptor_count: transmit_count.into(),
+                frames: create_pool("frames", frame_count, frame_bytes)?,
+                bursts: has_tso
+                    .then(|| create_pool("bursts", burst_count, BURST_FRAME_BYTES))
+                    .transpose()?,
+                interrupt: None,
+            });
+        }
+        for QueuePair { index, frames, .. } in &*queues {
+            check(ffi::rte_eth_rx_queue_setup(
+                port,
+                *index,
+                receive_count,
+                socket,
+                ptr::null(),
+                frames.mempool,
+            ))?;
+            check(ffi::rte_eth_tx_queue_setup(
+                port,
+                *index,
+                transmit_count,
+                socket,
+                ptr::null(),
+            ))?;
+        }
+        check(ffi::rte_eth_dev_start(port))?;
+        // IPv6 neighbour discovery uses multicast. A driver without this call has no filter for it.
+        ffi::rte_eth_allmulticast_enable(port);
+        for queue in queues.iter_mut().filter(|_| has_interrupts) {
+            if ffi::rte_eth_dev_rx_intr_disable(port, queue.index) == 0
+                && let descriptor @ 0.. = ffi::rte_eth_dev_rx_intr_ctl_q_get_fd(port, queue.index)
+            {
+                queue.interrupt = BorrowedFd::borrow_raw(descriptor).try_clone_to_owned().ok();
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        let _guard = lock_control();
+        // SAFETY: Each device holds the port, so no queue is in use.
+        unsafe {
+            ffi::rte_eth_dev_stop(self.id);
+            ffi::rte_eth_dev_close(self.id);
+            ffi::rte_dev_remove(self.info.device);
+        }
+        // The next port with this identifier reuses the names of the pools.
+        self.retired_queues = Mutex::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_only_offered_features_and_never_coalescing() {
+        let none = Features {
+            queue_count: 2,
+            ..Features::default()
+        };
+        assert_eq!(select_features(&none, 2), none);
+        let tso_without_checksum = Features {
+            transmit_offloads: OFFLOAD_TSO,
+            ..none
+        };
+        assert_eq!(select_features(&tso_without_checksum, 2), none);
+
+        let all = Features {
+            receive_offloads: !0,
+            transmit_offloads: !0,
+            rss_types: !0,
+            queue_count: 64,
+        };
+        let checksums = OFFLOAD_IPV4_CHECKSUM | OFFLOAD_TCP_CHECKSUM;
+        let expected = Features {
+            receive_offloads: checksums,
+            transmit_offloads: checksums | OFFLOAD_TSO,
+            rss_types: ffi::RSS_TCP,
+            queue_count: 2,
+        };
+        assert_eq!(select_features(&all, 2), expected);
+        assert_eq!(select_features(&all, 1).rss_types, 0);
+    }
+}

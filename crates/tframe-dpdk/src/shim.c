@@ -1,0 +1,100 @@
+// Wrappers of DPDK's inline functions, and of the calls whose structures change between releases.
+// The assertions check the layouts and constants that ffi.rs declares.
+
+#include <rte_config.h>
+
+#include <rte_errno.h>
+#include <rte_ethdev.h>
+
+#define CHECK(condition) _Static_assert(condition, #condition)
+#define CHECK_OFFSET(type, field, offset) CHECK(offsetof(struct type, field) == offset)
+
+CHECK(sizeof(struct rte_mbuf) == 128);
+CHECK_OFFSET(rte_mbuf, buf_addr, 0);
+CHECK_OFFSET(rte_mbuf, data_off, 16);
+CHECK_OFFSET(rte_mbuf, nb_segs, 20);
+CHECK_OFFSET(rte_mbuf, ol_flags, 24);
+CHECK_OFFSET(rte_mbuf, pkt_len, 36);
+CHECK_OFFSET(rte_mbuf, data_len, 40);
+CHECK_OFFSET(rte_mbuf, tx_offload, 72);
+CHECK_OFFSET(rte_mempool, pool_config, 40);
+CHECK(sizeof(struct rte_mempool_ops) == 128);
+CHECK_OFFSET(rte_mempool_ops, alloc, 32);
+CHECK_OFFSET(rte_mempool_ops, populate, 80);
+CHECK(sizeof(struct rte_pktmbuf_pool_private) == 8);
+CHECK(RTE_PKTMBUF_HEADROOM == 128);
+CHECK(RTE_MBUF_L3_LEN_OFS == 7 && RTE_MBUF_L4_LEN_OFS == 16 && RTE_MBUF_TSO_SEGSZ_OFS == 24);
+CHECK(RTE_MBUF_F_RX_L4_CKSUM_GOOD == 1ULL << 8);
+CHECK(RTE_MBUF_F_TX_TCP_SEG == 1ULL << 50 && RTE_MBUF_F_TX_TCP_CKSUM == 1ULL << 52);
+CHECK(RTE_MBUF_F_TX_IP_CKSUM == 1ULL << 54);
+CHECK(RTE_MBUF_F_TX_IPV4 == 1ULL << 55 && RTE_MBUF_F_TX_IPV6 == 1ULL << 56);
+CHECK(RTE_ETH_RX_OFFLOAD_IPV4_CKSUM == 2 && RTE_ETH_TX_OFFLOAD_IPV4_CKSUM == 2);
+CHECK(RTE_ETH_RX_OFFLOAD_TCP_CKSUM == 8 && RTE_ETH_TX_OFFLOAD_TCP_CKSUM == 8);
+CHECK(RTE_ETH_TX_OFFLOAD_TCP_TSO == 32);
+CHECK((RTE_ETH_RSS_NONFRAG_IPV4_TCP | RTE_ETH_RSS_NONFRAG_IPV6_TCP) == 0x410);
+
+struct tframe_features {
+    uint64_t receive_offloads;
+    uint64_t transmit_offloads;
+    uint64_t rss_types;
+    uint16_t queue_count;
+};
+
+struct tframe_port_info {
+    struct tframe_features features;
+    const char *driver_name;
+    struct rte_device *device;
+};
+
+int tframe_get_errno(void) { return rte_errno; }
+
+void tframe_log_to_stderr(void) { rte_openlog_stream(stderr); }
+
+int tframe_get_port_info(uint16_t port, struct tframe_port_info *result) {
+    struct rte_eth_dev_info info = {0};
+    int status = rte_eth_dev_info_get(port, &info);
+    *result = (struct tframe_port_info){
+        {info.rx_offload_capa, info.tx_offload_capa, info.flow_type_rss_offloads,
+         RTE_MIN(info.max_rx_queues, info.max_tx_queues)},
+        info.driver_name,
+        info.device,
+    };
+    return status;
+}
+
+int tframe_configure_port(uint16_t port, const struct tframe_features *features, uint32_t mtu,
+                          bool has_interrupts) {
+    struct rte_eth_conf config = {
+        .rxmode.mq_mode = features->rss_types ? RTE_ETH_MQ_RX_RSS : RTE_ETH_MQ_RX_NONE,
+        .rxmode.mtu = mtu,
+        .rxmode.offloads = features->receive_offloads,
+        .txmode.offloads = features->transmit_offloads,
+        .rx_adv_conf.rss_conf.rss_hf = features->rss_types,
+        .intr_conf.rxq = has_interrupts,
+    };
+    return rte_eth_dev_configure(port, features->queue_count, features->queue_count, &config);
+}
+
+uint32_t tframe_get_link_mbps(uint16_t port) {
+    struct rte_eth_link link;
+    return rte_eth_link_get_nowait(port, &link) == 0 ? link.link_speed : 0;
+}
+
+uint16_t tframe_receive_burst(uint16_t port, uint16_t queue, struct rte_mbuf **mbufs, uint16_t count) {
+    return rte_eth_rx_burst(port, queue, mbufs, count);
+}
+
+uint16_t tframe_prepare_burst(uint16_t port, uint16_t queue, struct rte_mbuf **mbufs, uint16_t count) {
+    return rte_eth_tx_prepare(port, queue, mbufs, count);
+}
+
+uint16_t tframe_transmit_burst(uint16_t port, uint16_t queue, struct rte_mbuf **mbufs, uint16_t count) {
+    return rte_eth_tx_burst(port, queue, mbufs, count);
+}
+
+void tframe_free_mbuf(struct rte_mbuf *mbuf) { rte_pktmbuf_free(mbuf); }
+
+uint64_t tframe_count_missed_packets(uint16_t port) {
+    struct rte_eth_stats stats;
+    return rte_eth_stats_get(port, &stats) == 0 ? stats.imissed + stats.ierrors : 0;
+}
