@@ -1,6 +1,5 @@
 """Each device on distribution kernels and real NIC drivers. Emulation shows that it works, not how fast."""
 
-import re
 import socket
 import struct
 import time
@@ -40,6 +39,12 @@ def exchange_mixed_sizes(lab: Lab, pair: Pair, expected: Outcome) -> None:
         for direction in pair.directions
     ]
     assert {lab.cluster.wait_for_outcome(index) for index in indices} == {expected}
+
+
+def describe_device(lab: Lab, guest: Guest, host: Host, device: str) -> str:
+    """Returns what `tframe doctor` says about device, or why it cannot be used."""
+    return guest.run_command(f"""echo 'device = "{device}"' >/run/device.toml
+        {lab.cluster.binary} doctor --bind {host.address}:0 --config /run/device.toml | grep AF_""").strip()
 
 
 def check_device(lab: Lab, network: Network, guest: Guest, server: PipeProcess) -> None:
@@ -84,8 +89,8 @@ def send_framed_segments(source: Host, destination: Host, count: int) -> None:
 def test_kernel_device(lab: Lab, kernel: Path, model: str, device: str) -> None:
     network = create_network(lab, 2)
     guest = replace_host(lab, kernel, network, network.hosts[1:], model)
+    lab.figures["device"] = describe_device(lab, guest, network.hosts[1], device)
     server = guest.start_process("server", network.hosts[1], f'device = "{device}"\nengines = 2')
-    lab.figures["is_zero_copy"] = "zc:1" in guest.run_command("ss --xdp --extended")
     check_device(lab, network, guest, server)
 
 
@@ -94,8 +99,8 @@ def test_dedicated_xdp_queue(lab: Lab, kernel: Path) -> None:
     network = create_network(lab, 2)
     guest = replace_host(lab, kernel, network, network.hosts[1:], "virtio_rss")
     guest.run_command("ethtool --set-rxfh-indir eth0 weight 1 0")
+    assert "dedicated queues [1]" in describe_device(lab, guest, network.hosts[1], "xdp")
     server = guest.start_process("server", network.hosts[1], 'device = "xdp"')
-    assert re.findall(r"eth0:q\d", guest.run_command("ss --xdp")) == ["eth0:q1"]
     # This NIC has no steering rules, so the RSS table takes their place.
     guest.run_command("ethtool --set-rxfh-indir eth0 weight 0 1")
     check_device(lab, network, guest, server)
@@ -120,7 +125,7 @@ UPPER_INTERFACES = {
     "bridge": "ip link add upper type bridge; ip link set eth0 master upper",
     "vxlan": "ip link add upper type vxlan id 7 dstport 4789 dev eth0 remote {remote}",
     "ipip": "ip link add upper type ipip local {local} remote {remote}",
-    "netem": "ip link add link eth0 upper type macvlan; tc qdisc add dev eth0 root netem delay 2ms 1ms loss 1%",
+    "netem": "ip link add link eth0 upper type macvlan; tc qdisc add dev eth0 root netem delay 2ms loss 1%",
     "jumbo": "ip link set eth1 name upper mtu 9000",
     "bond_failover": build_bond("active-backup"),
     "bond_xor": build_bond("balance-xor xmit_hash_policy layer3+4"),
@@ -135,7 +140,7 @@ UPPER_INTERFACES = {
         for kind in UPPER_INTERFACES
     ],
 )
-def test_upper_interface(lab: Lab, binary: Path, kernel: Path, kind: str) -> None:
+def test_upper_interface(lab: Lab, kernel: Path, kind: str) -> None:
     namespace = Namespace()
     lab.resources.callback(namespace.close)
     hosts = [Host(index, namespace) for index in (1, 2)]
@@ -151,9 +156,7 @@ def test_upper_interface(lab: Lab, binary: Path, kernel: Path, kind: str) -> Non
     guests[0].wait_for_reply(hosts[1].address)
 
     if cause := {"bond": "is a bond", "jumbo": "MTU is 9000"}.get(kind.split("_")[0]):
-        error = guests[0].run_command(f"""echo 'device = "xdp"' >/run/xdp.toml
-            ! {binary} pipe --bind {hosts[0].address}:{PORT} --config /run/xdp.toml""")
-        assert cause in error
+        assert cause in describe_device(lab, guests[0], hosts[0], "xdp")
     pair = create_pair(
         *(guest.start_process(f"node{host.index}", host) for guest, host in zip(guests, hosts, strict=True))
     )

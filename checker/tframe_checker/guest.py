@@ -29,7 +29,7 @@ class NicModel:
 
 
 # The platform's DMA interface is a condition of zero-copy AF_XDP.
-VIRTIO_OPTIONS = "virtio-net-pci,mq=on,vectors=10,iommu_platform=on,disable-legacy=on"
+VIRTIO_OPTIONS = "virtio-net-pci,mq=on,vectors=10,iommu_platform=on,disable-legacy=on,speed=10000,duplex=full"
 NIC_MODELS = {
     "virtio": NicModel("virtio_net", VIRTIO_OPTIONS, 2),
     "virtio_rss": NicModel("virtio_net", f"{VIRTIO_OPTIONS},rss=on", 2),
@@ -116,9 +116,8 @@ class Guest:
         self.run_command(f"printf '%s\\n' {shlex.join(commands)} | ip -batch -")
 
     def wait_for_reply(self, address: str) -> None:
-        self.run_command(
-            f"for _ in $(seq 30); do busybox ping -c 1 -W 1 {address} >/dev/null && exit; sleep 0.5; done; ip -d -s address; false"
-        )
+        ping = f"busybox ping -c 1 -W 1 {address} >/dev/null"
+        self.run_command(f"for _ in $(seq 30); do {ping} && exit; sleep 0.5; done; ip -brief address; false")
 
     def read_console(self) -> str:
         """Returns the end of the kernel's messages and of the processes' standard error."""
