@@ -186,6 +186,16 @@ impl Interface {
                 .find(|other| Some(other.index) == self.lower_index)?;
             return lower.find_link_rate(interfaces);
         }
+        if self.kind == Some(InfoKind::Bond) {
+            let members = interfaces
+                .iter()
+                .filter(|other| other.controller_index == Some(self.index));
+            return compute_bond_rate(
+                members
+                    .map(|member| member.find_link_rate(interfaces))
+                    .collect(),
+            );
+        }
         let is_physical =
             self.is_on_pci_bus && !VIRTUAL_DRIVERS.contains(&self.get_driver_name()?.as_str());
         is_physical.then(|| ethtool::get_speed(&self.name))?
@@ -258,6 +268,11 @@ fn has_local_route(address: IpAddr) -> bool {
     matches!(replies.as_deref(), Ok([RouteNetlinkMessage::NewRoute(route)]) if route.header.kind == RouteType::Local)
 }
 
+/// The result is an upper bound, so a member without a carrier counts like the fastest one.
+fn compute_bond_rate(member_rates: Vec<Option<u64>>) -> Option<u64> {
+    Some(member_rates.iter().flatten().max()? * member_rates.len() as u64)
+}
+
 /// On a point-to-point link `IFA_ADDRESS` is the peer's address, so `IFA_LOCAL` has precedence.
 fn get_local_address(message: &AddressMessage) -> Option<IpAddr> {
     message
@@ -268,4 +283,15 @@ fn get_local_address(message: &AddressMessage) -> Option<IpAddr> {
             AddressAttribute::Address(address) => found.or(Some(address)),
             _ => found,
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bond_counts_its_members_without_a_carrier() {
+        assert_eq!(compute_bond_rate(vec![Some(25), None]), Some(50));
+        assert_eq!(compute_bond_rate(vec![None, None]), None);
+    }
 }

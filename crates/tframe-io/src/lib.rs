@@ -20,6 +20,7 @@ mod ports;
 pub mod queue;
 pub mod ring;
 mod route;
+mod shared_link;
 mod stream;
 mod sys;
 mod tcp;
@@ -37,6 +38,7 @@ pub use headers::complete_checksum;
 pub use interface::Interface;
 pub use ipsec::IpsecPolicies;
 pub use ports::Ports;
+pub use shared_link::open_shared_link;
 pub use stream::close_stream;
 pub use sys::{
     Mapping, prefetch, prefetch_for_write, prefetch_range_for_write, request_huge_pages,

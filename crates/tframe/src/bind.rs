@@ -247,7 +247,7 @@ fn attach_to_host(
     })
 }
 
-/// Returns the link that this process's endpoints on the interface share. A ring serves one
+/// Returns the link that this user's endpoints on the interface share. A ring serves one
 /// endpoint, so the rings of one `address` count as queues of one interface.
 fn get_shared_link(
     device: &DeviceInfo,
@@ -258,9 +258,8 @@ fn get_shared_link(
     type Key = (PathBuf, String, Option<u64>);
     static LINKS: Mutex<Vec<(Key, Weak<Link>)>> = Mutex::new(Vec::new());
 
-    let new_link = Arc::new(Link::new(bits_per_second));
     let Ok(namespace) = std::fs::read_link("/proc/thread-self/ns/net") else {
-        return new_link;
+        return Arc::new(Link::new(bits_per_second));
     };
     let interface = match device.kind {
         DeviceKind::Ring => address.to_string(),
@@ -274,6 +273,11 @@ fn get_shared_link(
         .filter(|(other, _)| *other == key)
         .find_map(|(_, link)| link.upgrade())
         .unwrap_or_else(|| {
+            let new_link = Arc::new(if address.is_loopback() {
+                Link::new(bits_per_second)
+            } else {
+                tframe_io::open_shared_link(&key.1, bits_per_second)
+            });
             links.push((key, Arc::downgrade(&new_link)));
             new_link
         })

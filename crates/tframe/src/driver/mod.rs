@@ -108,6 +108,8 @@ impl Driver {
             self.is_busy = true;
             now = platform.read_clock();
         }
+        // A packet without a timestamp has arrived since the previous pass or wake-up.
+        let arrival_time = self.pass_time.midpoint(now);
         self.end_work(now);
         let delivered_count = engine.get_counters().messages_delivered;
         // A backlog belongs in the engine, which is fair to peers and sheds what cannot finish. And
@@ -118,7 +120,7 @@ impl Driver {
             1
         };
         let has_input = (0..batch_limit)
-            .take_while(|_| receive_input(now, engine, platform, handler))
+            .take_while(|_| receive_input(now, arrival_time, engine, platform, handler))
             .count()
             > 0;
         self.late_at = now + LATE_PASS_NS;
@@ -176,6 +178,7 @@ impl Driver {
 #[inline]
 fn receive_input<P: Platform>(
     now: Nanos,
+    arrival_time: Nanos,
     engine: &mut Engine,
     platform: &mut P,
     handler: &mut Option<impl Handler>,
@@ -187,7 +190,7 @@ fn receive_input<P: Platform>(
                 (
                     packet.bytes,
                     packet.is_checksum_verified,
-                    packet.arrived_at.unwrap_or(now),
+                    packet.arrived_at.unwrap_or(arrival_time),
                 )
             });
             engine.handle_packets(now, batch, handler.as_mut(), &mut read_clock)
