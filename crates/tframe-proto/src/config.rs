@@ -42,6 +42,10 @@ pub struct Config {
     pub buffer_pool: BufferPool,
     /// Number of engines.
     pub engine_count: usize,
+    /// Subflows to keep open to each peer that has unresolved messages. Above 1 it spends firewall
+    /// entries that load has not asked for: raise it to put extra subflows under faults. See
+    /// `journal/subflows.md`.
+    pub min_parallel_subflows: usize,
     /// DSCP of short messages, control frames and pure ACKs. Long messages use 0, and so does
     /// everything by default: a second DSCP lets priority switches reorder a flow, which some firewalls
     /// punish. See `journal/loss-recovery.md`.
@@ -77,6 +81,7 @@ impl Config {
             link: Link::new(None),
             buffer_pool: BufferPool::default(),
             engine_count: 1,
+            min_parallel_subflows: 1,
             short_dscp: 0,
             ecn: true,
             tags: true,

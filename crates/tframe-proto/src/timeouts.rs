@@ -50,6 +50,8 @@ pub const MIN_DRAIN_TIME_NS: Nanos = 4 * MILLISECOND;
 
 // Extra subflows.
 
+/// One probe timeout of this length suggests a blocked flow as much as two shorter ones do.
+pub const BLOCKED_FLOW_NS: Nanos = 8 * MILLISECOND;
 /// A dial for an extra subflow is repeated only within this time.
 pub const EXTRA_ATTEMPT_NS: Nanos = 5 * MILLISECOND;
 /// An extra subflow that has not connected by then is abandoned.

@@ -134,6 +134,8 @@ enum Fence {
     Name(String),
     /// A peer with a default name has no successor of that name.
     Location(Location),
+    /// The stated address of such a peer that was seen through NAT or a load balancer.
+    Translated(SocketAddr),
 }
 
 #[derive(Debug)]
@@ -238,6 +240,11 @@ impl LocalIdentity {
             self.fences
                 .entry(Fence::Location(location))
                 .or_insert(running_at);
+            if location.get_dial_address().is_none() {
+                self.fences
+                    .entry(Fence::Translated(location.stated_address))
+                    .or_insert(running_at);
+            }
         }
         let is_new = self
             .fences
@@ -255,10 +262,19 @@ impl LocalIdentity {
 
     /// A clone that was already running beside the reporting peer is not its successor.
     pub fn is_successor_fenced(&self, name: &str, peer: &Incarnation) -> bool {
+        // Two translated locations with one stated address may be clones, and match only if equal.
+        let stated_address = peer.location.stated_address;
+        let other_route = match peer.location.get_dial_address() {
+            Some(_) => Fence::Translated(stated_address),
+            None => Fence::Location(Location {
+                stated_address,
+                observed_ip: stated_address.ip(),
+            }),
+        };
+        let mut times = [Fence::Location(peer.location), other_route]
+            .into_iter()
+            .filter_map(|fence| self.fences.get(&fence));
         is_default_name(name, peer.id)
-            && self
-                .fences
-                .get(&Fence::Location(peer.location))
-                .is_some_and(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
+            && times.any(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
     }
 }

@@ -54,6 +54,18 @@ impl Engine {
         }
     }
 
+    pub(super) fn open_configured_extra(&mut self, now: Nanos, id: SubflowId) {
+        let minimum = self.config.min_parallel_subflows;
+        if minimum > 1
+            && self.subflows.find(id).is_some_and(|subflow| {
+                subflow.extra.is_none() && subflow.session.has_unresolved_messages()
+            })
+            && self.count_parallel_siblings(id).iter().sum::<usize>() + 1 < minimum
+        {
+            self.open_extra(now, id.index, ExtraRole::Parallel);
+        }
+    }
+
     /// Returns, by engine, how many other subflows share the messages of one.
     pub(super) fn count_parallel_siblings(&mut self, id: SubflowId) -> Vec<usize> {
         let mut counts = vec![0; self.group.get_engine_count()];

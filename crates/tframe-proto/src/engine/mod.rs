@@ -234,6 +234,7 @@ impl Engine {
             self.handle_path_loss(now, index, loss);
         }
         self.bypass_hole(now, id);
+        self.open_configured_extra(now, id);
         self.handle_extra_timer(now, id);
         self.handle_dial_timer(now, index);
     }

@@ -96,6 +96,8 @@ fn create_stall_case(
             let mut figures = list_latency_figures(report);
             // No protocol can pass a hole in a firewall that delivers one flow in order.
             figures[2].max = (queue_length == 0 || flow_count == 2).then_some(50.0);
+            // Later messages take an extra subflow.
+            figures[3].max = Some(50.0);
             figures.extend([
                 Figure::from_count("failed", report.common.measurements.messages.failed)
                     .require_min(failed_count)

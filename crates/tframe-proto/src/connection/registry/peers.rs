@@ -22,6 +22,8 @@ pub struct Peer {
     generation: u32,
     pub name: Arc<str>,
     pub succession: Succession,
+    /// Whether the incumbent has replaced another incarnation and has had no connection yet.
+    pub is_restart_unreported: bool,
     /// Those of the incumbent, and those of candidates that have not been accepted.
     pub subflows: SmallVec<[SubflowId; 2]>,
     pub is_forced_tcp: bool,
@@ -75,6 +77,7 @@ impl PeerTable {
             generation: self.last_generation,
             name: name.clone(),
             succession: Succession::default(),
+            is_restart_unreported: false,
             subflows: SmallVec::new(),
             is_forced_tcp: false,
             forced_address: None,

@@ -74,8 +74,7 @@ impl Registry {
         if now >= lease_end || !self.is_current(admission) {
             return Err(Rejection::Retry);
         }
-        let is_successor =
-            self.judge_identity(now, admission, completion, &credentials, notices)?;
+        self.judge_identity(now, admission, completion, &credentials, notices)?;
         let lease = (self.peers.get(admission.peer))
             .map(|peer| peer.succession.get_lease().clone())
             .filter(|lease| self.is_current(admission) && lease.extend(lease_end))
@@ -102,7 +101,11 @@ impl Registry {
             }
             _ => {}
         }
-        let is_successor = is_successor || self.replaces_default_name(admission);
+        let is_successor = self
+            .peers
+            .get_mut(admission.peer)
+            .is_some_and(|peer| std::mem::take(&mut peer.is_restart_unreported))
+            || self.replaces_default_name(admission);
         self.entries[id.index as usize].remote_session = Some(credentials.session);
         let bind = match completion.bind {
             Some(bind) => {
@@ -146,7 +149,7 @@ impl Registry {
         })
     }
 
-    /// Succeeds if the peer holds its name, with whether it has just replaced another incarnation.
+    /// Succeeds if the peer holds its name.
     fn judge_identity(
         &mut self,
         now: Nanos,
@@ -154,7 +157,7 @@ impl Registry {
         completion: &Completion,
         credentials: &Credentials,
         notices: &mut Notices,
-    ) -> Result<bool, Rejection> {
+    ) -> Result<(), Rejection> {
         let hellos = &admission.hellos;
         let candidate = Incarnation {
             id: hellos.remote.incarnation,
@@ -186,12 +189,13 @@ impl Registry {
             .succession
             .judge_candidate(now, candidate, reachability)
         {
-            Ruling::Incumbent => Ok(false),
+            Ruling::Incumbent => Ok(()),
             Ruling::Successor => {
+                peer.is_restart_unreported = true;
                 for id in subflows {
                     self.revoke_subflow(id, candidate.id, notices);
                 }
-                Ok(true)
+                Ok(())
             }
             Ruling::Challenge => {
                 notices.extend(subflows.into_iter().map(|id| (id, Notice::Challenge)));

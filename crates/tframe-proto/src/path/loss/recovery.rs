@@ -11,6 +11,7 @@ use super::window::LossWindow;
 use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
+use crate::timeouts::BLOCKED_FLOW_NS;
 
 const MIN_WINDOW_SEGMENTS: u32 = 2;
 /// Congestion marks leave the short class this many segments, since other traffic may cause them.
@@ -108,7 +109,11 @@ impl Sender {
     /// Returns whether probes go unanswered while short messages follow unacknowledged long data, on
     /// a path that has never delivered anything above a hole.
     pub fn is_blocked_by_hole(&self) -> bool {
-        self.timer.get_timeout_count() >= CONGESTION_TIMEOUT_COUNT
+        let is_timeout_long = self.timer.compute_base_timeout(&self.rtt) >= BLOCKED_FLOW_NS;
+        self.timer
+            .get_timeout_count()
+            .saturating_add(is_timeout_long.into())
+            >= CONGESTION_TIMEOUT_COUNT
             && self
                 .recovery
                 .as_ref()
