@@ -104,6 +104,13 @@ mod tests {
     }
 
     #[test]
+    fn long_data_counts_when_another_engine_has_received_its_packets() {
+        let mut link = LinkState::new(&Link::new(None), &Tuning::default());
+        link.add_received_long_bytes(1000);
+        assert_eq!(link.read_arrival_totals(1), [0, 1000]);
+    }
+
+    #[test]
     fn unused_capacity_is_granted_twice() {
         assert!(compute_budget(600, 100).abs_diff(2000 + 2 * 6000 + 15_000) < 10);
     }

@@ -18,6 +18,7 @@ const STANDING_QUEUE_BYTES: f64 = 1500.0;
 const ESTIMATOR_WORDS: usize = size_of::<CapacityEstimator>() / 8;
 
 /// What one engine has seen in one direction since it last added to the meter.
+#[derive(Clone, Copy)]
 pub struct Traffic {
     pub wire_bytes: u64,
     pub long_bytes: u64,

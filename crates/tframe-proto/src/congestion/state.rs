@@ -24,7 +24,7 @@ const BULK_FACTOR: usize = 4;
 /// A waiting long message gains one byte of priority per this many bytes sent and received.
 const AGING_DIVISOR: u64 = 160;
 /// Traffic is added to the link's meters in steps of this size.
-const METER_STEP_BYTES: u64 = 1500;
+const METER_STEP_BYTES: u64 = 3000;
 
 /// The unit in which long data is sent and queues are limited.
 #[derive(Clone, Copy, Default)]
@@ -241,31 +241,26 @@ impl LinkState {
             pacer.commit_bytes(sent_bytes, self.link.get_memory());
             self.uplink.traffic.wire_bytes += sent_bytes;
         }
-        self.update_meters(now, METER_STEP_BYTES);
+        if self.uplink.traffic.wire_bytes >= METER_STEP_BYTES {
+            self.uplink =
+                self.update_meter(now, &self.link.get_memory().uplink, self.uplink.traffic);
+        }
+        if self.downlink.traffic.wire_bytes >= METER_STEP_BYTES {
+            self.update_downlink(now);
+        }
     }
 
-    /// Adds the traffic to the meters and reads their estimates, in each direction that has
-    /// `min_bytes`.
-    #[inline]
-    fn update_meters(&mut self, now: Nanos, min_bytes: u64) {
-        for (direction, is_uplink) in [(&mut self.uplink, true), (&mut self.downlink, false)] {
-            if direction.traffic.wire_bytes >= min_bytes {
-                let (memory, stated_rate) = (self.link.get_memory(), self.link.get_stated_rate());
-                let meter = if is_uplink {
-                    &memory.uplink
-                } else {
-                    &memory.downlink
-                };
-                let host_delay_ns = self.host_delay.get_mean();
-                meter.add_traffic(
-                    now,
-                    std::mem::take(&mut direction.traffic),
-                    self.min_rtt_ns + host_delay_ns,
-                    stated_rate,
-                );
-                *direction = Direction::read(meter, stated_rate, &self.tuning, host_delay_ns);
-            }
-        }
+    fn update_downlink(&mut self, now: Nanos) {
+        self.downlink =
+            self.update_meter(now, &self.link.get_memory().downlink, self.downlink.traffic);
+    }
+
+    /// Adds `traffic` to `meter`, and returns the direction with its current estimate.
+    fn update_meter(&self, now: Nanos, meter: &Meter, traffic: Traffic) -> Direction {
+        let (host_delay_ns, stated_rate) =
+            (self.host_delay.get_mean(), self.link.get_stated_rate());
+        meter.add_traffic(now, traffic, self.min_rtt_ns + host_delay_ns, stated_rate);
+        Direction::read(meter, stated_rate, &self.tuning, host_delay_ns)
     }
 
     /// Returns the grants of the link's other engines. This engine has `waiting_peer_count` peers
@@ -285,7 +280,7 @@ impl LinkState {
 
     /// Returns the link's wrapping totals of received bytes, and of the long ones among them.
     pub(super) fn read_arrival_totals(&mut self, now: Nanos) -> [u64; 2] {
-        self.update_meters(now, 1);
+        self.update_downlink(now);
         let memory = self.link.get_memory();
         [
             memory.downlink.get_wire_bytes(),
