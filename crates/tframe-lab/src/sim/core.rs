@@ -40,6 +40,8 @@ pub(super) struct Core {
     pub now: Nanos,
     /// Start of the current pass. Passes run whole, so this orders the actions of different cores.
     pub pass_start: Nanos,
+    /// How far the engine's clock is ahead of virtual time.
+    pub clock_offset_ns: Nanos,
     /// From when the thread sleeps, unless work arrives first.
     pub sleep_time: Nanos,
     pub costs: CostTable,
@@ -55,6 +57,7 @@ impl Core {
         mut engine: Engine,
         driver: Driver,
         costs: CostTable,
+        clock_offset_ns: Nanos,
         woken: Arc<AtomicU32>,
     ) -> Self {
         let index = engine.get_index();
@@ -65,11 +68,25 @@ impl Core {
             index,
             now: 0,
             pass_start: 0,
+            clock_offset_ns,
             sleep_time: Nanos::MAX,
             costs,
             receive_queue: VecDeque::new(),
             idle_pass_count: 0,
             counted_ns: 0,
+        }
+    }
+
+    /// Returns the time on the engine's clock.
+    pub fn read_clock(&self) -> Nanos {
+        self.now + self.clock_offset_ns
+    }
+
+    /// Converts a time on the engine's clock to virtual time. `Nanos::MAX` stays.
+    pub fn convert_clock(&self, time: Nanos) -> Nanos {
+        match time {
+            Nanos::MAX => time,
+            _ => time.saturating_sub(self.clock_offset_ns),
         }
     }
 

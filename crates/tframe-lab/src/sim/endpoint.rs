@@ -94,6 +94,8 @@ pub(super) struct EndpointSetup {
     /// Whether a pass waits for those of the endpoint's other cores to end. Passes run whole, so a
     /// core that does not wait can take work that another hands over later in virtual time.
     pub serializes_passes: bool,
+    /// How far the host's clock is ahead of virtual time.
+    pub clock_offset_ns: Nanos,
     /// Core load and queueing are recorded in this interval.
     pub measured: Range<Nanos>,
     /// Number of endpoints on the host.
@@ -120,6 +122,7 @@ impl EndpointSetup {
             can_steer: false,
             busy_poll: false,
             serializes_passes: false,
+            clock_offset_ns: 0,
             measured: 0..0,
             endpoint_count: 1,
         }
@@ -322,13 +325,20 @@ impl<P: Program> Endpoint<P> {
             }
         }
         self.kernel.bind(config.address.port(), &config.dial_ports);
+        let now = now + self.setup.clock_offset_ns;
         let create_core = |engine| {
             let spin_ns = tframe::Config::default().spin_us * 1000;
             let driver = Driver::new(
                 now,
                 (!self.setup.busy_poll).then(|| SpinPolicy::new(spin_ns, 0)),
             );
-            Core::new(engine, driver, self.setup.costs, self.woken.clone())
+            Core::new(
+                engine,
+                driver,
+                self.setup.costs,
+                self.setup.clock_offset_ns,
+                self.woken.clone(),
+            )
         };
         self.cores = Engine::create_group(config, now)
             .into_iter()
@@ -340,8 +350,10 @@ impl<P: Program> Endpoint<P> {
     fn run_pass(&mut self, start: Nanos, index: usize, nic: &mut Nic) {
         let is_measured = self.setup.measured.contains(&start);
         let core = &mut self.cores[index];
-        core.driver
-            .end_sleep(start, core.now.max(core.engine.get_next_deadline()));
+        core.driver.end_sleep(
+            start + core.clock_offset_ns,
+            core.read_clock().max(core.engine.get_next_deadline()),
+        );
         if is_measured && start > core.sleep_time {
             self.totals.busy_ns[index] += core.costs.wake_ns.min(start - core.sleep_time);
         }
@@ -351,6 +363,7 @@ impl<P: Program> Endpoint<P> {
         for is_flush in [false, true] {
             let mut platform = CorePlatform {
                 now: core.now,
+                clock_offset_ns: core.clock_offset_ns,
                 costs: &core.costs,
                 receive_queue: &mut core.receive_queue,
                 nic,
@@ -373,8 +386,11 @@ impl<P: Program> Endpoint<P> {
             }
         }
         let end = core.now;
-        core.driver.end_work(end);
+        core.driver.end_work(core.read_clock());
         let deadline = core.engine.get_next_deadline();
+        let sleep_time = core.driver.compute_sleep_time::<CorePlatform>(deadline);
+        core.sleep_time = core.convert_clock(sleep_time.unwrap_or(Nanos::MAX));
+        let deadline = core.convert_clock(deadline);
         let is_stuck = deadline <= start && !has_worked && !has_more;
         core.idle_pass_count = if is_stuck {
             core.idle_pass_count + 1
@@ -382,8 +398,6 @@ impl<P: Program> Endpoint<P> {
             0
         };
         self.totals.max_idle_passes = self.totals.max_idle_passes.max(core.idle_pass_count);
-        let sleep_time = core.driver.compute_sleep_time::<CorePlatform>(deadline);
-        core.sleep_time = sleep_time.unwrap_or(Nanos::MAX);
         self.wake_times[index] = if has_more {
             end
         } else if is_stuck {

@@ -23,6 +23,7 @@ const BATCH_SIZE: usize = 32;
 /// What one core uses during a pass. Each operation advances `now` by its cost.
 pub(super) struct CorePlatform<'a, 'nic> {
     pub now: Nanos,
+    pub clock_offset_ns: Nanos,
     pub costs: &'a CostTable,
     pub receive_queue: &'a mut VecDeque<Delivery>,
     pub nic: &'a mut Nic<'nic>,
@@ -80,7 +81,7 @@ impl Device for CorePlatform<'_, '_> {
                 .map(|bounds| LentPacket {
                     bytes: &packet_buffer[bounds[0]..bounds[1]],
                     is_checksum_verified: true,
-                    arrived_at: Some(arrived_at),
+                    arrived_at: Some(arrived_at + self.clock_offset_ns),
                 }),
         );
         packet_count
@@ -130,7 +131,7 @@ impl Device for CorePlatform<'_, '_> {
 
 impl Platform for CorePlatform<'_, '_> {
     fn read_clock(&mut self) -> Nanos {
-        self.now
+        self.now + self.clock_offset_ns
     }
 
     /// No lease is valid at this time, so every message goes through the engine's queue.

@@ -111,6 +111,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         setup.config.limits = endpoint.limits.clone();
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
         setup.costs = CostTable::new(endpoint.device);
+        setup.clock_offset_ns = endpoint.clock_offset_ns;
         setup.can_steer = endpoint.can_steer;
         setup.serializes_passes = true;
         let seed = derive_seed(plan.seed, 1000 + index as u64);

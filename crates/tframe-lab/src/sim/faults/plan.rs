@@ -22,6 +22,7 @@ use crate::workload::derive_seed;
 /// Faults start here, shortly before the first incarnations are ready.
 pub(super) const FAULT_START: Nanos = 300 * MILLISECOND;
 const CONTAINER_ADDRESS: Ipv4Addr = Ipv4Addr::new(172, 17, 0, 2);
+const MAX_UPTIME_NS: Nanos = 1000 * 86_400 * SECOND;
 /// More than a connection exchanges up to its first message.
 const HANDSHAKE_PACKETS: u32 = 20;
 
@@ -48,6 +49,7 @@ pub(super) struct EndpointPlan {
     pub defers_receipts: bool,
     pub advertised_address: Option<SocketAddrV4>,
     pub fencing_token: Option<u64>,
+    pub clock_offset_ns: Nanos,
     pub filter: HostFilter,
     /// Whether a process runs here once the faults have ended.
     pub runs_at_end: bool,
@@ -205,6 +207,7 @@ impl Plan {
                 endpoint.limits.max_peers = peer_count.max(2) + draw_choice(rng, [0, 0, 1]);
                 endpoint.limits.flow_budget = draw_choice(rng, [1, 2, 2, 100]);
             }
+            endpoint.clock_offset_ns = draw_log_uniform(rng, MILLISECOND, MAX_UPTIME_NS);
         }
         for episode in self
             .episodes
@@ -362,6 +365,7 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
             Limits::default()
         },
         advertised_address: None,
+        clock_offset_ns: 0,
         fencing_token: None,
         filter: HostFilter::default(),
         runs_at_end: false,

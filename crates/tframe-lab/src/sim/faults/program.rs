@@ -214,14 +214,21 @@ impl<'a> FaultProgram<'a> {
             timeout_ns: message.timeout_ns,
         };
         let result = match (request, message.role) {
-            (Some(request), _) => core.engine.reply(core.now, request, payload, options),
-            (None, Role::Request) => {
-                core.engine
-                    .call(core.now, self.get_destination(id), payload, options)
-            }
-            (None, _) => core
+            (Some(request), _) => core
                 .engine
-                .send(core.now, self.get_destination(id), payload, options),
+                .reply(core.read_clock(), request, payload, options),
+            (None, Role::Request) => core.engine.call(
+                core.read_clock(),
+                self.get_destination(id),
+                payload,
+                options,
+            ),
+            (None, _) => core.engine.send(
+                core.read_clock(),
+                self.get_destination(id),
+                payload,
+                options,
+            ),
         };
         self.unresolved_count += i64::from(result.is_ok());
         self.record(core.now, Observation::Sent { id, result });
@@ -236,21 +243,24 @@ impl<'a> FaultProgram<'a> {
                 match operation {
                     Operation::Cancel(id) => {
                         core.engine
-                            .cancel(core.now, self.get_destination(id), id as u64)
+                            .cancel(core.read_clock(), self.get_destination(id), id as u64)
                     }
                     Operation::ForceTcp { peer, forced } => {
                         let destination = peer.map(|peer| self.get_address(peer).into());
-                        core.engine.set_forced_tcp(core.now, destination, forced);
+                        core.engine
+                            .set_forced_tcp(core.read_clock(), destination, forced);
                         // After a migration the address no longer names the peer.
                         if let Some(peer) = peer.filter(|_| !forced) {
                             core.engine.set_forced_tcp(
-                                core.now,
+                                core.read_clock(),
                                 Some(Destination::Name(NAMES[peer])),
                                 false,
                             );
                         }
                     }
-                    Operation::ShutDown { deadline } => core.engine.shut_down(core.now, deadline),
+                    Operation::ShutDown { deadline } => core
+                        .engine
+                        .shut_down(core.read_clock(), deadline + core.clock_offset_ns),
                     Operation::Send(_) | Operation::SetReading(_) => {}
                 }
             }
@@ -260,14 +270,14 @@ impl<'a> FaultProgram<'a> {
             }
             Task::Confirm { id, message } => {
                 self.record(core.now, Observation::Stored { id });
-                core.engine.confirm(core.now, message);
+                core.engine.confirm(core.read_clock(), message);
             }
         }
     }
 
     fn handle_message(&mut self, core: &mut Core, message: Message, is_deferred: bool) {
         if is_deferred && self.rng.u8(..8) == 0 {
-            return core.engine.requeue(core.now, message);
+            return core.engine.requeue(core.read_clock(), message);
         }
         let role = match message.kind {
             MessageKind::OneWay => Role::OneWay,
@@ -394,8 +404,8 @@ impl Program for FaultProgram<'_> {
         let is_deferred = self.plan.endpoints[self.index].defers_receipts;
         while self.stall_count == 0 {
             let event = match is_deferred {
-                true => core.engine.poll_event_deferred(core.now),
-                false => core.engine.poll_event(core.now),
+                true => core.engine.poll_event_deferred(core.read_clock()),
+                false => core.engine.poll_event(core.read_clock()),
             };
             match event {
                 Some(Event::Message(message)) => self.handle_message(core, message, is_deferred),
@@ -432,7 +442,7 @@ impl Program for FaultProgram<'_> {
     fn handle_control(&mut self, now: Nanos, control: Control, cores: &mut [Core]) {
         if let Control::Start(incarnation) = control {
             self.incarnation = incarnation;
-            let ready_time = cores[0].engine.get_ready_time();
+            let ready_time = cores[0].convert_clock(cores[0].engine.get_ready_time());
             return self.record(
                 now,
                 Observation::Started {
