@@ -191,6 +191,12 @@ impl LinkState {
         self.record_host_delay(arrival.delay_ns);
     }
 
+    /// Returns how long the last packet waited to be read, or 0 if none was read since the last call.
+    #[inline]
+    pub fn take_input_delay(&mut self) -> Nanos {
+        std::mem::take(&mut self.arrival).delay_ns
+    }
+
     /// Records that the engine ran `delay` after it had work.
     #[inline(always)]
     pub fn record_host_delay(&mut self, delay: Nanos) {

@@ -184,12 +184,13 @@ impl Engine {
     pub fn handle_timers(&mut self, now: Nanos) {
         self.polled_at = now;
         self.handle_handoffs(now);
+        let input_delay_ns = self.link_state.take_input_delay();
         for _ in 0..MAX_PEER_TIMERS_PER_CALL {
             let Some(index) = self.peer_timers.pop_expired(now) else {
                 break;
             };
             self.counters.timers_expired += 1;
-            self.handle_peer_timers(now, index);
+            self.handle_peer_timers(now, input_delay_ns, index);
         }
         while let Some(index) = self.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
@@ -203,7 +204,7 @@ impl Engine {
         self.flush_handoffs();
     }
 
-    fn handle_peer_timers(&mut self, now: Nanos, index: u32) {
+    fn handle_peer_timers(&mut self, now: Nanos, input_delay_ns: Nanos, index: u32) {
         let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
@@ -226,6 +227,7 @@ impl Engine {
         );
         if let Err(loss) = peer.session.handle_timers(
             now,
+            input_delay_ns,
             &self.records,
             &self.receive_budget,
             &mut self.random,

@@ -365,10 +365,13 @@ impl Reassembly {
                             let is_whole = start.is_multiple_of(segment_size)
                                 && (data.len().is_multiple_of(segment_size)
                                     || offset + data.len() == message.length);
+                            let previous_end = message.get_received_end();
                             let is_placed =
                                 is_whole && message.place_segments(position, offset, data);
                             if is_placed {
-                                self.window.add_arrival(data.len());
+                                // Bytes in a hole have left the network's queues too.
+                                self.window
+                                    .add_arrival(message.get_received_end() - previous_end);
                             }
                             is_placed
                         })
@@ -391,9 +394,11 @@ impl Reassembly {
         let Some(message) = self.messages.get_mut(&number) else {
             return false;
         };
+        let previous_end = message.get_received_end();
         let is_placed = message.place_bytes(offset as usize, data);
         if is_placed && !message.is_unscheduled {
-            self.window.add_arrival(data.len());
+            self.window
+                .add_arrival(message.get_received_end() - previous_end);
         }
         is_placed
     }
@@ -464,7 +469,7 @@ impl Reassembly {
         let received_bytes = message.get_received_bytes();
         if !message.is_unscheduled {
             self.window
-                .withdraw_grant(message.granted_bytes - received_bytes);
+                .withdraw_grant(message.granted_bytes - message.get_received_end());
         }
         self.slots.release_slot(
             message.slot,

@@ -127,6 +127,7 @@ impl Session {
     pub fn handle_timers(
         &mut self,
         now: Nanos,
+        input_delay_ns: Nanos,
         records: &RecordStore,
         budget: &ReceiveBudget,
         random: &mut fastrand::Rng,
@@ -147,18 +148,12 @@ impl Session {
         if let Some(reassembly) = &mut self.reassembly {
             reassembly.check_progress(now, budget)?;
         }
-        self.check_flow(now, counters)?;
-        self.check_liveness(now)
-    }
-
-    fn check_flow(&mut self, now: Nanos, counters: &mut Counters) -> Result<(), PathLoss> {
-        let Some(path) = &mut self.path else {
-            return Ok(());
-        };
-        if path.handle_timers(now, 0, counters)? {
+        if let Some(path) = &mut self.path
+            && path.handle_timers(now, input_delay_ns, counters)?
+        {
             self.send_urgent_token(now);
         }
-        Ok(())
+        self.check_liveness(now)
     }
 
     fn check_liveness(&mut self, now: Nanos) -> Result<(), PathLoss> {
