@@ -49,7 +49,7 @@ fn create_case(
         ..create_row(minimum_ns as u64 * index / CALL_COUNT, 0, 1, CALL_BYTES)
     });
     // Grants cannot tell a lasting delay of long data alone from congestion, and yield to it.
-    let min_goodput = (network.faults.tagged_delay_us == 0).then_some(0.5);
+    let min_goodput = (network.faults.tagged_delay_us == 0).then_some(0.7);
     // The flow opens before the loss begins.
     let faults = network.faults.clone();
     network.faults.loss = 0.0;
