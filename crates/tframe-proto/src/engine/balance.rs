@@ -112,7 +112,8 @@ impl Balancer {
 
 /// Returns the engine at which a peer's packets arrive, if the peer can move.
 fn get_arrival_engine(peer: &Subflow) -> Option<usize> {
-    Some(peer.session.get_path()?.get_flow()?.arrival_engine).filter(|_| !peer.dialer.is_dialing())
+    Some(peer.session.get_path()?.get_flow()?.get_arrival_engine())
+        .filter(|_| !peer.dialer.is_dialing())
 }
 
 impl Engine {

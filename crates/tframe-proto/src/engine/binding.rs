@@ -99,11 +99,11 @@ impl Engine {
         if let Some(dialer) = self.subflows.find(dialer) {
             dialer.dialer.state = DialState::Binding;
         }
-        let mut stream = Stream::new(
+        let stream = Stream::new_loopback(
             self.group.lock_directory().allocate_stream(),
             FlowKey::new(self.config.address, 0),
         );
-        stream.is_loopback = true;
+
         let path = Path::new(
             now,
             Carrier::Stream(stream),
@@ -199,21 +199,21 @@ impl Engine {
         if let Some(previous) = self.take_path(id.index) {
             self.close_path(previous, PathLoss::Replaced);
         }
-        path.is_bound = true;
+        path.mark_bound();
         let mut directory = self.group.lock_directory();
-        directory.path_count += usize::from(!path.is_initiator);
+        directory.path_count += usize::from(!path.is_initiator());
         match path.get_kind() {
             PathKind::Framed => directory.end_probe(now, id),
             PathKind::Tcp => directory.fallback_count += 1,
         }
         // An initiator has made room before its dial, unless it waited too long for that.
-        let is_over_budget =
-            directory.path_count >= self.config.limits.flow_budget + usize::from(path.is_initiator);
+        let is_over_budget = directory.path_count
+            >= self.config.limits.flow_budget + usize::from(path.is_initiator());
         drop(directory);
         if is_over_budget {
             self.evict_path(now);
         }
-        if let Some(bind) = acceptance.bind.filter(|_| path.is_initiator) {
+        if let Some(bind) = acceptance.bind.filter(|_| path.is_initiator()) {
             path.push_handshake_frame(Frame::Bind(bind.into()), 0);
         }
         self.counters.paths_opened += 1;
@@ -280,7 +280,7 @@ impl Engine {
         dialer.is_behind_nat = self.config.advertised_address.is_none()
             && hellos.remote.recipient_address.ip() != self.config.address.ip();
         dialer.handle_path_opened(now, &path, &mut self.random);
-        let keepalive_ns = match (path.is_initiator, dialer.is_behind_nat) {
+        let keepalive_ns = match (path.is_initiator(), dialer.is_behind_nat) {
             (true, true) => NAT_KEEPALIVE_NS,
             (true, false) => KEEPALIVE_NS,
             (false, _) => RESPONDER_KEEPALIVE_NS,

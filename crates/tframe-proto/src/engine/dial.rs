@@ -29,7 +29,7 @@ impl Engine {
         let is_needed = match peer.session.get_path() {
             Some(path) => {
                 path.get_kind() == PathKind::Tcp
-                    && path.is_initiator
+                    && path.is_initiator()
                     && !self.config.dial_ports.is_empty()
             }
             None => {

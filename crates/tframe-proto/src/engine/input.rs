@@ -132,7 +132,7 @@ impl Engine {
             self.counters.dropped_stray += 1;
             return;
         }
-        flow.arrival_engine = arrival_engine;
+        flow.set_arrival_engine(arrival_engine);
         self.balancer.add_peer_work(index, segment.payload.len());
         if let Err(loss) = self.handle_segment(now, index, segment, recipient) {
             self.handle_path_loss(now, index, loss);
@@ -259,7 +259,7 @@ impl Engine {
                         return;
                     };
                     let cursor = Cursor {
-                        position: stream.read_position,
+                        position: stream.get_read_position(),
                         bytes: records,
                     };
 
@@ -293,7 +293,7 @@ impl Engine {
     /// Resumes writing after a partial write.
     pub fn handle_stream_writable(&mut self, now: Nanos, stream: StreamId) {
         if let Some(stream) = self.find_stream(now, stream) {
-            stream.is_blocked = false;
+            stream.handle_writable();
         }
     }
 

@@ -67,9 +67,9 @@ impl Engine {
         };
         subflow.disconnected_at = now;
         let is_newly_fenced = self.group.with_registry(|registry| {
-            registry.end_connection(subflow.id, path.received_at);
+            registry.end_connection(subflow.id, path.get_receive_time());
             loss == PathLoss::Rejected(Rejection::Superseded)
-                && registry.fence_incumbent(subflow.peer, path.opened_at)
+                && registry.fence_incumbent(subflow.peer, path.get_open_time())
         });
         if is_newly_fenced {
             subflow.report_event(PeerEvent::Superseded, &mut self.events);

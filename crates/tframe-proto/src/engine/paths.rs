@@ -10,29 +10,32 @@ use crate::{Action, CloseMode, Nanos, PathKind, SECOND};
 impl Engine {
     /// Directs a path's input to `route` on this engine.
     pub(super) fn add_route(&mut self, path: &Path, route: Route) {
-        match &path.carrier {
-            Carrier::Flow(flow) => drop(self.flows.insert(flow.key, route)),
-            Carrier::Stream(stream) => drop(self.streams.insert(stream.id, route)),
+        match path.get_carrier() {
+            Carrier::Flow(flow) => drop(self.flows.insert(flow.get_key(), route)),
+            Carrier::Stream(stream) => drop(self.streams.insert(stream.get_id(), route)),
         }
     }
 
     pub(super) fn remove_route(&mut self, path: &Path) {
-        match &path.carrier {
-            Carrier::Flow(flow) => drop(self.flows.remove(&flow.key)),
-            Carrier::Stream(stream) => drop(self.streams.remove(&stream.id)),
+        match path.get_carrier() {
+            Carrier::Flow(flow) => drop(self.flows.remove(&flow.get_key())),
+            Carrier::Stream(stream) => drop(self.streams.remove(&stream.get_id())),
         }
     }
 
     /// Makes `engine` the owner of a path that is leaving this engine.
     pub(super) fn transfer_path(&mut self, path: &Path, engine: usize) {
         self.remove_route(path);
-        match &path.carrier {
+        match path.get_carrier() {
             Carrier::Flow(flow) => {
-                self.group.lock_directory().flows.insert(flow.key, engine);
+                self.group
+                    .lock_directory()
+                    .flows
+                    .insert(flow.get_key(), engine);
                 self.group.invalidate_caches();
             }
             Carrier::Stream(stream) => self.actions.push_back(Action::Transfer {
-                stream: stream.id,
+                stream: stream.get_id(),
                 engine,
             }),
         }
@@ -42,8 +45,8 @@ impl Engine {
     pub(super) fn steer_path(&mut self, path: &Path, engine: Option<usize>) {
         if let Some(flow) = path.get_flow() {
             self.actions.push_back(Action::Steer {
-                remote: flow.key.get_remote(),
-                local_port: flow.key.local_port,
+                remote: flow.get_key().get_remote(),
+                local_port: flow.get_key().local_port,
                 engine,
             });
         }
@@ -53,19 +56,19 @@ impl Engine {
     pub(super) fn close_path(&mut self, mut path: Path, loss: PathLoss) {
         self.remove_route(&path);
         path.visit_records(&mut |id| self.records.release(*id));
-        let is_bound = path.is_bound;
+        let is_bound = path.is_bound();
         if is_bound {
             self.steer_path(&path, None);
         }
         let mut directory = self.group.lock_directory();
-        directory.path_count -= usize::from(path.is_initiator || is_bound);
+        directory.path_count -= usize::from(path.is_initiator() || is_bound);
         directory.fallback_count -= usize::from(is_bound && path.get_kind() == PathKind::Tcp);
         // A reset would disturb a newer connection on the 4-tuple.
         let has_successor = directory.streams.contains_key(&path.get_key());
         drop(directory);
-        match &mut path.carrier {
+        match path.get_carrier_mut() {
             Carrier::Flow(flow) => {
-                self.release_flow_key(flow.key);
+                self.release_flow_key(flow.get_key());
                 let is_closed = matches!(
                     loss,
                     PathLoss::ResetByPeer
@@ -77,7 +80,7 @@ impl Engine {
                     self.final_packets.extend(flow.build_reset());
                 }
             }
-            Carrier::Stream(stream) if stream.is_loopback => {}
+            Carrier::Stream(stream) if stream.is_loopback() => {}
             Carrier::Stream(stream) if loss == PathLoss::Finished => {
                 self.close_stream(stream, CloseMode::Orderly)
             }
@@ -95,11 +98,11 @@ impl Engine {
 
     pub(super) fn close_stream(&mut self, stream: &Stream, mode: CloseMode) {
         let mut directory = self.group.lock_directory();
-        if let Some(count @ 2..) = directory.streams.remove(&stream.key) {
-            directory.streams.insert(stream.key, count - 1);
+        if let Some(count @ 2..) = directory.streams.remove(&stream.get_key()) {
+            directory.streams.insert(stream.get_key(), count - 1);
         }
         self.actions.push_back(Action::Close {
-            stream: stream.id,
+            stream: stream.get_id(),
             mode,
         });
     }
@@ -109,7 +112,7 @@ impl Engine {
     pub fn reconnect_all(&mut self, now: Nanos) {
         self.revoke_handshakes(now, |_| true);
         for index in self.list_subflows_by_path(
-            |path| !matches!(&path.carrier, Carrier::Stream(stream) if stream.is_loopback),
+            |path| !matches!(path.get_carrier(), Carrier::Stream(stream) if stream.is_loopback()),
         ) {
             if let Some(path) = self.detach_path(now, index, PathLoss::Revoked) {
                 self.begin_closing(now, path, Some(Frame::Reject(Rejection::Retry)));
@@ -190,7 +193,7 @@ impl Engine {
             .iter()
             .filter(|peer| peer.is_idle() && !peer.protects_name);
         let oldest = idle_peers
-            .filter_map(|peer| Some((peer.session.get_path()?.received_at, peer.id.index)))
+            .filter_map(|peer| Some((peer.session.get_path()?.get_receive_time(), peer.id.index)))
             .min();
         oldest
             .inspect(|&(_, index)| self.close_idle_path(now, index))

@@ -252,9 +252,9 @@ impl Subflow {
         let path = self.session.get_path();
         let flow = path.and_then(Path::get_flow);
         let tagged =
-            flow.is_some_and(|flow| flow.receives_tags) && self.dialer.fallback.allows_tags(now);
+            flow.is_some_and(|flow| flow.receives_tags()) && self.dialer.fallback.allows_tags(now);
         let tag_degradation = match flow {
-            Some(flow) if !flow.receives_tags => {
+            Some(flow) if !flow.receives_tags() => {
                 Some("tags are off, or the path rewrites the TCP window field")
             }
             Some(_) if !tagged => Some("tagged segments were dropped, merged or damaged"),

@@ -51,7 +51,7 @@ impl Engine {
 /// Returns the usage of an idle path that this side opened and that the peer does not depend on.
 fn get_idle_usage(subflow: &Subflow) -> Option<PathUsage<SubflowId>> {
     let (session, dialer) = (&subflow.session, &subflow.dialer);
-    let can_close = session.get_path()?.is_initiator
+    let can_close = session.get_path()?.is_initiator()
         && dialer.address.is_some()
         && !dialer.is_behind_nat
         && !subflow.protects_name

@@ -101,17 +101,17 @@ impl<'a> Cursor<'a> {
 }
 
 pub struct Path {
-    pub carrier: Carrier,
+    carrier: Carrier,
     control: ControlQueue,
     /// How long an acknowledgment or receipt waits for a prompt reply.
     prompt_delay_ns: Nanos,
-    pub send_key: u64,
-    pub receive_key: u64,
-    pub is_initiator: bool,
+    send_key: u64,
+    receive_key: u64,
+    is_initiator: bool,
     /// Whether a session has adopted the path.
-    pub is_bound: bool,
-    pub opened_at: Nanos,
-    pub received_at: Nanos,
+    is_bound: bool,
+    opened_at: Nanos,
+    received_at: Nanos,
 }
 
 impl Path {
@@ -129,17 +129,72 @@ impl Path {
         }
     }
 
+    #[inline(always)]
+    pub fn get_carrier(&self) -> &Carrier {
+        &self.carrier
+    }
+
+    #[inline(always)]
+    pub fn get_carrier_mut(&mut self) -> &mut Carrier {
+        &mut self.carrier
+    }
+
+    #[inline(always)]
+    pub fn is_initiator(&self) -> bool {
+        self.is_initiator
+    }
+
+    #[inline(always)]
+    pub fn is_bound(&self) -> bool {
+        self.is_bound
+    }
+
+    #[inline(always)]
+    pub fn mark_bound(&mut self) {
+        self.is_bound = true;
+    }
+
+    #[inline(always)]
+    pub fn get_open_time(&self) -> Nanos {
+        self.opened_at
+    }
+
+    #[inline(always)]
+    pub fn get_receive_time(&self) -> Nanos {
+        self.received_at
+    }
+
+    #[inline(always)]
+    pub fn get_send_key(&self) -> u64 {
+        self.send_key
+    }
+
+    #[inline(always)]
+    pub fn set_send_key(&mut self, key: u64) {
+        self.send_key = key;
+    }
+
+    #[inline(always)]
+    pub fn get_receive_key(&self) -> u64 {
+        self.receive_key
+    }
+
+    #[inline(always)]
+    pub fn set_receive_key(&mut self, key: u64) {
+        self.receive_key = key;
+    }
+
     pub fn get_kind(&self) -> PathKind {
         match &self.carrier {
-            Carrier::Stream(stream) if !stream.is_loopback => PathKind::Tcp,
+            Carrier::Stream(stream) if !stream.is_loopback() => PathKind::Tcp,
             _ => PathKind::Framed,
         }
     }
 
     pub fn get_key(&self) -> FlowKey {
         match &self.carrier {
-            Carrier::Flow(flow) => flow.key,
-            Carrier::Stream(stream) => stream.key,
+            Carrier::Flow(flow) => flow.get_key(),
+            Carrier::Stream(stream) => stream.get_key(),
         }
     }
 
@@ -181,7 +236,7 @@ impl Path {
     pub fn get_rtt(&self) -> Nanos {
         match &self.carrier {
             Carrier::Flow(flow) => flow.get_rtt().get_smoothed(),
-            Carrier::Stream(stream) => stream.rtt_ns,
+            Carrier::Stream(stream) => stream.get_rtt(),
         }
     }
 
@@ -241,11 +296,7 @@ impl Path {
     /// Returns when an acknowledgment or a receipt with `policy` must be sent.
     #[inline]
     pub fn get_ack_deadline(&self, now: Nanos, policy: AckPolicy) -> Nanos {
-        now + if policy == AckPolicy::Prompt {
-            self.prompt_delay_ns
-        } else {
-            policy.get_fixed_delay()
-        }
+        now + policy.get_delay(self.prompt_delay_ns)
     }
 
     pub fn push_control(&mut self, frame: Frame<'static>) {
@@ -303,7 +354,7 @@ impl Path {
         while self.has_control() {
             let has_room = match &self.carrier {
                 Carrier::Flow(flow) => flow.has_control_room() && writer.has_capacity(),
-                Carrier::Stream(stream) => !stream.is_blocked,
+                Carrier::Stream(stream) => !stream.is_blocked(),
             };
             if !has_room {
                 break;

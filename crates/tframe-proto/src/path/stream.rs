@@ -17,11 +17,11 @@ const MAX_BUFFERED_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = 52;
 
 pub struct Stream {
-    pub id: StreamId,
+    id: StreamId,
     /// The connection's 4-tuple, whose packets must not be answered with RST.
-    pub key: FlowKey,
-    pub rtt_ns: Nanos,
-    pub read_position: u64,
+    key: FlowKey,
+    rtt_ns: Nanos,
+    read_position: u64,
     write_position: u64,
     /// The start of a record whose end has not arrived.
     partial_record: Vec<u8>,
@@ -33,11 +33,11 @@ pub struct Stream {
     is_ping_due: bool,
     is_pong_due: bool,
     /// Set after a partial write, until the driver reports that the socket is writable.
-    pub is_blocked: bool,
+    is_blocked: bool,
     /// Whether the path leads from the endpoint to itself, with no socket.
-    pub is_loopback: bool,
+    is_loopback: bool,
     /// When the peer last reported a message as missing.
-    pub missing_at: Option<Nanos>,
+    missing_at: Option<Nanos>,
 }
 
 impl Stream {
@@ -62,6 +62,59 @@ impl Stream {
 
     pub fn get_write_position(&self) -> u64 {
         self.write_position
+    }
+
+    #[inline(always)]
+    pub fn new_loopback(id: StreamId, key: FlowKey) -> Self {
+        Self {
+            is_loopback: true,
+            ..Self::new(id, key)
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_id(&self) -> StreamId {
+        self.id
+    }
+
+    #[inline(always)]
+    pub fn get_key(&self) -> FlowKey {
+        self.key
+    }
+
+    #[inline(always)]
+    pub fn get_rtt(&self) -> Nanos {
+        self.rtt_ns
+    }
+
+    #[inline(always)]
+    pub fn set_rtt(&mut self, rtt_ns: Nanos) {
+        self.rtt_ns = rtt_ns;
+    }
+
+    #[inline(always)]
+    pub fn get_read_position(&self) -> u64 {
+        self.read_position
+    }
+
+    #[inline(always)]
+    pub fn is_loopback(&self) -> bool {
+        self.is_loopback
+    }
+
+    #[inline(always)]
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    #[inline(always)]
+    pub fn handle_writable(&mut self) {
+        self.is_blocked = false;
+    }
+
+    #[inline(always)]
+    pub fn record_missing(&mut self, now: Nanos) {
+        self.missing_at = Some(now);
     }
 
     pub fn get_room(&self) -> usize {

@@ -79,7 +79,7 @@ impl LongMessage {
     /// Announces the message on `path`, unless it is no longer than `unscheduled_bytes`.
     pub fn start(&mut self, path: &mut Path, unscheduled_bytes: usize) {
         let length = self.data.len();
-        self.digest = create_digest(path, path.send_key, self.number, length);
+        self.digest = create_digest(path, path.get_send_key(), self.number, length);
         self.is_unscheduled = length <= unscheduled_bytes;
         if self.is_unscheduled {
             self.granted_bytes = length;
@@ -155,7 +155,8 @@ impl LongMessage {
     ) {
         let segment_size = path.get_segment_size();
         let segment_count = (max_bytes.min(path.get_room(Class::Long)) / segment_size).max(1);
-        match &mut path.carrier {
+        let key = path.get_send_key();
+        match path.get_carrier_mut() {
             Carrier::Flow(flow) if self.slot != 0 => {
                 let end = self
                     .granted_bytes
@@ -180,7 +181,7 @@ impl LongMessage {
             }
             Carrier::Stream(stream) => {
                 while stream.get_room() > 0 && self.has_granted_bytes() {
-                    stream.append_record(path.send_key, writer, |buffer| {
+                    stream.append_record(key, writer, |buffer| {
                         record::begin(buffer);
                         self.write_chunk(STREAM_RECORD_BYTES, buffer);
                     });

@@ -269,19 +269,19 @@ impl Reassembly {
         let flow = path.get_flow();
         let profile = PathProfile {
             min_rtt_ns: flow.map_or(path.get_rtt(), |flow| flow.get_rtt().get_minimum()),
-            segment_size: flow.map(|flow| flow.receive_segment_size),
+            segment_size: flow.map(|flow| flow.get_receive_segment_size()),
         };
         let allowance = self
             .window
             .update_allowance(now, ungranted_bytes, profile, link_state)?;
         let is_first = message.granted_bytes == 0;
         let is_tagged = if is_first {
-            flow.is_some_and(|flow| flow.receives_tags) && allows_tags
+            flow.is_some_and(|flow| flow.receives_tags()) && allows_tags
         } else {
             message.slot != 0
         };
         let unit = flow.map_or(1, |flow| {
-            flow.receive_segment_size - if is_tagged { 0 } else { CHUNK_OVERHEAD_BYTES }
+            flow.get_receive_segment_size() - if is_tagged { 0 } else { CHUNK_OVERHEAD_BYTES }
         });
         // A tag resolves only near a segment that has arrived.
         let reach = if is_tagged {
@@ -345,7 +345,7 @@ impl Reassembly {
         counters: &mut Counters,
     ) -> Option<u64> {
         let slot = self.slots.get(tag::get_slot(window));
-        let segment_size = flow.receive_segment_size;
+        let segment_size = flow.get_receive_segment_size();
         flow.receive_tagged(
             packet,
             ack_deadline,

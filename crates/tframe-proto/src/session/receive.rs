@@ -161,7 +161,7 @@ impl Session {
             && let Some(path) = &self.path
         {
             let is_awaited_reply = matches!(role, Role::Reply { request } if self.outbox.get_mut(request).is_some_and(|call| call.submission.is_call()));
-            let digest = create_digest(path, path.receive_key, number, length as usize);
+            let digest = create_digest(path, path.get_receive_key(), number, length as usize);
             let times = QueueTimes::new(now, self.convert_deadline(role));
             let message = Incoming::new(announcement, times, self.settings.age_priority, digest);
             let is_added = self.reassembly.get_or_insert_default().add_message(

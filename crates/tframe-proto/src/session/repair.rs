@@ -118,7 +118,7 @@ impl Session {
     fn get_liveness_deadline(&self, path: &Path) -> Nanos {
         self.lease
             .get_request_time()
-            .map_or(path.received_at + self.keepalive_ns, |time| {
+            .map_or(path.get_receive_time() + self.keepalive_ns, |time| {
                 time + ECHO_TIMEOUT_NS + 4 * path.get_rtt()
             })
     }
@@ -167,7 +167,7 @@ impl Session {
         if self
             .lease
             .take_request_time()
-            .is_some_and(|time| path.received_at < time)
+            .is_some_and(|time| path.get_receive_time() < time)
         {
             return Err(PathLoss::Stalled);
         }
@@ -198,7 +198,7 @@ impl Session {
             .map_or(0, |stream| stream.get_min_query_age(now))
             .max(4 * path.get_rtt());
         let cutoff = now.saturating_sub(self.queries.get_interval().max(min_age));
-        let is_silent = path.received_at + MAX_QUERY_INTERVAL_NS <= now;
+        let is_silent = path.get_receive_time() + MAX_QUERY_INTERVAL_NS <= now;
         let (mut is_overdue, mut is_resending) = (false, false);
         // While older bytes are unacknowledged, TCP-level repair is still responsible.
         if is_settled_until(path, cutoff) {
@@ -317,7 +317,7 @@ impl Session {
         records: &mut RecordStore,
     ) -> u64 {
         if let Some(stream) = self.get_path_mut().and_then(Path::get_stream_mut) {
-            stream.missing_at = Some(now);
+            stream.record_missing(now);
         }
         let mut resent_count = 0;
         while let Some((number, message)) = self.outbox.find_first(numbers.clone()) {

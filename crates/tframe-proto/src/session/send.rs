@@ -315,7 +315,7 @@ impl Session {
         // The reason for a message that never left.
         let unsent_reason = match &self.path {
             None => FailureReason::Unreachable,
-            Some(path) if now < path.received_at + MAX_QUERY_INTERVAL_NS => {
+            Some(path) if now < path.get_receive_time() + MAX_QUERY_INTERVAL_NS => {
                 FailureReason::Backpressure
             }
             Some(_) => FailureReason::Timeout,

@@ -88,10 +88,10 @@ impl From<&crate::path::Path> for PathSummary {
     fn from(path: &crate::path::Path) -> Self {
         Self {
             kind: path.get_kind(),
-            is_initiator: path.is_initiator,
+            is_initiator: path.is_initiator(),
             rtt_ns: path.get_rtt(),
-            opened_at: path.opened_at,
-            received_at: path.received_at,
+            opened_at: path.get_open_time(),
+            received_at: path.get_receive_time(),
         }
     }
 }

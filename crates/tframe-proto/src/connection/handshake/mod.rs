@@ -146,7 +146,7 @@ impl Handshake {
 
     /// Returns whether the peer has been admitted, and so may send messages on the path.
     pub fn may_carry_messages(&self) -> bool {
-        !self.path.is_initiator && matches!(self.state, State::AwaitingFlow | State::AwaitingBind)
+        !self.path.is_initiator() && matches!(self.state, State::AwaitingFlow | State::AwaitingBind)
     }
 
     /// Returns whether neither side has declined framing so far.
@@ -170,7 +170,7 @@ impl Handshake {
             unused_route: self.routed_key.filter(|_| flow.is_none()),
             reset: flow
                 .filter(|_| self.state == State::Verifying && !self.has_framed_header)
-                .map(|flow| Envelope::new_reset(flow.key, self.first_sequence, None)),
+                .map(|flow| Envelope::new_reset(flow.get_key(), self.first_sequence, None)),
             path: self.path,
         }
     }
@@ -194,11 +194,11 @@ impl Handshake {
     }
 
     pub fn send_hello(&mut self, now: Nanos, hello: Box<Hello>) {
-        self.path.receive_key = hello.key;
+        self.path.set_receive_key(hello.key);
         self.send_offer();
         self.path.push_handshake_frame(Frame::Hello(hello), 0);
         self.hello_sent_at = now;
-        (self.state, self.deadline) = match (self.path.is_initiator, self.can_frame()) {
+        (self.state, self.deadline) = match (self.path.is_initiator(), self.can_frame()) {
             (true, _) => (State::AwaitingOffer, now + LEASE_NS),
             (false, true) => (State::AwaitingFlow, now + RESPONDER_TIMEOUT_NS),
             (false, false) => (State::AwaitingBind, now + RESPONDER_TIMEOUT_NS),
@@ -209,7 +209,7 @@ impl Handshake {
         let started_at = std::mem::replace(&mut self.step_started_at, now);
         self.rtt_ns = self.rtt_ns.min(now.saturating_sub(started_at));
         if let Some(stream) = self.path.get_stream_mut() {
-            stream.rtt_ns = self.rtt_ns;
+            stream.set_rtt(self.rtt_ns);
         }
     }
 
@@ -236,7 +236,7 @@ impl Handshake {
                     if self.routed_key.replace(setup.key).is_none() {
                         return Ok(Some(Step::RouteFlow(setup.key)));
                     }
-                    if !self.path.is_initiator {
+                    if !self.path.is_initiator() {
                         return Ok(None);
                     }
                     self.start_flow(now, &setup);
@@ -291,7 +291,7 @@ impl Handshake {
                 None
             }
             (State::AwaitingHello, Some(Frame::Hello(hello))) => {
-                self.path.send_key = hello.key;
+                self.path.set_send_key(hello.key);
                 self.finish_step(now);
                 self.state = State::AwaitingFlow;
                 // A path is bound only within a lease of its hello.
@@ -315,12 +315,12 @@ impl Handshake {
     }
 
     fn get_stream_positions(&self) -> Option<Positions> {
-        let Carrier::Stream(stream) = &self.path.carrier else {
+        let Carrier::Stream(stream) = self.path.get_carrier() else {
             return None;
         };
         Some(Positions {
             sent: stream.get_write_position() as u32,
-            received: stream.read_position as u32,
+            received: stream.get_read_position() as u32,
         })
     }
 
@@ -344,14 +344,14 @@ impl Handshake {
 
     fn start_flow(&mut self, now: Nanos, setup: &FlowSetup) {
         let flow = Carrier::Flow(Flow::new(now, setup));
-        if let Carrier::Stream(stream) = std::mem::replace(&mut self.path.carrier, flow) {
+        if let Carrier::Stream(stream) = std::mem::replace(self.path.get_carrier_mut(), flow) {
             self.replaced_stream = Some(stream);
         }
         self.first_sequence = setup.local_sequence;
         self.path.push_handshake_frame(Frame::Padding, 0);
         self.path
             .push_handshake_frame(Frame::Padding, setup.send_segment_size);
-        self.state = if self.path.is_initiator {
+        self.state = if self.path.is_initiator() {
             State::Verifying
         } else {
             State::AwaitingBind
@@ -401,7 +401,9 @@ impl Handshake {
             .get_flow_mut()
             .filter(|_| !cursor.bytes.is_empty())
         {
-            flow.receives_tags &= has_tag;
+            if !has_tag {
+                flow.disable_tags();
+            }
             self.is_ack_due |= !has_tag;
         }
         Ok(Some(cursor))

@@ -234,7 +234,10 @@ fn the_flow_continues_the_kernels_sequence_numbers_and_clocks() {
                 && (CLOCKS[1 - side]..CLOCKS[1 - side] + 10).contains(&echo)
         );
         let flow = pair.sides[side].path.get_flow().unwrap();
-        assert_eq!((flow.get_segment_size(), flow.receives_tags), (1448, true));
+        assert_eq!(
+            (flow.get_segment_size(), flow.receives_tags()),
+            (1448, true)
+        );
     }
 }
 
@@ -300,7 +303,7 @@ fn a_rewritten_window_is_distinguished_from_a_proxy() {
             result.err(),
             is_proxy.then_some(DialFailure::FramingBlocked)
         );
-        assert!(!pair.sides[0].path.get_flow().unwrap().receives_tags);
+        assert!(!pair.sides[0].path.get_flow().unwrap().receives_tags());
     }
 }
 

@@ -80,7 +80,7 @@ impl Engine {
                 .map_err(DialFailure::from),
         };
         if let Some(flow) = entry.get_path_mut().get_flow_mut() {
-            flow.arrival_engine = arrival_engine;
+            flow.set_arrival_engine(arrival_engine);
         }
         match result {
             Ok(Some(mut cursor)) => {
@@ -107,7 +107,7 @@ impl Engine {
             return &[];
         };
         let mut cursor = Cursor {
-            position: stream.read_position,
+            position: stream.get_read_position(),
             bytes: records,
         };
         if self.advance_handshake(now, index, &mut cursor) {
@@ -170,7 +170,7 @@ impl Engine {
                     self.flows.insert(key, Route::Handshake(index));
                 }
                 Some(Step::ReleaseStream(stream)) => {
-                    opening.released_stream = Some(stream.id);
+                    opening.released_stream = Some(stream.get_id());
                     self.close_stream(&stream, CloseMode::Silent);
                 }
                 Some(Step::Finish(bind)) => {
@@ -256,7 +256,7 @@ impl Engine {
         self.route_binding(
             now,
             Binding {
-                started_at: path.opened_at,
+                started_at: path.get_open_time(),
                 path,
                 admission,
                 hello_sent_at,

@@ -100,7 +100,7 @@ impl Flow {
         }
         if position >= self.sender.get_acknowledged_position() {
             self.sender.set_peer_window(
-                tag::get_usable_window(segment.header.window) << self.window_scale.unwrap_or(0),
+                tag::get_usable_window(segment.header.window) << self.window_scale,
             );
         }
         let mut release_record = |id: RecordId| {

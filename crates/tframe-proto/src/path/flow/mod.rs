@@ -46,13 +46,13 @@ pub struct FlowSetup {
 }
 
 pub struct Flow {
-    pub key: FlowKey,
+    key: FlowKey,
     local_sequence: u32,
     remote_sequence: u32,
     /// The local value at time 0, and the last value received.
     timestamps: Option<Timestamps>,
     identification: u16,
-    pub window_scale: Option<u8>,
+    window_scale: u8,
     sack_permitted: bool,
     uses_ecn: bool,
     /// Whether a record has arrived with a congestion mark since the last packet was sent.
@@ -62,11 +62,11 @@ pub struct Flow {
     /// The bursts that end above the acknowledged position, in ascending order.
     tagged_bursts: VecDeque<TaggedBurst>,
     /// The peer's segment size.
-    pub receive_segment_size: usize,
+    receive_segment_size: u16,
     /// Whether the peer's window field arrives unchanged, so that slots may be bound.
-    pub receives_tags: bool,
+    receives_tags: bool,
     /// The engine at which the device delivers this flow's packets.
-    pub arrival_engine: usize,
+    arrival_engine: u16,
 }
 
 impl Flow {
@@ -82,7 +82,7 @@ impl Flow {
                     remote,
                 }),
             identification: setup.local_sequence as u16,
-            window_scale: Some(setup.window_scale),
+            window_scale: setup.window_scale,
             sack_permitted: setup.sack_permitted,
             uses_ecn: setup.uses_ecn,
             is_congestion_echo_due: false,
@@ -94,9 +94,9 @@ impl Flow {
             ),
             receiver: Receiver::new(),
             tagged_bursts: VecDeque::new(),
-            receive_segment_size: setup.receive_segment_size,
+            receive_segment_size: setup.receive_segment_size as u16,
             receives_tags: setup.receives_tags,
-            arrival_engine: setup.arrival_engine,
+            arrival_engine: setup.arrival_engine as u16,
         }
     }
 
@@ -118,6 +118,36 @@ impl Flow {
     /// Returns whether earlier losses looked as they do behind such a firewall.
     pub fn has_hidden_losses(&self) -> bool {
         self.sender.has_hidden_losses()
+    }
+
+    #[inline(always)]
+    pub fn get_key(&self) -> FlowKey {
+        self.key
+    }
+
+    #[inline(always)]
+    pub fn get_receive_segment_size(&self) -> usize {
+        self.receive_segment_size.into()
+    }
+
+    #[inline(always)]
+    pub fn receives_tags(&self) -> bool {
+        self.receives_tags
+    }
+
+    #[inline(always)]
+    pub fn disable_tags(&mut self) {
+        self.receives_tags = false;
+    }
+
+    #[inline(always)]
+    pub fn get_arrival_engine(&self) -> usize {
+        self.arrival_engine.into()
+    }
+
+    #[inline(always)]
+    pub fn set_arrival_engine(&mut self, engine: usize) {
+        self.arrival_engine = engine as u16;
     }
 
     pub fn get_retransmitted_bytes(&self) -> u64 {
