@@ -103,6 +103,34 @@ def test_dedicated_xdp_queue(lab: Lab, kernel: Path) -> None:
     server = guest.start_process("server", network.hosts[1], 'device = "xdp"')
     # This NIC has no steering rules, so the RSS table takes their place.
     guest.run_command("ethtool --set-rxfh-indir eth0 weight 0 1")
+    pair = create_pair(lab.cluster.start_process("client", network.hosts[0]), server)
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 60)
+    # With QEMU's software RSS, bulk traffic stops the queue whatever the device.
+    for length in LENGTHS[:8] * 10:
+        for direction in pair.directions:
+            assert lab.cluster.send_and_wait(*direction, length, TIMEOUT_MS) == CONFIRMED_FRAMED
+    assert int(guest.run_command("ethtool -S eth0 | grep -E 'rx(_queue_)?1.xdp_redirects'").split()[1]) >= 80
+    lab.cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.parametrize("model", ["virtio", pytest.param("e1000e", marks=pytest.mark.full)])
+def test_dpdk_device(lab: Lab, kernel: Path, model: str) -> None:
+    """DPDK drives the guest's second PCI NIC, and the kernel keeps the first."""
+    network = create_network(lab, 3)
+    host = network.hosts[2]
+    guest = replace_host(lab, kernel, network, network.hosts[1:], model)
+    pci_address = guest.run_command("ethtool --driver eth1 | sed -n 's/^bus-info: //p'").strip()
+    guest.run_command(f"""set -e; echo 256 >/proc/sys/vm/nr_hugepages; modprobe -a tun uio_pci_generic
+        cd /sys/bus/pci/devices/{pci_address}; echo uio_pci_generic >driver_override
+        echo {pci_address} >driver/unbind; echo {pci_address} >/sys/bus/pci/drivers_probe""")
+    guest.run_ip(
+        "tuntap add tf0 mode tap",
+        f"address add {host.address}/24 dev tf0",
+        "link set tf0 up",
+        f"rule add from {host.address} table 7",
+        f"route add default via {host.gateway} table 7",
+    )
+    server = guest.start_process("server", host, f'device = "dpdk"\n[dpdk]\nport = "{pci_address}"')
     check_device(lab, network, guest, server)
 
 

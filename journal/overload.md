@@ -1,0 +1,59 @@
+# Deadlines and overload
+
+## Problem
+
+At 571d58f, a server offered twice its capacity for 4 s answered no call in time for 31 s: its queue
+was FIFO, and expired requests were still delivered. With 4 MiB messages at twice a link's rate,
+goodput fell from 28 to 3 a second, because each message expired part-way.
+
+## The deadline on the wire
+
+| Option | Verdict |
+| --- | --- |
+| Remaining time (version 1) | Looks fresh after a retransmission or a wait in the device |
+| A 32-bit send time and a timeout | Rejected on paper: after a wrap or a stopped clock, all later messages look expired |
+| An absolute deadline, against the lease's lower bound on the peer's clock | Rejected on paper: a clock that stops for 10 s locks its host out for 500 s |
+| An absolute deadline, and an offset that moves only when a token or an echo excludes it | Chosen. It costs a request 4 bytes, and a one-way message 8 |
+
+Wrong guess: the offset could restart with each path. The outside checker then saw messages with a
+300 ms timeout delivered after 460 to 570 ms, when a pause followed the handshake. The offset now
+survives the path, and a first token sets it only within 10 ms of the handshake's start.
+
+## The order of service
+
+Three requirements conflict: new messages must be fast within a second of the overload's end, even
+with 5 s timeouts; a slow reader whose senders have time must lose nothing; and a greedy client must
+not delay the others.
+
+| Option | Verdict |
+| --- | --- |
+| FIFO, refusing at the deadline | Full goodput, but 5 s of backlog drains in 25 s at 80% load |
+| Newest first whenever a queue stands | Starves a closed loop that FIFO would finish |
+| Refuse everything older than 100 ms while a queue stands (CoDel) | Refuses for a slow reader whose senders have time |
+| Newest first only when length times service time exceeds the time left, or when a backlog shrinks and has time | Chosen |
+
+Each peer has its own queue. With a plain rotation, 200 stale queues would put 20 ms before each new
+message, so an overloaded peer's old messages get only idle time. The service time is the lower of two
+measurements, so that one pause does not look like overload.
+
+A sender cannot see whether the link is idle. Its overloaded queue therefore refuses what is older
+than 100 ms.
+
+Known gap: a backlog that is too short to be overloaded and has too little time to be passed drains
+in order. Eight senders at twice 1 Gb/s with a 1 s timeout each queue 0.57 s, and p99 was still
+0.8 s a second after the end (simulated).
+
+## Long messages
+
+The receiver reviews announcements, refuses those that cannot finish at the link's capacity, and puts
+old ones behind recent ones. Simulated, with eight senders of 4 MiB at twice 1 Gb/s and a 1 s timeout:
+
+| Variant | Goodput |
+| --- | --- |
+| Defer only messages without a grant | 1.03 |
+| Also defer started messages once they are 100 ms old | 0.64 |
+
+## Oversized replies
+
+`reply` returns `TooLarge`, and a program may then send a smaller reply. Failing the call at once would
+break that program, so the caller is told 20 ms later, unless a reply has followed.
