@@ -143,13 +143,21 @@ pub fn open_devices(
         return Err(Error::MissingCapability);
     }
     let address = ports.get_address();
-    open_group(
+    let (devices, info) = open_group(
         address,
         address.ip().into(),
         ports.list_ports(),
         choice,
         engine_count,
-    )
+    )?;
+    let descriptors = devices.iter().flat_map(|device| device.list_descriptors());
+    if let Some(highest) = descriptors
+        .map(|descriptor| std::os::fd::AsRawFd::as_raw_fd(&descriptor))
+        .max()
+    {
+        ports.close_before(highest);
+    }
+    Ok((devices, info))
 }
 
 /// Opens `count` devices for a load generator that plays all hosts of `subnet`, which is routed to

@@ -2,7 +2,8 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use socket2::{Domain, Socket};
@@ -32,6 +33,8 @@ pub struct Ports {
     reset_socket: Option<Socket>,
     /// Absent if the endpoint cannot frame, or the kernel has no IPsec.
     ipsec_policies: Option<IpsecPolicies>,
+    /// See `close_before`.
+    duplicates: OnceLock<Vec<OwnedFd>>,
 }
 
 impl std::fmt::Debug for Ports {
@@ -97,6 +100,7 @@ impl Ports {
         Ok(Self {
             reset_socket: can_frame.then(|| open_reset_socket(address)).flatten(),
             ipsec_policies,
+            duplicates: OnceLock::new(),
             address: replace_port(address, port),
             listener,
             dial_listeners,
@@ -117,6 +121,20 @@ impl Ports {
     /// Returns the bound port and the dial ports.
     pub(crate) fn list_ports(&self) -> Vec<u16> {
         [vec![self.address.port()], self.get_dial_ports()].concat()
+    }
+
+    /// Makes a killed process release its ports before the descriptors up to `descriptor`, so that
+    /// peers get a RST at once. The kernel releases the highest descriptors first, and each packet
+    /// socket takes tens of milliseconds.
+    pub(crate) fn close_before(&self, descriptor: RawFd) {
+        let listeners = self
+            .dial_listeners
+            .iter()
+            .map(|(_, listener)| listener)
+            .chain([&self.listener]);
+        let duplicate = |listener| rustix::io::fcntl_dupfd_cloexec(listener, descriptor).ok();
+        self.duplicates
+            .get_or_init(|| listeners.filter_map(duplicate).collect());
     }
 
     /// Returns a waiting connection as a non-blocking stream.

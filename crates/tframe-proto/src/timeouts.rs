@@ -158,6 +158,12 @@ pub const MIN_DIAL_BACKOFF_NS: Nanos = 20 * MILLISECOND;
 pub const MAX_DIAL_BACKOFF_NS: Nanos = 250 * MILLISECOND;
 /// After many refused dials, new messages fail without a dial for this long.
 pub const MAX_REFUSAL_LIFETIME_NS: Nanos = 10 * MILLISECOND;
+/// After a failed dial or the peer's shutdown, fail-fast messages fail at once until a dial succeeds,
+/// for at most this long.
+pub const UNAVAILABLE_NS: Nanos = SECOND;
+const _: () = assert!(MAX_DIAL_BACKOFF_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < UNAVAILABLE_NS);
+/// A firewall may keep the entry of an unanswered SYN for this long. Linux conntrack does for 120 s.
+pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
 /// A dial counts against the limit of concurrent dials for at most this long.
 pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
 /// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to

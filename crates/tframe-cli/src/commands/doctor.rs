@@ -317,7 +317,7 @@ impl Diagnosis {
             ),
             Ok(_) => self.fail(
                 CHECK,
-                format!("{peer} accepts connections, but the probe failed: {}", reason.as_str()),
+                format!("{peer} accepts connections, but the probe failed: {reason}"),
                 "check that a tframe endpoint holds the port, is not paused, and has this host in allowed_subnets",
             ),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => self.fail(
@@ -352,7 +352,7 @@ impl Diagnosis {
                     "fix kernel TCP first, then allow framed segments to port {}",
                     peer.port()
                 );
-                return self.fail(CHECK, format!("a probe failed: {}", reason.as_str()), fix);
+                return self.fail(CHECK, format!("a probe failed: {reason}"), fix);
             }
         };
         let Some(status) = prober.get_peer_status() else {

@@ -72,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 writeln!(
                     output,
                     "{length} bytes to {peer}: probe={number} failed: {}",
-                    reason.as_str()
+                    reason
                 )?;
                 failed_count += 1;
             }

@@ -12,6 +12,8 @@ pub enum DialFailure {
     EphemeralPort,
     /// The hellos passed over kernel TCP, and no framed segment did.
     FramingBlocked,
+    /// The same, but the handshake was so slow that the wait for framed segments may have been too short.
+    SlowVerification,
     /// Small framed segments passed and a full-size one did not.
     SegmentTooLarge,
     /// One side declined framing, and the session has a stream already.

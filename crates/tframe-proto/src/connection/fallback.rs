@@ -11,7 +11,9 @@ use crate::{Nanos, PathKind};
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
 /// A pause that starts within a handshake fails one verification, and very rarely two in a row.
-const MAX_BLOCKED_HANDSHAKES: u8 = 2;
+const MAX_BLOCK_SCORE: u8 = 2 * BLOCKED_HANDSHAKE_SCORE;
+/// A slow handshake, as on an overloaded host, scores 1.
+const BLOCKED_HANDSHAKE_SCORE: u8 = 3;
 /// After this many flows in a row have failed early, tags are turned off; after one more, framing.
 const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
 
@@ -19,8 +21,10 @@ const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
 pub struct FallbackPolicy {
     /// Index in `SEGMENT_LIMITS`.
     size_index: u8,
-    /// Handshakes since the last flow whose verification failed.
-    blocked_count: u8,
+    /// The sum over the failed verifications since the last flow.
+    block_score: u8,
+    /// Whether the last flow failed while kernel TCP has worked since. That counts like a blocked handshake.
+    is_flow_failure_unexplained: bool,
     /// Flows in a row that failed just after their handshake.
     early_failure_count: u8,
     /// Probes that have failed on the current stream.
@@ -31,8 +35,7 @@ pub struct FallbackPolicy {
 
 impl FallbackPolicy {
     pub fn allows_framing(&self) -> bool {
-        self.blocked_count < MAX_BLOCKED_HANDSHAKES
-            && self.early_failure_count <= MAX_TAGGED_EARLY_FAILURES
+        self.block_score < MAX_BLOCK_SCORE && self.early_failure_count <= MAX_TAGGED_EARLY_FAILURES
     }
 
     #[inline]
@@ -62,9 +65,10 @@ impl FallbackPolicy {
 
     pub(super) fn handle_path_opened(&mut self, kind: PathKind, is_initiator: bool) {
         self.failed_probe_count = 0;
+        self.is_flow_failure_unexplained = false;
         let size_index = std::mem::take(&mut self.size_index);
         if kind == PathKind::Framed {
-            self.blocked_count = 0;
+            self.block_score = 0;
             self.degradation =
                 (size_index > 0).then_some("full-size segments are dropped or split");
         } else if !is_initiator {
@@ -74,6 +78,7 @@ impl FallbackPolicy {
     }
 
     pub(super) fn handle_flow_failed(&mut self, now: Nanos, loss: PathLoss, is_early: bool) {
+        self.is_flow_failure_unexplained = true;
         self.early_failure_count = if is_early {
             self.early_failure_count.saturating_add(1)
         } else {
@@ -97,18 +102,25 @@ impl FallbackPolicy {
                 return true;
             }
             DialFailure::SegmentTooLarge => {
-                self.blocked_count = MAX_BLOCKED_HANDSHAKES;
+                self.block_score = MAX_BLOCK_SCORE;
                 self.set_degradation("segments are dropped or split at every size");
             }
             DialFailure::FramingBlocked => {
-                self.blocked_count = self.blocked_count.saturating_add(1);
+                self.block_score = self.block_score.saturating_add(
+                    BLOCKED_HANDSHAKE_SCORE * (1 + u8::from(self.is_flow_failure_unexplained)),
+                );
                 self.set_degradation(
                     "kernel TCP passes, and a firewall or a proxy stops framed segments",
                 );
             }
+            DialFailure::SlowVerification => {
+                self.block_score = self.block_score.saturating_add(1);
+                self.set_degradation("the framed handshake takes longer than a lease");
+            }
             // Kernel TCP fails too, which explains the last flow's end.
             DialFailure::Unanswered | DialFailure::Lost(_) => {
-                self.early_failure_count = self.early_failure_count.saturating_sub(1)
+                self.is_flow_failure_unexplained = false;
+                self.early_failure_count = self.early_failure_count.saturating_sub(1);
             }
             _ => {}
         }

@@ -94,7 +94,7 @@ impl Engine {
         }
         let dialer = &mut self.subflows.find(id)?.dialer;
         let directory = self.group.lock_directory();
-        let mut plan = dialer.plan_dial(is_probe, &self.config.dial_ports, |port| {
+        let mut plan = dialer.plan_dial(now, is_probe, &self.config.dial_ports, |port| {
             let key = FlowKey::new(address, port);
             !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
         });

@@ -162,6 +162,10 @@ impl Engine {
 
     /// Removes a peer's path and plans its replacement.
     pub(super) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
+        let subflow = self.subflows.get_mut(index)?;
+        if subflow.session.is_peer_closing() {
+            subflow.dialer.handle_peer_shutdown(now);
+        }
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let peer = self.subflows.get_mut(index)?;

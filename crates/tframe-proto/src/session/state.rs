@@ -130,6 +130,10 @@ impl Session {
             && self.get_path().is_none_or(Path::is_flushed)
     }
 
+    pub fn is_peer_closing(&self) -> bool {
+        self.drain.is_peer_closing()
+    }
+
     /// Returns whether every message of the peer has an outcome, after this endpoint's `Closing`.
     pub fn is_peer_drained(&self) -> bool {
         self.drain.is_peer_drained()

@@ -1,10 +1,15 @@
 //! When to dial a peer, from which port, and whether to try framing.
 
+mod availability;
+mod ports;
 #[cfg(test)]
 mod tests;
 
 use std::net::SocketAddr;
 
+use self::availability::Availability;
+pub use self::availability::MessageFailure;
+use self::ports::PortSelector;
 use super::failure::DialFailure;
 use super::fallback::FallbackPolicy;
 use crate::event::SubflowId;
@@ -15,11 +20,7 @@ use crate::timeouts::{
     MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, RESPONDER_DELAY_NS,
 };
 use crate::wire::frame::Rejection;
-use crate::{FailureReason, MILLISECOND, Nanos, PathKind, SECOND};
-
-/// After this many unanswered dials the source port is ephemeral. A firewall may keep a half-open
-/// entry for a 4-tuple, and drop the answers to later SYNs on it.
-const MAX_UNANSWERED_DIAL_PORTS: u32 = 2;
+use crate::{MILLISECOND, Nanos, PathKind, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DialState {
@@ -65,14 +66,6 @@ pub struct DialPlan {
     pub connect_timeout_ns: Nanos,
 }
 
-/// Which of the peer's messages fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MessageFailure {
-    All(FailureReason),
-    /// Those that asked to fail fast, as unreachable.
-    FailFast,
-}
-
 /// What the dial policy needs to know about a path.
 #[derive(Clone, Copy, Debug)]
 pub struct PathSummary {
@@ -102,24 +95,23 @@ pub struct Dialer {
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
     pub fallback: FallbackPolicy,
-    port_index: usize,
+    ports: PortSelector,
+    availability: Availability,
     /// Dials in a row whose SYN got no answer.
     unanswered_count: u32,
-    /// Whether a dial from an ephemeral port was answered since the last path.
-    is_known_reachable: bool,
     /// Failures since the last path that caused a backoff.
     backoff_count: u32,
     /// No dial starts before this time.
     earliest_at: Nanos,
     /// Until this time a path is opened even if no message waits.
     required_until: Nanos,
-    /// The last dial's effect on messages, which also applies to new ones until this time.
-    recent_failure: Option<(MessageFailure, Nanos)>,
-    is_failure_due: bool,
     /// When the flow budget first delayed a dial, since the dialer was last idle.
     budget_wait_start: Option<Nanos>,
     /// Round trip of the last path, if there was one.
     last_rtt_ns: Option<Nanos>,
+    /// How long the last answered dial from an ephemeral port took.
+    connect_rtt_ns: Option<Nanos>,
+    dialled_at: Nanos,
 }
 
 impl Dialer {
@@ -130,14 +122,14 @@ impl Dialer {
             is_behind_nat: false,
             is_forced_tcp: false,
             fallback: FallbackPolicy::default(),
-            port_index: random.usize(..1 << 16),
+            ports: PortSelector::new(random.usize(..1 << 16)),
+            availability: Availability::default(),
+            dialled_at: now,
+            connect_rtt_ns: None,
             unanswered_count: 0,
-            is_known_reachable: false,
             backoff_count: 0,
             earliest_at: 0,
             required_until: 0,
-            recent_failure: None,
-            is_failure_due: false,
             budget_wait_start: None,
             last_rtt_ns: None,
         }
@@ -146,7 +138,7 @@ impl Dialer {
     /// Returns when `take_due_failure` or `is_dial_due` next has a result.
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
-        if self.is_failure_due {
+        if self.availability.has_due_failure() {
             0
         } else {
             self.get_dial_time()
@@ -179,20 +171,12 @@ impl Dialer {
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
     pub fn request_path(&mut self, now: Nanos, duration: Nanos) {
         self.required_until = self.required_until.max(now + duration);
-        match self.recent_failure {
-            Some((failure, until)) if now < until => {
-                self.is_failure_due = true;
-                if failure == MessageFailure::FailFast {
-                    // The message may fail, and the next one must find the peer if it is back.
-                    self.required_until = self.required_until.max(until + MIN_DIAL_BACKOFF_NS);
-                }
-            }
-            // A closed port answers at once, so a new message does not wait for the backoff.
-            Some((MessageFailure::All(FailureReason::Unreachable), _)) if !self.is_dialing() => {
-                self.recent_failure = None;
-                self.schedule_dial(now);
-            }
-            _ => {}
+        if self.availability.handle_request(now) && !self.is_dialing() {
+            self.schedule_dial(now);
+        }
+        if self.availability.has_due_failure() {
+            // The message may fail, and a later one must find the peer if it is back.
+            self.required_until = self.required_until.max(now + MAX_DIAL_BACKOFF_NS);
         }
         if let DialState::Idle(_) = self.state {
             self.state = DialState::Scheduled(self.earliest_at);
@@ -201,17 +185,14 @@ impl Dialer {
 
     /// Returns which messages fail because they were submitted just after a failed dial.
     pub fn take_due_failure(&mut self) -> Option<MessageFailure> {
-        let is_due = std::mem::take(&mut self.is_failure_due);
-        self.recent_failure
-            .filter(|_| is_due)
-            .map(|(failure, _)| failure)
+        self.availability.take_due_failure()
     }
 
     /// Dials now if a dial is scheduled, and restarts the backoff.
     pub fn skip_backoff(&mut self, now: Nanos) {
         self.backoff_count = 0;
         self.earliest_at = now;
-        self.recent_failure = None;
+        self.availability = Availability::default();
         if let DialState::Scheduled(time) = &mut self.state {
             *time = now.min(*time);
         }
@@ -249,20 +230,22 @@ impl Dialer {
         self.schedule_dial(now + add_jitter(random, self.fallback.get_probe_interval()));
     }
 
-    /// Plans a dial. It reuses the last dial port, and so the firewall entry, if `is_free` allows.
+    /// Plans a dial. `is_free` says which dial ports have no connection to the address.
     pub fn plan_dial(
         &mut self,
+        now: Nanos,
         is_probe: bool,
         dial_ports: &[u16],
         is_free: impl Fn(u16) -> bool,
     ) -> DialPlan {
-        let uses_dial_port = is_probe || self.unanswered_count < MAX_UNANSWERED_DIAL_PORTS;
-        let free_port = (self.port_index..self.port_index + dial_ports.len())
-            .map(|index| (index, dial_ports[index % dial_ports.len()]))
-            .find(|&(_, port)| uses_dial_port && is_free(port));
-        self.port_index = free_port.map_or(self.port_index, |(index, _)| index);
-        let doublings = self.unanswered_count.min(2);
-        let connect_timeout_ns = match self.last_rtt_ns {
+        self.dialled_at = now;
+        let local_port = self.ports.select_port(now, is_probe, dial_ports, is_free);
+        let doublings = if local_port.is_some() {
+            0
+        } else {
+            self.unanswered_count.min(2)
+        };
+        let connect_timeout_ns = match self.last_rtt_ns.max(self.connect_rtt_ns) {
             None => FIRST_CONNECT_TIMEOUT_NS << doublings,
             Some(rtt) => (CONNECT_TIMEOUT_NS << doublings)
                 .min(MAX_CONNECT_TIMEOUT_NS)
@@ -274,10 +257,10 @@ impl Dialer {
             } else {
                 DialPurpose::Session
             },
-            local_port: free_port.map(|(_, port)| port),
+            local_port,
             segment_limit: (is_probe || self.fallback.allows_framing())
                 .then(|| self.fallback.get_segment_limit()),
-            keeps_ephemeral_port: self.is_known_reachable && !is_probe,
+            keeps_ephemeral_port: self.ports.is_reachable() && !is_probe,
             connect_timeout_ns: connect_timeout_ns.min(MAX_FIRST_CONNECT_TIMEOUT_NS),
         }
     }
@@ -290,10 +273,11 @@ impl Dialer {
     ) {
         let path = path.into();
         self.unanswered_count = 0;
-        self.is_known_reachable = false;
+        self.ports.finish_series();
+        self.connect_rtt_ns = None;
         self.backoff_count = 0;
         self.required_until = 0;
-        self.recent_failure = None;
+        self.availability = Availability::default();
         self.last_rtt_ns = Some(path.rtt_ns);
         self.fallback
             .handle_path_opened(path.kind, path.is_initiator);
@@ -301,6 +285,11 @@ impl Dialer {
         if path.kind == PathKind::Tcp && path.is_initiator {
             self.schedule_probe(now, random);
         }
+    }
+
+    /// Records that the peer has closed its path in order to shut down.
+    pub fn handle_peer_shutdown(&mut self, now: Nanos) {
+        self.availability.record_failure(now, None);
     }
 
     /// Plans the replacement of a lost path.
@@ -334,10 +323,11 @@ impl Dialer {
                 };
         }
         // The next connection must be new to every connection tracker.
-        self.port_index += usize::from(
-            matches!(loss, PathLoss::Displaced | PathLoss::Revoked)
-                || (loss == PathLoss::Rejected(Rejection::Retry) && !is_early),
-        );
+        if matches!(loss, PathLoss::Displaced | PathLoss::Revoked)
+            || (loss == PathLoss::Rejected(Rejection::Retry) && !is_early)
+        {
+            self.ports.rotate_port();
+        }
         if self.is_dialing() {
             return None;
         }
@@ -379,12 +369,19 @@ impl Dialer {
         random: &mut fastrand::Rng,
     ) -> Option<MessageFailure> {
         let has_smaller_size = self.fallback.handle_dial_failed(failure);
-        let used_dial_port = self.unanswered_count < MAX_UNANSWERED_DIAL_PORTS;
-        self.port_index += usize::from(match failure {
-            DialFailure::Unanswered | DialFailure::EphemeralPort => used_dial_port,
-            DialFailure::Lost(PathLoss::ResetByPeer | PathLoss::ProtocolError) => true,
-            _ => false,
-        });
+        let is_newly_reachable =
+            failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
+        match failure {
+            DialFailure::Unanswered => self.ports.handle_unanswered(now),
+            DialFailure::EphemeralPort => {
+                self.ports.handle_ephemeral_answer();
+                self.connect_rtt_ns = Some(now.saturating_sub(self.dialled_at));
+            }
+            DialFailure::Lost(PathLoss::ResetByPeer | PathLoss::ProtocolError) => {
+                self.ports.rotate_port()
+            }
+            _ => {}
+        }
         self.unanswered_count = if failure == DialFailure::Unanswered && !has_path {
             self.unanswered_count.saturating_add(1)
         } else {
@@ -392,63 +389,48 @@ impl Dialer {
         };
         self.schedule_dial(now + self.get_reuse_delay());
         if has_path {
-            if !has_smaller_size {
+            if !has_smaller_size && !is_newly_reachable {
+                self.ports.finish_series();
                 self.fallback.handle_probe_failed();
                 self.schedule_probe(now, random);
             }
             return None;
         }
-        self.recent_failure = match failure {
-            DialFailure::EphemeralPort => {
-                self.is_known_reachable = true;
-                None
-            }
-            DialFailure::FramingBlocked
+        let fatal_failure = match failure {
+            DialFailure::EphemeralPort
+            | DialFailure::FramingBlocked
+            | DialFailure::SlowVerification
             | DialFailure::SegmentTooLarge
-            | DialFailure::FramingDeclined => None,
+            | DialFailure::FramingDeclined => return None,
             DialFailure::Redundant | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
                 self.schedule_dial(now + add_jitter(random, MIN_DIAL_BACKOFF_NS));
-                None
+                return None;
             }
-            // A timeout is its own backoff. The peer counts as down while the next dial lasts.
-            DialFailure::Unanswered | DialFailure::Lost(PathLoss::Stalled) => Some((
-                MessageFailure::FailFast,
-                self.earliest_at + MAX_FIRST_CONNECT_TIMEOUT_NS,
-            )),
+            // A timeout is its own backoff.
+            DialFailure::Unanswered | DialFailure::Lost(PathLoss::Stalled) => None,
             DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) => {
                 self.schedule_dial(now + add_jitter(random, MIN_DIAL_BACKOFF_NS));
-                Some((MessageFailure::FailFast, self.earliest_at))
+                None
             }
-            DialFailure::VersionMismatch(_) | DialFailure::Lost(_) => {
-                Some(self.back_off(now, failure, random))
-            }
+            DialFailure::VersionMismatch(_) | DialFailure::Lost(_) => failure
+                .get_fatal_reason()
+                .zip(Some(self.back_off(now, failure, random))),
         };
-        self.recent_failure.map(|(failure, _)| failure)
+        Some(self.availability.record_failure(now, fatal_failure))
     }
 
-    /// Delays the next dial. Returns the effect of `failure` on messages, and until when it applies.
-    fn back_off(
-        &mut self,
-        now: Nanos,
-        failure: DialFailure,
-        random: &mut fastrand::Rng,
-    ) -> (MessageFailure, Nanos) {
+    /// Delays the next dial. Returns until when `failure` applies to new messages.
+    fn back_off(&mut self, now: Nanos, failure: DialFailure, random: &mut fastrand::Rng) -> Nanos {
         let delay = (MIN_DIAL_BACKOFF_NS << self.backoff_count.min(8)).min(MAX_DIAL_BACKOFF_NS);
         self.backoff_count = self.backoff_count.saturating_add(1);
         self.schedule_dial(now + add_jitter(random, delay));
-        let until = match failure {
+        match failure {
             DialFailure::Lost(PathLoss::Refused) => {
                 now + (Nanos::from(self.backoff_count / 8) * MILLISECOND)
                     .min(MAX_REFUSAL_LIFETIME_NS)
             }
             _ => self.earliest_at,
-        };
-        (
-            failure
-                .get_fatal_reason()
-                .map_or(MessageFailure::FailFast, MessageFailure::All),
-            until,
-        )
+        }
     }
 }
 

@@ -1,4 +1,5 @@
 use super::*;
+use crate::FailureReason;
 
 const PORTS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 const REFUSED: DialFailure = DialFailure::Lost(PathLoss::Refused);
@@ -21,7 +22,7 @@ impl Fixture {
     }
 
     fn plan_dial(&mut self) -> DialPlan {
-        self.dialer.plan_dial(false, &PORTS, |_| true)
+        self.dialer.plan_dial(self.now, false, &PORTS, |_| true)
     }
 
     fn fail_dial(&mut self, failure: DialFailure) -> Option<MessageFailure> {
@@ -61,7 +62,6 @@ impl Fixture {
 fn blocked_framing_falls_back_on_the_same_port_after_two_handshakes() {
     let mut fixture = Fixture::new();
     let port = fixture.plan_dial().local_port;
-    fixture.stall_flow(true, SECOND);
     let plans = [(); 2].map(|()| fixture.plan_after(DialFailure::FramingBlocked));
     assert_eq!(
         plans.map(|plan| (plan.local_port, plan.segment_limit.is_some())),
@@ -70,9 +70,21 @@ fn blocked_framing_falls_back_on_the_same_port_after_two_handshakes() {
     fixture.open_path(PathKind::Tcp, true);
     let probe = fixture
         .dialer
-        .plan_dial(true, &PORTS, |other| Some(other) != port);
+        .plan_dial(fixture.now, true, &PORTS, |other| Some(other) != port);
     assert!(
         probe.segment_limit.is_some() && probe.local_port.is_some() && probe.local_port != port
+    );
+}
+
+#[test]
+fn a_stall_and_one_blocked_handshake_cause_the_fallback() {
+    let mut fixture = Fixture::new();
+    fixture.stall_flow(true, SECOND);
+    assert_eq!(
+        fixture
+            .plan_after(DialFailure::FramingBlocked)
+            .segment_limit,
+        None
     );
 }
 
@@ -92,6 +104,11 @@ fn pauses_and_outages_cause_no_fallback() {
     let mut fixture = Fixture::new();
     for _ in 0..20 {
         fixture.stall_flow(true, 50 * MILLISECOND);
+        assert!(fixture.plan_dial().segment_limit.is_some());
+    }
+    for _ in 0..20 {
+        fixture.stall_flow(true, SECOND);
+        fixture.fail_dial(DialFailure::Unanswered);
         assert!(
             fixture
                 .plan_after(DialFailure::FramingBlocked)
@@ -123,29 +140,60 @@ fn flows_that_fail_at_once_lose_tags_and_then_framing() {
 }
 
 #[test]
-fn an_outage_uses_two_dial_ports_and_ends_on_a_third() {
+fn no_number_of_outages_leaves_a_half_open_entry_on_every_dial_port() {
     let mut fixture = Fixture::new();
-    let mut ports = vec![
-        fixture.plan_dial().local_port,
-        fixture.plan_after(DialFailure::Unanswered).local_port,
-    ];
-    for _ in 0..101 {
-        let plan = fixture.plan_after(DialFailure::Unanswered);
-        assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, false));
-        assert!(
-            fixture.dialer.get_deadline() + plan.connect_timeout_ns
-                < fixture.now + 700 * MILLISECOND
+    let mut half_open_ports = Vec::new();
+    for _ in 0..50 {
+        let mut plan = fixture.plan_dial();
+        for _ in 0..10 {
+            half_open_ports.extend(plan.local_port);
+            plan = fixture.plan_after(DialFailure::Unanswered);
+            assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, false));
+            assert!(
+                fixture.dialer.get_deadline() + plan.connect_timeout_ns
+                    < fixture.now + 700 * MILLISECOND
+            );
+        }
+        let port = fixture
+            .plan_after(DialFailure::EphemeralPort)
+            .local_port
+            .unwrap();
+        assert!(!half_open_ports.contains(&port));
+        fixture.stall_flow(true, SECOND);
+    }
+}
+
+#[test]
+fn an_ephemeral_port_carries_the_session_if_no_dial_port_is_answered() {
+    let mut fixture = Fixture::new();
+    let (mut plan, mut total_ns) = (fixture.plan_dial(), 0);
+    while plan.local_port.is_some() || !plan.keeps_ephemeral_port {
+        total_ns += plan
+            .local_port
+            .map_or(MILLISECOND, |_| plan.connect_timeout_ns);
+        assert!(total_ns < 700 * MILLISECOND);
+        plan = fixture.plan_after(
+            plan.local_port
+                .map_or(DialFailure::EphemeralPort, |_| DialFailure::Unanswered),
         );
     }
-    ports.push(fixture.plan_after(DialFailure::EphemeralPort).local_port);
+}
+
+#[test]
+fn fail_fast_messages_wait_for_no_dial_between_a_shutdown_and_the_next_path() {
+    let mut fixture = Fixture::new();
+    fixture.dialer.handle_peer_shutdown(fixture.now);
+    fixture.dialer.state = DialState::Active(0);
+    fixture
+        .dialer
+        .request_path(fixture.now + 400 * MILLISECOND, 0);
     assert_eq!(
-        std::collections::BTreeSet::from_iter(ports.into_iter().flatten()).len(),
-        3
+        fixture.dialer.take_due_failure(),
+        Some(MessageFailure::FailFast)
     );
-    // If only ephemeral ports are answered, one of them carries the session.
-    fixture.fail_dial(DialFailure::Unanswered);
-    let plan = fixture.plan_after(DialFailure::Unanswered);
-    assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, true));
+    fixture.stall_flow(true, 0);
+    fixture.dialer.request_path(fixture.now, 0);
+    assert_eq!(fixture.dialer.take_due_failure(), None);
 }
 
 #[test]
@@ -166,10 +214,14 @@ fn a_closed_port_never_makes_a_new_message_wait() {
         fixture.now += MILLISECOND / 10;
         fixture.dialer.request_path(fixture.now, 0);
         assert!(fixture.dialer.get_deadline() <= fixture.now);
-        let failure = fixture.dialer.take_due_failure().or_else(|| {
-            dial_count += 1;
-            fixture.fail_dial(REFUSED)
-        });
+        let failure = fixture
+            .dialer
+            .take_due_failure()
+            .filter(|&failure| failure != MessageFailure::FailFast)
+            .or_else(|| {
+                dial_count += 1;
+                fixture.fail_dial(REFUSED)
+            });
         assert_eq!(failure, UNREACHABLE);
     }
     assert!(dial_count < 200, "{dial_count} dials in one second");

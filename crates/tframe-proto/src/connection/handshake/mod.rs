@@ -90,6 +90,8 @@ pub struct Handshake {
     step_started_at: Nanos,
     /// The duration of the shortest step. A longer one includes a loss or a pause.
     rtt_ns: Nanos,
+    /// Whether the lease has shortened the wait for framed segments.
+    is_slow: bool,
     verified_record_count: u8,
     /// Whether a segment has had a tag, or PSH without payload. A proxy forwards neither.
     has_framed_header: bool,
@@ -110,6 +112,7 @@ impl Handshake {
             hello_sent_at: now,
             step_started_at: now,
             rtt_ns: Nanos::MAX,
+            is_slow: false,
             verified_record_count: 0,
             has_framed_header: false,
             is_ack_due: false,
@@ -295,7 +298,9 @@ impl Handshake {
                 self.finish_step(now);
                 self.state = State::AwaitingFlow;
                 // A path is bound only within a lease of its hello.
-                let timeout = VERIFICATION_TIMEOUT_NS.max(4 * self.rtt_ns);
+                let timeout =
+                    VERIFICATION_TIMEOUT_NS.max(8 * now.saturating_sub(self.hello_sent_at));
+                self.is_slow = now + timeout / 2 > self.deadline;
                 self.deadline = self.deadline.min(now + timeout);
                 Some(Step::AdmitHello(hello))
             }
@@ -427,6 +432,13 @@ impl Handshake {
         match self.state {
             _ if now < self.deadline => Ok(()),
             State::Connecting => Err(DialFailure::Unanswered),
+            // A late timer means that this process did not run, and answers may be waiting.
+            State::Verifying | State::AwaitingFlow
+                if (self.is_slow && !self.has_framed_header)
+                    || now > self.deadline + VERIFICATION_TIMEOUT_NS / 2 =>
+            {
+                Err(DialFailure::SlowVerification)
+            }
             State::Verifying if self.has_framed_header => Err(DialFailure::SegmentTooLarge),
             State::Verifying | State::AwaitingFlow => Err(DialFailure::FramingBlocked),
             _ => Err(PathLoss::Stalled.into()),

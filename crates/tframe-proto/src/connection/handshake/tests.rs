@@ -39,6 +39,7 @@ impl Output for Written {
 
 struct Pair {
     now: Nanos,
+    step_ns: Nanos,
     /// The initiator and the responder.
     sides: [Handshake; 2],
     results: [Option<Result<(), DialFailure>>; 2],
@@ -77,6 +78,7 @@ impl Pair {
         initiator.handle_connected(0, parameters);
         Self {
             now: 0,
+            step_ns: MILLISECOND,
             sides: [
                 initiator,
                 Handshake::accept(0, create_path(1), create_settings(2), parameters),
@@ -173,8 +175,8 @@ impl Pair {
         mut forward: impl FnMut(usize, &mut Vec<u8>) -> bool,
     ) -> Result<(), DialFailure> {
         loop {
-            self.now += MILLISECOND;
-            let side = (self.now / MILLISECOND % 2) as usize;
+            self.now += self.step_ns;
+            let side = (self.now / self.step_ns % 2) as usize;
             let (handshake, mut written, mut buffer) =
                 (&mut self.sides[side], Written::default(), Vec::new());
             self.results[side] =
@@ -321,4 +323,13 @@ fn a_version_mismatch_names_the_peers_version() {
         let result = Pair::new().sides[0].handle_frame(0, Some(frame), 0);
         assert_eq!(result.err(), Some(DialFailure::VersionMismatch(version)));
     }
+}
+
+#[test]
+fn a_slow_handshake_is_weak_evidence_of_a_block() {
+    let mut pair = Pair {
+        step_ns: 40 * MILLISECOND,
+        ..Pair::new()
+    };
+    assert_eq!(pair.run(|_, _| false), Err(DialFailure::SlowVerification));
 }

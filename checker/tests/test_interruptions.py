@@ -1,0 +1,78 @@
+"""Faults that say nothing about the framing cause no fallback, and a reconnect obeys the host's rules."""
+
+import pytest
+
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load, mix_lengths
+from tframe_checker.network import PORT
+
+
+@pytest.mark.parametrize("pause_s", [0.25, 0.45, 1.0])
+@pytest.mark.parametrize("paused", ["client", "server"])
+def test_repeated_pauses_cause_no_fallback(lab: Lab, paused: str, pause_s: float) -> None:
+    pair = lab.start_pair(lab.create_network())
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 100, mix_lengths(0.005))
+    process = pair.client if paused == "client" else pair.server
+    for _ in range(20 if lab.is_full else 3):
+        process.stop()
+        lab.cluster.run_for(pause_s)
+        process.resume()
+        lab.cluster.run_for(0.05)
+    lab.check_all_framed()
+
+
+@pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])
+def test_carrier_loss_causes_no_fallback(lab: Lab, host_index: int) -> None:
+    network = lab.create_network()
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 100)
+    interface = network.hosts[host_index].router_interface
+    for duration_s in [0.1, 0.5, 0.8, 1.5] * 3 if lab.is_full else [0.1, 0.8]:
+        network.router.run_ip(f"link set {interface} down")
+        lab.cluster.run_for(duration_s)
+        network.router.run_ip(f"link set {interface} up")
+        lab.wait_for_confirmation(pair.client, pair.to_server)
+    lab.check_all_framed()
+
+
+def test_random_loss_causes_no_fallback(lab: Lab) -> None:
+    """The reconnects expose the handshake to the loss too."""
+    network = lab.create_network()
+    network.set_rules("loss", "numgen random mod 100 < 5 counter name hits drop")
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    lab.start_traffic(pair, 300, mix_lengths(0.005))
+    for _ in range(100 if lab.is_full else 4):
+        lab.cluster.run_for(0.2)
+        lab.cluster.run_pipe_command(pair.client, command="reconnect")
+        lab.wait_for_confirmation(pair.client, pair.to_server)
+    lab.check_all_framed()
+    assert network.get_hit_count("loss") > 0
+
+
+@pytest.mark.parametrize(
+    "wrapper", [[], ["setpriv", "--bounding-set=-bpf,-sys_admin"]], ids=["bpf", "no_bpf"]
+)
+@pytest.mark.parametrize("hook", ["input", "output"])
+def test_reconnect_is_a_new_connection_to_a_stateful_host_firewall(
+    lab: Lab, hook: str, wrapper: list[str]
+) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.default_wrapper = wrapper
+    namespace = network.hosts[hook == "input"].namespace
+    established = "ct state established accept"
+    namespace.set_rules("host", established, hook=f"{hook} priority 0")
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    # Afterwards the host's connection tracker has seen every dial port.
+    for _ in range(10):
+        cluster.run_pipe_command(pair.client, command="reconnect")
+        lab.wait_for_confirmation(pair.client, pair.to_server)
+    namespace.set_rules("host", established, f"tcp dport {PORT} drop", hook=f"{hook} priority 0")
+    cluster.run_pipe_command(pair.server if hook == "input" else pair.client, command="reconnect")
+    cluster.run_for(0.1)
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 50, timeouts_ms=(700,)))
+    cluster.run_for(1.2)
+    lab.check_undelivered(load.indices)

@@ -1,0 +1,95 @@
+//! The source port of each dial.
+//!
+//! Only a dial port can carry a flow, and reusing it reuses the firewall entry. But a firewall may
+//! keep the entry of an unanswered SYN, refresh it at each retry, and drop the later answers. So an
+//! outage is waited out on ephemeral ports, and a dial port that got no answer is left unused.
+
+use crate::Nanos;
+use crate::timeouts::HALF_OPEN_ENTRY_NS;
+
+/// Dial ports to try once the peer is known to be reachable, before settling for a stream.
+const MAX_UNANSWERED_PORTS: u8 = 3;
+
+pub struct PortSelector {
+    index: usize,
+    selected_port: Option<u16>,
+    /// The dial ports that may have a half-open entry, and until when, oldest first.
+    unanswered_ports: Vec<(u16, Nanos)>,
+    /// Dial ports in a row that got no answer.
+    unanswered_count: u8,
+    /// Whether the last dial from an ephemeral port was answered.
+    is_reachable: bool,
+}
+
+impl PortSelector {
+    pub fn new(index: usize) -> Self {
+        Self {
+            index,
+            selected_port: None,
+            unanswered_ports: Vec::new(),
+            unanswered_count: 0,
+            is_reachable: false,
+        }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.is_reachable
+    }
+
+    /// Returns a dial port, or `None` for an ephemeral one.
+    pub fn select_port(
+        &mut self,
+        now: Nanos,
+        is_probe: bool,
+        dial_ports: &[u16],
+        is_free: impl Fn(u16) -> bool,
+    ) -> Option<u16> {
+        self.unanswered_ports.retain(|&(_, until)| now < until);
+        let unanswered_ports = self.unanswered_ports.iter().map(|&(port, _)| port);
+        let limit = if self.is_reachable {
+            MAX_UNANSWERED_PORTS
+        } else {
+            u8::from(2 * unanswered_ports.len() < dial_ports.len())
+        };
+        let next = (self.index..self.index + dial_ports.len())
+            .map(|index| (index, dial_ports[index % dial_ports.len()]))
+            .find(|&(_, port)| {
+                is_free(port) && unanswered_ports.clone().all(|other| other != port)
+            });
+        self.index = next.map_or(self.index, |(index, _)| index);
+        let oldest = unanswered_ports
+            .clone()
+            .find(|&port| !is_probe && is_free(port));
+        self.selected_port = next
+            .map(|(_, port)| port)
+            .or(oldest)
+            .filter(|_| self.unanswered_count < limit);
+        self.selected_port
+    }
+
+    /// Makes the next dial use another port.
+    pub fn rotate_port(&mut self) {
+        self.index += 1;
+    }
+
+    pub fn handle_unanswered(&mut self, now: Nanos) {
+        let Some(port) = self.selected_port else {
+            self.is_reachable = false;
+            return;
+        };
+        self.unanswered_ports.retain(|&(other, _)| other != port);
+        self.unanswered_ports.push((port, now + HALF_OPEN_ENTRY_NS));
+        self.unanswered_count += 1;
+    }
+
+    /// Handles an answer to an ephemeral port. If a dial port was selected, the kernel could not use it.
+    pub fn handle_ephemeral_answer(&mut self) {
+        self.index += usize::from(self.selected_port.is_some());
+        (self.unanswered_count, self.is_reachable) = (0, true);
+    }
+
+    /// Ends a series of dials.
+    pub fn finish_series(&mut self) {
+        (self.unanswered_count, self.is_reachable) = (0, false);
+    }
+}
