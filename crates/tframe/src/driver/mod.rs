@@ -10,6 +10,9 @@ pub use self::spin::{SpinPolicy, ThreadTimes};
 
 /// A pass that starts later than this after the previous one reads all input, not one batch.
 const LATE_PASS_NS: Nanos = 100_000;
+/// Each packet of the previous pass adds this. A reader that is this fast is behind only by its
+/// batch, and a larger batch would leave the cache and make the next pass late as well.
+const PACKET_ALLOWANCE_NS: Nanos = 8_000;
 /// Bounds such a pass if input arrives as fast as it is read.
 const MAX_BATCHES_PER_PASS: usize = 256;
 /// The kernel's timers are too coarse for shorter sleeps, such as those of pacing.
@@ -50,6 +53,8 @@ pub struct Driver {
     pass_time: Nanos,
     /// From when a pass is late.
     late_at: Nanos,
+    /// Packets that the last pass read.
+    packet_count: u64,
     input_time: Nanos,
     /// Whether there has been work since `pass_time`.
     is_busy: bool,
@@ -63,6 +68,7 @@ impl Driver {
             spin_policy,
             pass_time: now,
             late_at: now,
+            packet_count: 0,
             input_time: 0,
             is_busy: false,
             busy_ns: 0,
@@ -111,10 +117,11 @@ impl Driver {
         // A packet without a timestamp has arrived since the previous pass or wake-up.
         let arrival_time = self.pass_time.midpoint(now);
         self.end_work(now);
+        let previous_packet_count = engine.get_counters().packets_received;
         let delivered_count = engine.get_counters().messages_delivered;
         // A backlog belongs in the engine, which is fair to peers and sheds what cannot finish. And
         // acknowledgments that arrived in time must not lose to expired timers.
-        let batch_limit = if self.is_pass_late(now) {
+        let batch_limit = if now >= self.late_at + self.packet_count * PACKET_ALLOWANCE_NS {
             MAX_BATCHES_PER_PASS
         } else {
             1
@@ -124,6 +131,7 @@ impl Driver {
             .count()
             > 0;
         self.late_at = now + LATE_PASS_NS;
+        self.packet_count = engine.get_counters().packets_received - previous_packet_count;
         if has_input {
             // Isolated packets, such as keepalives, do not start a spin.
             let is_isolated = self
