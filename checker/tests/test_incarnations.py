@@ -251,16 +251,19 @@ def test_superseded_process_is_told_and_still_serves_other_peers(lab: Lab) -> No
     assert any("superseded" in event.values() for event in predecessor.events), predecessor.events
 
 
-def test_fencing_token_overrides_the_start_order(lab: Lab) -> None:
+@pytest.mark.parametrize("is_predecessor_known", [False, True], ids=["unseen", "known"])
+def test_fencing_token_overrides_the_start_order(lab: Lab, is_predecessor_known: bool) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     server = cluster.start_process("server", network.hosts[0])
     successor = cluster.start_process("client", network.hosts[1], fencing_token=8)
     predecessor = cluster.start_process("client", network.hosts[2], fencing_token=7)
-    lab.check_delivery(predecessor, by_address(server), server)
+    if is_predecessor_known:
+        lab.check_delivery(predecessor, by_address(server), server)
     predecessor.stop()
     lab.check_delivery(successor, by_address(server), server)
     successor.stop()
     indices = resume_predecessor(lab, predecessor, server)
     successor.resume()
-    lab.check_delivery(successor, by_address(server), server)
+    later_index = cluster.send(successor, by_address(server), 100, 2000)
     lab.check_undelivered(indices)
+    cluster.check_confirmed([later_index])

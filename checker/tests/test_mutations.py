@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+import test_addresses
+import test_backpressure
 import test_fallback
 import test_faults
 import test_incarnations
@@ -21,34 +23,32 @@ TARGET_DIRECTORY = REPOSITORY / "target/mutants"
 
 
 class Mutation(NamedTuple):
-    # Each patch is a file under crates/, a regular expression and its replacement.
-    patches: list[tuple[str, str, str]]
+    # A regular expression and its replacement, for every source file of the protocol core.
+    pattern: str
+    replacement: str
     run_scenario: Callable[[Lab], None]
     broken_promise: str
 
 
+FRAMED_PIPE = {"path": "framed", "application": "pipe"}
 MUTATIONS = {
     "deduplication": Mutation(
-        [("tframe-proto/src/peer/inbox.rs", r"self\.inbox\.(accepted|confirmed)\.insert\(.*?\);", "")],
+        r"self\.(accepted|confirmed)\.insert\(number\.\..*?\);",
+        "",
         partial(test_fallback.test_block_under_load, kind="drop_from_server", is_behind_nat=False),
         "exactly once",
     ),
     "checksum": Mutation(
-        [("tframe-proto/src/wire/checksum.rs", r"hash_bytes\(.*?\)", "0")],
+        r"hash_bytes\(.*?\)",
+        "0",
         partial(
             test_faults.test_impaired_link_delivers_every_message_once, corruption=0.002, application="pipe"
         ),
         "integrity",
     ),
     "receipt": Mutation(
-        [
-            (
-                "tframe-proto/src/peer/inbox.rs",
-                r"self\.inbox\.message_count \+= 1;",
-                r"\g<0> self.confirm_message("
-                "now, self.build_message_id(number, AckPolicy::Immediate), context);",
-            )
-        ],
+        r"self\.offer_message\(now, HeldMessage::new\(now, message, ticket\)\);",
+        r"self.confirm(now, message.id); \g<0>",
         partial(
             test_incarnations.test_receiver_killed_with_unread_output_confirmed_only_what_it_printed,
             path="framed",
@@ -56,31 +56,84 @@ MUTATIONS = {
         "confirmed means received",
     ),
     "lease": Mutation(
-        [("tframe-proto/src/peer/inbox.rs", r"self\.lease\.valid_until", "u64::MAX")],
-        partial(
-            test_incarnations.test_receiver_paused_across_sender_restart, path="framed", application="pipe"
-        ),
+        r"(now >= |min\()lease\.get_end\(\)",
+        r"\1u64::MAX",
+        partial(test_incarnations.test_receiver_paused_across_sender_restart, **FRAMED_PIPE),
         "no previous incarnation",
     ),
     "lease_of_a_lent_message": Mutation(
-        [("tframe-proto/src/peer/inbox.rs", r"\(recipient\.read_clock\)\(\)", "0")],
+        r"\(recipient\.read_clock\)\(\)",
+        "0",
         partial(
             test_incarnations.test_receiver_paused_across_sender_restart, path="framed", application="handler"
         ),
         "no previous incarnation",
     ),
+    "deadline": Mutation(
+        r"lease\.convert_peer_time\(id\.deadline\)",
+        "lease.convert_peer_time(id.deadline + 5_000_000)",
+        partial(
+            test_backpressure.test_message_that_expires_at_a_paused_receiver_is_not_delivered,
+            pause_s=0.6,
+            **FRAMED_PIPE,
+        ),
+        "no expired message",
+    ),
+    "age": Mutation(
+        r"age_ns: credentials\.age_ns",
+        "age_ns: 0",
+        partial(
+            test_incarnations.test_unseen_predecessor_cannot_displace_its_paused_successor, **FRAMED_PIPE
+        ),
+        "start order",
+    ),
+    "fencing_token": Mutation(
+        r"fencing_token: hellos\.remote\.fencing_token",
+        "fencing_token: 0",
+        partial(test_incarnations.test_fencing_token_overrides_the_start_order, is_predecessor_known=False),
+        "start order",
+    ),
+    "fence_of_the_superseded": Mutation(
+        r"!self\.fences\.is_empty\(\)",
+        "false",
+        partial(
+            test_incarnations.test_refused_predecessor_stays_fenced_when_the_receiver_forgets,
+            loss_of_state="restart",
+            application="pipe",
+        ),
+        "no previous incarnation",
+    ),
+    "unverified_claim": Mutation(
+        r"claim\.filter\(\|_\| bind\.is_reached\)",
+        "claim",
+        partial(
+            test_addresses.test_advertising_another_port_attracts_none_of_its_messages,
+            path="framed",
+            has_owner=True,
+        ),
+        "right receiver",
+    ),
+    "resend_to_a_former_owner": Mutation(
+        r"released\.map\(Box::new\)",
+        "None",
+        partial(test_addresses.test_former_backend_that_redials_gets_no_later_message, **FRAMED_PIPE),
+        "right receiver",
+    ),
 }
 
 
 def build_mutant(mutation: Mutation, directory: Path) -> Path:
-    # Plain copies have new modification times, so cargo rebuilds them in the shared target directory.
+    # One source path for all mutants lets cargo reuse its artifacts.
+    source = TARGET_DIRECTORY / "source"
+    shutil.rmtree(source, ignore_errors=True)
     ignored = shutil.ignore_patterns("target", ".*", "checker")
-    shutil.copytree(REPOSITORY, directory, ignore=ignored, copy_function=shutil.copy)
-    for name, pattern, replacement in mutation.patches:
-        path = directory / "crates" / name
-        text, count = re.subn(pattern, replacement, path.read_text())
-        assert count > 0, f"{pattern!r} no longer occurs in {name}; update the mutation"
+    shutil.copytree(REPOSITORY, source, ignore=ignored, copy_function=shutil.copy)
+    match_count = 0
+    for path in (source / "crates/tframe-proto/src").rglob("*.rs"):
+        text, count = re.subn(mutation.pattern, mutation.replacement, path.read_text())
         path.write_text(text)
+        match_count += count
+    assert match_count > 0, f"{mutation.pattern!r} no longer occurs; update the mutation"
     command = [
         "cargo",
         "build",
@@ -92,9 +145,9 @@ def build_mutant(mutation: Mutation, directory: Path) -> Path:
         "--target-dir",
         str(TARGET_DIRECTORY),
     ]
-    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+    result = subprocess.run(command, cwd=source, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stderr
-    (directory / "examples").mkdir()
+    (directory / "examples").mkdir(parents=True)
     shutil.move(TARGET_DIRECTORY / "debug/examples/handler_pipe", directory / "examples")
     return Path(shutil.move(TARGET_DIRECTORY / "debug/tframe", directory))
 
