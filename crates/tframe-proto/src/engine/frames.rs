@@ -239,7 +239,7 @@ impl Engine {
             ConfirmedBody::Repeated => return,
             ConfirmedBody::Long => self.latencies.long.add_sample(latency),
             // The receipt of a reply is delayed on purpose.
-            ConfirmedBody::ShortReply => {}
+            ConfirmedBody::Unsampled => {}
             ConfirmedBody::Short { record, length } => {
                 self.latencies.short.add_sample(latency);
                 if latency > SLOW_MESSAGE_NS

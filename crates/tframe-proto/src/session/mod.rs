@@ -14,6 +14,7 @@ mod outgoing;
 mod query;
 mod reassembly;
 mod receive;
+mod redirect;
 mod repair;
 mod scheduling;
 mod send;

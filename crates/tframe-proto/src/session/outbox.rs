@@ -9,7 +9,7 @@ use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use crate::Nanos;
 use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
 use crate::driver::Output;
-use crate::event::Payload;
+use crate::event::{Delivery, Payload};
 use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
 use crate::timeouts::STANDING_QUEUE_NS;
 use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES};
@@ -128,6 +128,7 @@ impl Outbox {
             submission,
             body,
             was_sent: false,
+            is_carried_over: false,
             is_announced: false,
         });
         is_long.then_some(number)
@@ -180,7 +181,9 @@ impl Outbox {
         let Some(message) = self.messages.get_mut(number) else {
             return;
         };
-        message.was_sent |= message.get_sent_time(records).is_some();
+        if message.get_sent_time(records).is_some() {
+            (message.was_sent, message.is_carried_over) = (true, false);
+        }
         let (submission, data) = (message.submission, message.body.copy_data(records));
         message.body.release(records);
         let body = self.build_body(number, &submission, Payload::Shared(&data), records);
@@ -202,6 +205,16 @@ impl Outbox {
             self.unsent
                 .iter()
                 .for_each(|&(id, _)| records[id].is_open = false);
+        }
+        let is_sent = |message: &Outgoing| message.get_delivery(records) == Delivery::Unknown;
+        for number in self.select_numbers(is_sent) {
+            if let Some(message) = self.messages.get_mut(number) {
+                message.is_carried_over = true;
+                if message.get_sent_time(records).is_none() {
+                    let data = Box::new(message.body.copy_data(records));
+                    std::mem::replace(&mut message.body, Body::Withheld(data)).release(records);
+                }
+            }
         }
         self.select_numbers(|message| {
             let is_affected = matches!(message.body, Body::Long(_))

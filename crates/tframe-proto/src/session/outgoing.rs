@@ -60,7 +60,8 @@ pub enum ConfirmedBody {
     /// A request whose receipt had arrived before.
     Repeated,
     Long,
-    ShortReply,
+    /// A short message whose receipt gives no latency sample.
+    Unsampled,
     /// `record` keeps its transmission times until the store's next allocation.
     Short {
         record: RecordId,
@@ -87,6 +88,8 @@ pub enum Body {
         length: u16,
     },
     Long(Box<LongMessage>),
+    /// The data of a message whose path ended during a resend. It counts as sent, and so is queried.
+    Withheld(Box<Bytes>),
     /// A call whose request is confirmed.
     Delivered,
 }
@@ -116,6 +119,7 @@ impl Body {
                 &records[*record].bytes[usize::from(frame.end - length)..frame.end.into()],
             ),
             Self::Long(message) => message.get_data().clone(),
+            Self::Withheld(data) => (**data).clone(),
             Self::Delivered => Bytes::new(),
         }
     }
@@ -126,6 +130,8 @@ pub struct Outgoing {
     pub(super) body: Body,
     /// Whether an earlier body was sent completely.
     pub(super) was_sent: bool,
+    /// Whether it was sent on an earlier path, and is neither queued nor sent on this one.
+    pub(super) is_carried_over: bool,
     /// Whether the current session has been told of this long message.
     pub(super) is_announced: bool,
 }
@@ -136,6 +142,7 @@ impl Outgoing {
         match &self.body {
             Body::Inline { record, .. } => records[*record].first_sent_at,
             Body::Long(message) => message.get_finish_time(),
+            Body::Withheld(_) => Some(self.submission.accepted_at),
             Body::Delivered => None,
         }
     }
@@ -169,7 +176,9 @@ impl Outgoing {
                 ConfirmedBody::Long
             }
             Body::Long(_) => ConfirmedBody::Long,
-            Body::Inline { .. } if submission.is_reply() => ConfirmedBody::ShortReply,
+            Body::Withheld(ref data) if data.len() > SHORT_MESSAGE_BYTES => ConfirmedBody::Long,
+            Body::Withheld(_) => ConfirmedBody::Unsampled,
+            Body::Inline { .. } if submission.is_reply() => ConfirmedBody::Unsampled,
             Body::Inline { record, length, .. } => ConfirmedBody::Short { record, length },
         };
         self.body.release(records);

@@ -353,40 +353,7 @@ impl Session {
         self.take_messages(numbers, records)
     }
 
-    /// Removes the messages for an address that the peer does not have: those in `missing`, which it
-    /// has just reported, or for an empty range those that wait to be sent.
-    pub fn take_addressed_messages(
-        &mut self,
-        missing: std::ops::Range<u64>,
-        records: &mut RecordStore,
-    ) -> Vec<(Submission, Bytes)> {
-        let is_movable = |message: &Outgoing| {
-            message.submission.is_for_address && !matches!(message.body, Body::Delivered)
-        };
-        let mut numbers = Vec::new();
-        if missing.is_empty() {
-            numbers = self.outbox.select_numbers(|message| {
-                is_movable(message) && message.get_sent_time(records).is_none()
-            });
-        }
-        let mut rest = missing;
-        while let Some((number, message)) = self.outbox.find_first(rest.clone()) {
-            rest.start = number + 1;
-            numbers.extend(is_movable(message).then_some(number));
-        }
-        for &number in &numbers {
-            if self
-                .outbox
-                .find_first(number..number + 1)
-                .is_some_and(|(_, message)| message.is_announced)
-            {
-                self.push_control(Frame::Cancel { number });
-            }
-        }
-        self.take_messages(numbers, records)
-    }
-
-    fn take_messages(
+    pub(super) fn take_messages(
         &mut self,
         numbers: Vec<u64>,
         records: &mut RecordStore,
