@@ -30,7 +30,6 @@ class Mutation(NamedTuple):
     broken_promise: str
 
 
-FRAMED_PIPE = {"path": "framed", "application": "pipe"}
 MUTATIONS = {
     "deduplication": Mutation(
         r"self\.(accepted|confirmed)\.insert\(number\.\..*?\);",
@@ -58,7 +57,9 @@ MUTATIONS = {
     "lease": Mutation(
         r"(now >= |min\()lease\.get_end\(\)",
         r"\1u64::MAX",
-        partial(test_incarnations.test_receiver_paused_across_sender_restart, **FRAMED_PIPE),
+        partial(
+            test_incarnations.test_receiver_paused_across_sender_restart, path="framed", application="pipe"
+        ),
         "no previous incarnation",
     ),
     "lease_of_a_lent_message": Mutation(
@@ -75,7 +76,8 @@ MUTATIONS = {
         partial(
             test_backpressure.test_message_that_expires_at_a_paused_receiver_is_not_delivered,
             pause_s=0.6,
-            **FRAMED_PIPE,
+            path="framed",
+            application="pipe",
         ),
         "no expired message",
     ),
@@ -83,7 +85,9 @@ MUTATIONS = {
         r"age_ns: credentials\.age_ns",
         "age_ns: 0",
         partial(
-            test_incarnations.test_unseen_predecessor_cannot_displace_its_paused_successor, **FRAMED_PIPE
+            test_incarnations.test_unseen_predecessor_cannot_displace_its_paused_successor,
+            path="framed",
+            application="pipe",
         ),
         "start order",
     ),
@@ -116,7 +120,11 @@ MUTATIONS = {
     "resend_to_a_former_owner": Mutation(
         r"released\.map\(Box::new\)",
         "None",
-        partial(test_addresses.test_former_backend_that_redials_gets_no_later_message, **FRAMED_PIPE),
+        partial(
+            test_addresses.test_former_backend_that_redials_gets_no_later_message,
+            path="framed",
+            application="pipe",
+        ),
         "right receiver",
     ),
 }
@@ -126,8 +134,10 @@ def build_mutant(mutation: Mutation, directory: Path) -> Path:
     # One source path for all mutants lets cargo reuse its artifacts.
     source = TARGET_DIRECTORY / "source"
     shutil.rmtree(source, ignore_errors=True)
-    ignored = shutil.ignore_patterns("target", ".*", "checker")
-    shutil.copytree(REPOSITORY, source, ignore=ignored, copy_function=shutil.copy)
+    shutil.copytree(REPOSITORY / "crates", source / "crates", copy_function=shutil.copy)
+    for path in REPOSITORY.iterdir():
+        if path.is_file():
+            shutil.copy(path, source)
     match_count = 0
     for path in (source / "crates/tframe-proto/src").rglob("*.rs"):
         text, count = re.subn(mutation.pattern, mutation.replacement, path.read_text())

@@ -22,7 +22,17 @@ class VirtualAddress:
         entries = ", ".join(f"{index} : {backend.address}" for index, backend in enumerate(backends))
         rule = f"ip daddr {self.address} dnat to numgen inc mod {len(backends)} map {{ {entries} }}"
         self._network.set_rules(self._table, rule, hook=DESTINATION_NAT_HOOK)
-        # conntrack exits with 1 if no entry matches.
-        self._network.router.run_command(f"conntrack --delete --orig-dst {self.address}", statuses=(0, 1))
+        router, selector = self._network.router, f"--orig-dst {self.address}"
+        addresses = [f"src={backend.address} " for backend in backends]
+
+        def has_former_backend() -> bool:
+            lines = router.run_command(f"conntrack --dump {selector}").splitlines()
+            return any(not line[line.rindex("src=") :].startswith(tuple(addresses)) for line in lines)
+
+        # conntrack exits with 1 if no entry matches, and stops early if one expires meanwhile.
+        while True:
+            router.run_command(f"conntrack --delete {selector}", statuses=(0, 1))
+            if not has_former_backend():
+                break
         locations = [f"{backend.address}:{PORT}" for backend in backends]
         self._ownership.replace_owners(locations, start, time.monotonic())
