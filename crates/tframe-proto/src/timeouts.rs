@@ -174,6 +174,8 @@ pub const MIN_FLOW_LIFETIME_NS: Nanos = 20 * MILLISECOND;
 /// The range of the interval at which a session in fallback tries framing.
 pub const MIN_PROBE_INTERVAL_NS: Nanos = 100 * MILLISECOND;
 pub const MAX_PROBE_INTERVAL_NS: Nanos = 2 * SECOND;
+/// A decision for kernel TCP lapses after this long, unless a probe confirms it.
+pub const FALLBACK_LIFETIME_NS: Nanos = MAX_PROBE_INTERVAL_NS;
 /// Long messages use chunks for this long after tagged segments have failed.
 pub const TAG_PENALTY_NS: Nanos = 60 * SECOND;
 /// A path that carries no message for this long gives its entry to a full firewall table.

@@ -5,7 +5,9 @@
 
 use super::failure::DialFailure;
 use crate::path::PathLoss;
-use crate::timeouts::{MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, TAG_PENALTY_NS};
+use crate::timeouts::{
+    FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, TAG_PENALTY_NS,
+};
 use crate::{Nanos, PathKind};
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
@@ -16,6 +18,7 @@ const MAX_BLOCK_SCORE: u8 = 2 * BLOCKED_HANDSHAKE_SCORE;
 const BLOCKED_HANDSHAKE_SCORE: u8 = 3;
 /// After this many flows in a row have failed early, tags are turned off; after one more, framing.
 const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
+const FAILING_FLOWS: &str = "framed flows open and then fail";
 
 #[derive(Default)]
 pub struct FallbackPolicy {
@@ -29,12 +32,20 @@ pub struct FallbackPolicy {
     early_failure_count: u8,
     /// Probes that have failed on the current stream.
     failed_probe_count: u8,
+    /// When the evidence against framing lapses.
+    fallback_until: Nanos,
+    /// Whether the current flow replaced one whose failure is unexplained.
+    is_replacement: bool,
     tags_blocked_until: Nanos,
     degradation: Option<&'static str>,
 }
 
 impl FallbackPolicy {
-    pub fn allows_framing(&self) -> bool {
+    pub(super) fn allows_framing(&mut self, now: Nanos) -> bool {
+        if now >= self.fallback_until {
+            self.block_score = 0;
+            return true;
+        }
         self.block_score < MAX_BLOCK_SCORE && self.early_failure_count <= MAX_TAGGED_EARLY_FAILURES
     }
 
@@ -65,7 +76,7 @@ impl FallbackPolicy {
 
     pub(super) fn handle_path_opened(&mut self, kind: PathKind, is_initiator: bool) {
         self.failed_probe_count = 0;
-        self.is_flow_failure_unexplained = false;
+        self.is_replacement = std::mem::take(&mut self.is_flow_failure_unexplained);
         let size_index = std::mem::take(&mut self.size_index);
         if kind == PathKind::Framed {
             self.block_score = 0;
@@ -79,6 +90,7 @@ impl FallbackPolicy {
 
     pub(super) fn handle_flow_failed(&mut self, now: Nanos, loss: PathLoss, is_early: bool) {
         self.is_flow_failure_unexplained = true;
+        self.fallback_until = now + FALLBACK_LIFETIME_NS;
         self.early_failure_count = if is_early {
             self.early_failure_count.saturating_add(1)
         } else {
@@ -87,13 +99,30 @@ impl FallbackPolicy {
         if loss == PathLoss::TagsFailed || self.early_failure_count >= MAX_TAGGED_EARLY_FAILURES {
             self.tags_blocked_until = now + TAG_PENALTY_NS;
         }
-        if !self.allows_framing() {
-            self.set_degradation("framed flows open and then fail");
+        if !self.allows_framing(now) {
+            self.set_degradation(FAILING_FLOWS);
+        }
+    }
+
+    /// Handles a flow that passed its verification and then made no progress. If it was a replacement,
+    /// there is no time for a third.
+    pub(super) fn handle_unusable_flow(&mut self) {
+        if self.is_replacement {
+            self.early_failure_count = self.early_failure_count.max(MAX_TAGGED_EARLY_FAILURES + 1);
+            self.set_degradation(FAILING_FLOWS);
         }
     }
 
     /// Returns whether a segment size remains to be tried.
-    pub(super) fn handle_dial_failed(&mut self, failure: DialFailure) -> bool {
+    pub(super) fn handle_dial_failed(&mut self, now: Nanos, failure: DialFailure) -> bool {
+        if matches!(
+            failure,
+            DialFailure::SegmentTooLarge
+                | DialFailure::FramingBlocked
+                | DialFailure::SlowVerification
+        ) {
+            self.fallback_until = now + FALLBACK_LIFETIME_NS;
+        }
         match failure {
             DialFailure::SegmentTooLarge
                 if usize::from(self.size_index) + 1 < SEGMENT_LIMITS.len() =>

@@ -18,6 +18,7 @@ use crate::timeouts::{
     CONNECT_TIMEOUT_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS,
     FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
     MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, RESPONDER_DELAY_NS,
+    STALL_NS,
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind, SECOND};
@@ -75,6 +76,7 @@ pub struct PathSummary {
     pub opened_at: Nanos,
     /// The time of the last arrival.
     pub received_at: Nanos,
+    pub has_bad_records: bool,
 }
 
 impl From<&crate::path::Path> for PathSummary {
@@ -85,6 +87,9 @@ impl From<&crate::path::Path> for PathSummary {
             rtt_ns: path.get_rtt(),
             opened_at: path.get_open_time(),
             received_at: path.get_receive_time(),
+            has_bad_records: path
+                .get_flow()
+                .is_some_and(|flow| flow.has_received_bad_record()),
         }
     }
 }
@@ -258,7 +263,7 @@ impl Dialer {
                 DialPurpose::Session
             },
             local_port,
-            segment_limit: (is_probe || self.fallback.allows_framing())
+            segment_limit: (is_probe || self.fallback.allows_framing(now))
                 .then(|| self.fallback.get_segment_limit()),
             keeps_ephemeral_port: self.ports.is_reachable() && !is_probe,
             connect_timeout_ns: connect_timeout_ns.min(MAX_FIRST_CONNECT_TIMEOUT_NS),
@@ -312,6 +317,15 @@ impl Dialer {
         if !is_orderly && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);
+            // Packets arrived and were of no use, which neither a pause nor a partition explains.
+            let is_damaged = path.has_bad_records
+                || (loss == PathLoss::Stalled && now < path.received_at + STALL_NS / 2);
+            if is_damaged
+                && loss != PathLoss::TagsFailed
+                && now < path.opened_at + STALL_NS + STALL_NS / 4
+            {
+                self.fallback.handle_unusable_flow();
+            }
         }
         if path.is_initiator && (!is_orderly || loss == PathLoss::Rejected(Rejection::Retry)) {
             // The peer may have messages for this side and no way to dial it.
@@ -368,7 +382,7 @@ impl Dialer {
         has_path: bool,
         random: &mut fastrand::Rng,
     ) -> Option<MessageFailure> {
-        let has_smaller_size = self.fallback.handle_dial_failed(failure);
+        let has_smaller_size = self.fallback.handle_dial_failed(now, failure);
         let is_newly_reachable =
             failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
         match failure {

@@ -42,6 +42,7 @@ impl Fixture {
             rtt_ns: 50_000,
             opened_at: self.now,
             received_at: self.now,
+            has_bad_records: false,
         };
         self.dialer
             .handle_path_opened(self.now, path, &mut self.random);
@@ -86,6 +87,26 @@ fn a_stall_and_one_blocked_handshake_cause_the_fallback() {
             .segment_limit,
         None
     );
+}
+
+#[test]
+fn a_replacement_flow_that_is_damaged_at_once_causes_a_fallback_that_lapses() {
+    let mut fixture = Fixture::new();
+    fixture.stall_flow(true, SECOND);
+    let path = PathSummary {
+        has_bad_records: true,
+        ..fixture.open_path(PathKind::Framed, true)
+    };
+    fixture.now += STALL_NS;
+    fixture.dialer.handle_path_lost(
+        fixture.now,
+        path,
+        PathLoss::ResetByPeer,
+        &mut fixture.random,
+    );
+    assert_eq!(fixture.plan_dial().segment_limit, None);
+    fixture.now += crate::timeouts::FALLBACK_LIFETIME_NS;
+    assert!(fixture.plan_dial().segment_limit.is_some());
 }
 
 #[test]

@@ -165,6 +165,7 @@ impl Flow {
             }
             let Some(record) = record::verify(bytes, key, range.start) else {
                 counters.dropped_bad_record += 1;
+                self.has_received_bad_record = true;
                 return None;
             };
             self.receiver.add_arrival(

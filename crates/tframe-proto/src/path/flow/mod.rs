@@ -57,6 +57,7 @@ pub struct Flow {
     uses_ecn: bool,
     /// Whether a record has arrived with a congestion mark since the last packet was sent.
     is_congestion_echo_due: bool,
+    has_received_bad_record: bool,
     sender: Sender,
     receiver: Receiver,
     /// The bursts that end above the acknowledged position, in ascending order.
@@ -86,6 +87,7 @@ impl Flow {
             sack_permitted: setup.sack_permitted,
             uses_ecn: setup.uses_ecn,
             is_congestion_echo_due: false,
+            has_received_bad_record: false,
             sender: Sender::new(
                 setup.send_segment_size,
                 setup.sack_permitted,
@@ -148,6 +150,10 @@ impl Flow {
     #[inline(always)]
     pub fn set_arrival_engine(&mut self, engine: usize) {
         self.arrival_engine = engine as u16;
+    }
+
+    pub fn has_received_bad_record(&self) -> bool {
+        self.has_received_bad_record
     }
 
     pub fn get_retransmitted_bytes(&self) -> u64 {
