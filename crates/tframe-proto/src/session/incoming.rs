@@ -5,12 +5,15 @@ use bytes::Bytes;
 use super::backlog::QueueTimes;
 use crate::Nanos;
 use crate::collections::RangeSet;
+use crate::collections::prefetch_bytes;
 use crate::wire::checksum::Digest;
 use crate::wire::frame::Role;
 use crate::wire::tag::OffsetResolver;
 
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
+/// How far beyond an arriving segment the buffer is prefetched.
+const PREFETCH_DISTANCE_BYTES: usize = 3072;
 /// Above the priority of any message that is not deferred.
 const DEFERRED_PRIORITY: u64 = 1 << 62;
 
@@ -152,6 +155,13 @@ impl Incoming {
             return false;
         }
         if offset >= self.buffer.len() {
+            // The hardware does not prefetch across the gaps between the copies of single segments.
+            prefetch_bytes(
+                self.buffer
+                    .as_ptr()
+                    .wrapping_add(offset + PREFETCH_DISTANCE_BYTES),
+                data.len().min(PREFETCH_DISTANCE_BYTES),
+            );
             self.buffer.resize(offset, 0);
             self.buffer.extend_from_slice(data);
         } else {
