@@ -26,6 +26,9 @@ const VERIFY_BYTES: usize = 16 << 10;
 const MAX_SLEEP: Duration = Duration::from_millis(50);
 /// One in this many messages is a sample of the send lateness.
 const LATENESS_SAMPLE_INTERVAL: u64 = 8;
+/// A peer with several subflows has several owners, which the transport names in turn. This many
+/// samples divide its messages equally among up to four.
+const OWNER_SAMPLES: usize = 12;
 
 pub(super) enum LoopResponse {
     Progress(Progress),
@@ -270,12 +273,17 @@ impl LoadLoop {
             return arrival.index as usize % self.core_count;
         };
         let list_owners = || {
-            let get_owner = |(peer, &address)| {
-                (self.transport.get_owner(address)).unwrap_or(peer % self.core_count)
+            let get_owner = |index| {
+                let peer = index / OWNER_SAMPLES;
+                (self.transport.get_owner(self.addresses[peer])).unwrap_or(peer % self.core_count)
             };
-            self.addresses.iter().enumerate().map(get_owner).collect()
+            (0..self.addresses.len() * OWNER_SAMPLES)
+                .map(get_owner)
+                .collect()
         };
-        owners.get_owners(arrival.time_ns, list_owners)[arrival.destination as usize]
+        let sample = arrival.index as usize % OWNER_SAMPLES;
+        owners.get_owners(arrival.time_ns, list_owners)
+            [arrival.destination as usize * OWNER_SAMPLES + sample]
     }
 }
 

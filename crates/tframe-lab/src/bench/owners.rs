@@ -11,7 +11,7 @@ const MAX_EPOCH_COUNT: u64 = 4096;
 
 pub(super) struct OwnerSnapshots {
     epoch_ns: u64,
-    /// The core of each host, for each epoch.
+    /// The cores of each host, for each epoch.
     snapshots: Vec<OnceLock<Vec<usize>>>,
 }
 
@@ -25,7 +25,7 @@ impl OwnerSnapshots {
         }
     }
 
-    /// Returns each host's core at `time_ns`. The first core to reach an epoch calls `list_owners`.
+    /// Returns each host's cores at `time_ns`. The first core to reach an epoch calls `list_owners`.
     #[inline]
     pub fn get_owners(&self, time_ns: u64, list_owners: impl FnOnce() -> Vec<usize>) -> &[usize] {
         self.snapshots[(time_ns / self.epoch_ns) as usize].get_or_init(list_owners)
