@@ -12,7 +12,7 @@ use tframe_io::{Device, DeviceCounters, PacketBatch, PacketHead};
 use crate::ffi::{self, Mbuf};
 use crate::port::{Port, QueuePair};
 
-pub const RECEIVE_BATCH: usize = 64;
+pub const RECEIVE_BATCH: usize = 32;
 pub const TRANSMIT_BATCH: usize = 32;
 /// A batch also ends at this size, so that the NIC starts on its first bursts.
 const TRANSMIT_BATCH_BYTES: usize = 32 << 10;
@@ -114,9 +114,6 @@ impl DpdkDevice {
                     RECEIVE_BATCH as u16,
                 );
                 self.received.set_len(count.into());
-            }
-            if !self.received.is_empty() {
-                self.queue.frames.prefetch_posted_mbufs(&self.received);
             }
         }
         !self.received.is_empty()

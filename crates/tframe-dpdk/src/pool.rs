@@ -4,11 +4,9 @@
 //! any thread. This pool is a stack without synchronization, so it also reuses the buffer that was
 //! most recently in the cache.
 
-use std::collections::VecDeque;
 use std::ffi::{CString, c_int, c_uint, c_void};
 use std::{io, ptr};
 
-use crate::device::RECEIVE_BATCH;
 use crate::ffi::{self, AddObject, HEADROOM_BYTES, Mbuf, Mempool, MempoolOperations, ObjectSize};
 
 /// Room for `rte_pktmbuf_pool_private`.
@@ -31,8 +29,6 @@ pub static OPERATIONS: MempoolOperations = MempoolOperations {
 #[derive(Default)]
 struct Stack {
     mbufs: Vec<*mut Mbuf>,
-    /// What the driver has taken for its receive ring, oldest first. It is only a hint for prefetching.
-    posted: VecDeque<*mut Mbuf>,
     object_size: ObjectSize,
 }
 
@@ -130,25 +126,6 @@ impl Pool {
         }
     }
 
-    /// Starts to load the mbufs that the driver will fill after `received`. The packets since they
-    /// were posted have displaced them from the cache.
-    #[inline]
-    pub fn prefetch_posted_mbufs(&mut self, received: &[*mut Mbuf]) {
-        // SAFETY: No driver call is in progress while the pool is borrowed.
-        let posted = unsafe { &mut (*self.stack).posted };
-        while posted
-            .pop_front()
-            .is_some_and(|mbuf| Some(&mbuf) != received.last())
-        {}
-        for mbuf in posted
-            .iter()
-            .take(RECEIVE_BATCH)
-            .skip(RECEIVE_BATCH - received.len())
-        {
-            tframe_io::prefetch_range_for_write(mbuf.cast(), size_of::<Mbuf>());
-        }
-    }
-
     /// Takes back received mbufs.
     ///
     /// # Safety
@@ -214,19 +191,11 @@ unsafe extern "C" fn push_mbufs(
 unsafe extern "C" fn pop_mbufs(pool: *mut Mempool, mbufs: *mut *mut Mbuf, count: c_uint) -> c_int {
     // SAFETY: DPDK passes its pool and room for `count` pointers.
     unsafe {
-        let Stack {
-            mbufs: free_mbufs,
-            posted,
-            ..
-        } = get_stack(pool);
+        let free_mbufs = &mut get_stack(pool).mbufs;
         let Some(start) = free_mbufs.len().checked_sub(count as usize) else {
             return -libc::ENOBUFS;
         };
         mbufs.copy_from_nonoverlapping(free_mbufs[start..].as_ptr(), count as usize);
-        if posted.len() > free_mbufs.capacity() {
-            posted.clear();
-        }
-        posted.extend(&free_mbufs[start..]);
         free_mbufs.truncate(start);
     }
     0

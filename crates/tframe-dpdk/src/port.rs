@@ -196,7 +196,7 @@ fn start_queues(
         // A driver may keep a transmitted buffer until it reuses the descriptor.
         let burst_count = usize::from(transmit_count) + TRANSMIT_BATCH;
         // Drivers also stage received buffers outside their rings.
-        let frame_count = burst_count + usize::from(receive_count) + 4 * RECEIVE_BATCH;
+        let frame_count = burst_count + usize::from(receive_count) + 8 * RECEIVE_BATCH;
         for index in queues.len() as u16..features.queue_count {
             let create_pool = |kind, count, frame_bytes| {
                 Pool::create(
