@@ -80,6 +80,8 @@ pub enum FaultKind {
     StaleHalfOpen,
     /// One of the first packets of one connection is lost
     HandshakeLoss,
+    /// Pairs use several subflows whatever their load
+    ExtraSubflows,
 }
 
 impl FaultKind {
@@ -102,6 +104,7 @@ impl FaultKind {
                 | DefaultNames
                 | FalseAddress
                 | HandshakeLoss
+                | ExtraSubflows
         )
     }
 
@@ -112,9 +115,10 @@ impl FaultKind {
 }
 
 /// Returns the kinds that concern established sessions, and those that concern identity,
-/// addresses and reconnection.
+/// addresses and reconnection. Extra subflows are drawn independently of both.
 fn split_kinds() -> (&'static [FaultKind], &'static [FaultKind]) {
-    FaultKind::value_variants().split_at(FaultKind::Containers as usize)
+    FaultKind::value_variants()[..FaultKind::ExtraSubflows as usize]
+        .split_at(FaultKind::Containers as usize)
 }
 
 /// Most seeds have few kinds, because many faults at once hide each other.

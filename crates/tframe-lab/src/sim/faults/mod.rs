@@ -112,6 +112,9 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
         setup.costs = CostTable::new(endpoint.device);
         setup.clock_offset_ns = endpoint.clock_offset_ns;
+        if let Some(count) = endpoint.subflow_count {
+            setup.config.min_parallel_subflows = count.into();
+        }
         setup.can_steer = endpoint.can_steer;
         setup.serializes_passes = true;
         let seed = derive_seed(plan.seed, 1000 + index as u64);

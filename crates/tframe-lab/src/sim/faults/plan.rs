@@ -50,6 +50,7 @@ pub(super) struct EndpointPlan {
     pub advertised_address: Option<SocketAddrV4>,
     pub fencing_token: Option<u64>,
     pub clock_offset_ns: Nanos,
+    pub subflow_count: Option<u8>,
     pub filter: HostFilter,
     /// Whether a process runs here once the faults have ended.
     pub runs_at_end: bool,
@@ -90,6 +91,9 @@ impl Plan {
     pub fn generate(seed: u64, options: &FaultOptions) -> Self {
         let mut rng = Rng::with_seed(derive_seed(seed, 0));
         let mut all_kinds = draw_kinds(&mut rng, seed.is_multiple_of(2));
+        if derive_seed(seed, 2).is_multiple_of(8) {
+            all_kinds.push(FaultKind::ExtraSubflows);
+        }
         if !options.only.is_empty() {
             all_kinds = options.only.iter().copied().sorted().dedup().collect();
         }
@@ -208,6 +212,10 @@ impl Plan {
                 endpoint.limits.flow_budget = draw_choice(rng, [1, 2, 2, 100]);
             }
             endpoint.clock_offset_ns = draw_log_uniform(rng, MILLISECOND, MAX_UPTIME_NS);
+            endpoint.subflow_count = self
+                .kinds
+                .contains(&FaultKind::ExtraSubflows)
+                .then(|| rng.u8(1..=4));
         }
         for episode in self
             .episodes
@@ -313,6 +321,7 @@ fn draw_episodes(
         | FaultKind::DefaultNames
         | FaultKind::FalseAddress
         | FaultKind::FencingTokens
+        | FaultKind::ExtraSubflows
         | FaultKind::SmallTables => 0,
         _ if kind.uses_spare() => 1,
         _ => draw_choice(rng, [1, 1, 1, 2, 3, 8]),
@@ -365,6 +374,7 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
             Limits::default()
         },
         advertised_address: None,
+        subflow_count: None,
         clock_offset_ns: 0,
         fencing_token: None,
         filter: HostFilter::default(),
