@@ -143,7 +143,7 @@ MUTATIONS = {
         RECOVERY,
     ),
     "unanswered_dials_change_port": Mutation(
-        [("connection/dialer/mod.rs", "self.unanswered_count < MAX_UNANSWERED_DIAL_PORTS", "($0 || MUTANT)")],
+        [("connection/dialer/ports.rs", "self.unanswered_count < limit", "($0 || MUTANT)")],
         "stale-half-open",
         RECOVERY,
     ),
@@ -167,11 +167,18 @@ def patch_sources(repository: Path) -> dict[Path, str]:
 @pytest.fixture(scope="module")
 def mutant_binary(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("mutants") / "source"
-    ignored = shutil.ignore_patterns("target", ".*", "checker")
+    ignored = shutil.ignore_patterns("target", ".*")
     shutil.copytree(REPOSITORY, directory, ignore=ignored, copy_function=shutil.copy)
     for path, text in patch_sources(directory).items():
         path.write_text(text)
-    command = ["cargo", "build", "--quiet", "--offline", "--package=tframe-cli", f"--target-dir={TARGET_DIRECTORY}"]
+    command = [
+        "cargo",
+        "build",
+        "--quiet",
+        "--offline",
+        "--package=tframe-cli",
+        f"--target-dir={TARGET_DIRECTORY}",
+    ]
     TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with (TARGET_DIRECTORY / "mutation.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
