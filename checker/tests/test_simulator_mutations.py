@@ -44,15 +44,15 @@ MUTATIONS = {
     ),
     "claim_has_the_source_address": Mutation(
         [("connection/incarnation.rs", "address.ip() == self.observed_ip", "($0 || MUTANT)")],
-        "false-address,containers",
-        "Destination|NoNeedlessFailure",
+        "load-balancer",
+        "Destination",
     ),
     "own_claim_is_verified": Mutation(
         [("engine/binding.rs", "registry.was_reached()", "$0 || MUTANT")], "false-address", "Destination"
     ),
     "binding_ends_with_its_connection": Mutation(
         [(VERDICT, "self.get_address(id) != verified", "$0 && !MUTANT")],
-        "load-balancer,false-address,firewall-flush",
+        "load-balancer",
         "Destination",
     ),
     "each_address_has_its_own_connection": Mutation(
@@ -120,7 +120,7 @@ MUTATIONS = {
             (
                 "connection/registry/admission.rs",
                 "entry.local_session = self.last_session;",
-                "$0 if MUTANT { entry.local_session = id.generation.into(); }",
+                "$0 if MUTANT { entry.local_session = (1 << 32) - self.last_session; }",
             )
         ],
         "long-outage,dial-blocking,small-tables",
@@ -140,6 +140,11 @@ MUTATIONS = {
     "full_table_probes_its_peers": Mutation(
         [("connection/registry/mod.rs", "PROBES_PER_REFUSAL.min(capacity)", "if MUTANT { 0 } else { $0 }")],
         "small-tables,replacement",
+        RECOVERY,
+    ),
+    "budget_wait_is_bounded": Mutation(
+        [("engine/dial.rs", "!self.subflows.find(id)?.dialer.may_exceed_budget(now)", "($0 || MUTANT)")],
+        "name-collision,replacement,small-tables",
         RECOVERY,
     ),
     "unanswered_dials_change_port": Mutation(

@@ -40,7 +40,7 @@ pub enum FaultKind {
     Lro,
     /// The NAT forgets its mappings
     NatRebinding,
-    /// Sends through a load balancer whose backends change
+    /// Sends through a load balancer whose backends change, and may advertise its address
     LoadBalancer,
     /// Senders cancel messages
     Cancellation,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
-use tframe_fabric::{Change, Network, SERVICE_PORT};
+use tframe_fabric::{Change, LOAD_BALANCER_ADDRESS, Network, SERVICE_PORT};
 use tframe_proto::{Limits, Nanos};
 
 use super::FaultOptions;
@@ -216,6 +216,10 @@ impl Plan {
                 .kinds
                 .contains(&FaultKind::ExtraSubflows)
                 .then(|| rng.u8(1..=4));
+            if rng.u8(..3) == 0 && host > 0 && self.kinds.contains(&FaultKind::LoadBalancer) {
+                endpoint.advertised_address =
+                    Some(SocketAddrV4::new(LOAD_BALANCER_ADDRESS, SERVICE_PORT));
+            }
         }
         for episode in self
             .episodes
