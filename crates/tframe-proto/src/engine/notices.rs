@@ -91,6 +91,7 @@ impl Engine {
         if address.is_some() || released.is_some() {
             subflow.released_address = released.map(Box::new);
         }
+        subflow.dialer.address = address.or(subflow.dialer.address);
         let has_connected = subflow.identity.is_some();
         if !has_path && preferred.is_some_and(|preferred| preferred != id) {
             self.resubmit_messages(now, id, Target::Peer(peer), |submission| {

@@ -6,8 +6,11 @@ use tframe_proto::{Delivery, FailureReason, PeerEvent};
 #[test]
 fn seeded_schedules_keep_every_promise() {
     let mut kinds = std::collections::BTreeSet::new();
-    // In seed 29215, a segment is acknowledged without being placed.
-    for seed in (0..300).chain([29_215]) {
+    // 1112: a subflow gains an address after its handshake, and must redial there.
+    // 5208: a dial to a dead peer holds the whole flow budget.
+    // 18315: a backend opens an extra subflow beside one through the load balancer.
+    // 29215: a segment is acknowledged without being placed.
+    for seed in (0..300).chain([1112, 5208, 18_315, 29_215]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(
             result.violations.is_empty(),

@@ -54,6 +54,7 @@ impl Registry {
             notices.push((holder, Notice::Reroute));
         }
         self.release_address(id);
+        self.retire_extras(id);
         self.addresses.insert(address, id);
         self.entries[id.index as usize].address = Some(address);
     }

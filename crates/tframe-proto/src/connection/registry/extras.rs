@@ -4,6 +4,7 @@
 //! still have the connections that they had when it was accepted.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use super::{Notice, Notices, Registry, SubflowKey};
 use crate::Nanos;
@@ -70,9 +71,19 @@ impl Registry {
         })
     }
 
-    /// Records the first connection of an extra subflow.
-    pub(super) fn join_primary(&mut self, id: SubflowId, peer: PeerId, notices: &mut Notices) {
-        let primary = self.find_connected_primary(peer);
+    /// Records the first connection of an extra subflow, which was dialled at `address` or comes from
+    /// there. It cannot borrow any other address.
+    pub(super) fn join_primary(
+        &mut self,
+        id: SubflowId,
+        peer: PeerId,
+        address: Option<SocketAddr>,
+        notices: &mut Notices,
+    ) {
+        let primary = (self.find_connected_primary(peer)).filter(|&primary| {
+            self.get_address(primary)
+                .is_none_or(|held| Some(held) == address)
+        });
         self.extras.attempts.pop_back();
         self.extras.subflows.push((id, primary));
         // Its connection may be dead, and its address elsewhere, without any message showing it.

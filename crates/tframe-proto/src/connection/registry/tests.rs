@@ -461,3 +461,14 @@ fn accepted_extra_subflows_count_against_the_limit() {
     });
     assert_eq!(counts, [20, 12]);
 }
+
+#[test]
+fn extra_subflow_from_another_host_address_does_not_borrow_the_dialled_one() {
+    for (source_host, set_count) in [(2, 1), (3, 0)] {
+        let (mut client, mut backend) = create_pair();
+        backend.source.set_ip(get_address(source_host).ip());
+        let [_, primary] = client.connect(NOW, &mut backend).unwrap();
+        open_extra(&mut backend, primary, 1, &mut client).unwrap();
+        assert_eq!(client.registry.list_sets().len(), set_count);
+    }
+}

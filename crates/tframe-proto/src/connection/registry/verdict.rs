@@ -115,7 +115,11 @@ impl Registry {
             None => Some(self.open_outgoing(now, admission, completion.kind, notices)),
         };
         if session_order.is_none() && hellos.select_subflow().is_extra() {
-            self.join_primary(id, admission.peer, notices);
+            let address = match hellos.is_initiator {
+                true => Some(hellos.local.recipient_address),
+                false => hellos.get_remote_location().get_dial_address(),
+            };
+            self.join_primary(id, admission.peer, address, notices);
         }
         self.disconnected.remove(&id);
         self.invalidate_preference(admission.peer);
