@@ -133,3 +133,24 @@ fn overload_is_refused() {
 fn a_stalled_long_message_delays_no_short_one() {
     check_scenario(Scenario::HeadOfLine);
 }
+
+#[test]
+fn one_pair_spreads_over_its_engines() {
+    let run = RunOptions {
+        hosts: 2,
+        link_gbps: Some(100.0),
+        duration_ms: Some(30.0),
+        ..RunOptions::default()
+    };
+    let report = run_simulation(
+        &run,
+        SimOptions {
+            engines: Some(6),
+            ..SimOptions::default()
+        },
+    );
+    let messages = report.common.measurements.messages;
+    assert_eq!(messages.delivered, messages.offered);
+    assert!(report.common.core_load_max_over_mean < 2.0, "{report}");
+    assert!(report.common.firewall.peak_entries <= 12, "{report}");
+}

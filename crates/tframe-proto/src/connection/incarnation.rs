@@ -70,7 +70,9 @@ impl StartTime {
 /// Where a peer runs, as far as a handshake shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Location {
-    /// The address in the peer's hello.
+    /// The advertised and the bound address in the peer's hello.
+    pub addresses: [SocketAddr; 2],
+    /// The one of them that applies to this endpoint.
     pub stated_address: SocketAddr,
     /// The IP address that was dialled, or that the peer's packets come from.
     pub observed_ip: IpAddr,

@@ -1,6 +1,6 @@
 //! What this endpoint states about itself in a handshake, and whom it refuses to talk to.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
@@ -94,6 +94,7 @@ impl HelloPair {
 
     pub fn get_remote_location(&self) -> Location {
         Location {
+            addresses: [self.remote.address, self.remote.bound_address],
             stated_address: self.get_stated_address(!self.is_initiator),
             observed_ip: self.local.recipient_address.ip(),
         }
@@ -132,10 +133,24 @@ impl HelloPair {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Fence {
     Name(String),
-    /// A peer with a default name has no successor of that name.
-    Location(Location),
-    /// The stated address of such a peer that was seen through NAT or a load balancer.
-    Translated(SocketAddr),
+    /// A peer with a default name has no successor of that name, only one with the same addresses.
+    Addresses([SocketAddr; 2], Route),
+}
+
+/// How a peer was seen. Two that state the same addresses through different translations may be clones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Route {
+    Direct,
+    Translated(IpAddr),
+    AnyTranslation,
+}
+
+impl Route {
+    fn new(location: Location) -> Self {
+        location
+            .get_dial_address()
+            .map_or(Self::Translated(location.observed_ip), |_| Self::Direct)
+    }
 }
 
 #[derive(Debug)]
@@ -237,12 +252,12 @@ impl LocalIdentity {
             return false;
         }
         if is_default_name(name, incarnation) {
-            self.fences
-                .entry(Fence::Location(location))
-                .or_insert(running_at);
-            if location.get_dial_address().is_none() {
+            let route = Route::new(location);
+            for route in std::iter::once(route)
+                .chain((route != Route::Direct).then_some(Route::AnyTranslation))
+            {
                 self.fences
-                    .entry(Fence::Translated(location.stated_address))
+                    .entry(Fence::Addresses(location.addresses, route))
                     .or_insert(running_at);
             }
         }
@@ -262,18 +277,16 @@ impl LocalIdentity {
 
     /// A clone that was already running beside the reporting peer is not its successor.
     pub fn is_successor_fenced(&self, name: &str, peer: &Incarnation) -> bool {
-        // Two translated locations with one stated address may be clones, and match only if equal.
-        let stated_address = peer.location.stated_address;
-        let other_route = match peer.location.get_dial_address() {
-            Some(_) => Fence::Translated(stated_address),
-            None => Fence::Location(Location {
-                stated_address,
-                observed_ip: stated_address.ip(),
-            }),
+        let route = Route::new(peer.location);
+        let other_route = if route == Route::Direct {
+            Route::AnyTranslation
+        } else {
+            Route::Direct
         };
-        let mut times = [Fence::Location(peer.location), other_route]
-            .into_iter()
-            .filter_map(|fence| self.fences.get(&fence));
+        let mut times = [route, other_route].into_iter().filter_map(|route| {
+            self.fences
+                .get(&Fence::Addresses(peer.location.addresses, route))
+        });
         is_default_name(name, peer.id)
             && times.any(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
     }

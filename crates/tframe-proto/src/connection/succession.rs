@@ -181,6 +181,7 @@ mod tests {
                 age_ns: NOW - started_at,
             },
             location: Location {
+                addresses: [stated_address; 2],
                 stated_address,
                 observed_ip: stated_address.ip(),
             },
