@@ -222,7 +222,10 @@ impl Engine {
         while move_count < max_moves
             && let Some((_, _, peer_work, index)) = candidates.pop()
         {
-            if let Some(remaining_work) = work.checked_sub(peer_work) {
+            if let Some(remaining_work) = work.checked_sub(peer_work)
+                && let Some(id) = self.subflows.get(index).map(|subflow| subflow.id)
+                && self.count_parallel_siblings(id)[target] == 0
+            {
                 work = remaining_work;
                 move_count += 1;
                 self.move_peer(index, target);

@@ -47,8 +47,9 @@ impl Engine {
             return;
         };
         let counts = self.count_parallel_siblings(id);
-        if (0..counts.len())
-            .any(|engine| counts[engine] == 0 && !self.group.is_saturated(now, engine))
+        if counts.iter().sum::<usize>() + 1 < counts.len()
+            && (0..counts.len())
+                .any(|engine| counts[engine] == 0 && !self.group.is_saturated(now, engine))
         {
             self.open_extra(now, index, ExtraRole::Parallel);
         }
