@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
-use std::sync::{Barrier, OnceLock};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -18,9 +19,11 @@ use tokio::net::TcpStream;
 use tokio::task::{LocalSet, spawn_local};
 
 use crate::message::{CallShape, SERVER_ADDRESS};
+use crate::polled::PolledCaller;
 use crate::samples::{Outcome, Sample, Samples};
 use crate::server::{Connection, Interface, ServerOptions};
 
+const CLIENT_ADDRESS: &str = "198.51.100.2:0";
 const MAX_THREADS: usize = 2;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -44,6 +47,7 @@ pub struct ClientOptions {
 
 enum Sender {
     Tframe(Endpoint),
+    Polled(Rc<PolledCaller>),
     Tonic(tonic::transport::Channel),
     /// The idle connections.
     Tcp(RefCell<Vec<Connection>>),
@@ -55,7 +59,7 @@ impl Sender {
             Interface::Tonic => Self::Tonic(crate::grpc::create_channel()?),
             Interface::Tcp => Self::Tcp(RefCell::default()),
             _ => Self::Tframe(
-                Endpoint::bind("198.51.100.2:0", &options.server.create_config())?
+                Endpoint::bind(CLIENT_ADDRESS, &options.server.create_config())?
                     .with_timeout(Duration::from_millis(options.timeout_ms)),
             ),
         })
@@ -70,6 +74,7 @@ impl Sender {
                     .map_err(Failure::from)?
                     .await?)
             }
+            Self::Polled(caller) => caller.make_call(SERVER_ADDRESS.parse()?, request).await,
             Self::Tonic(channel) => crate::grpc::make_call(channel.clone(), request).await,
             Self::Tcp(pool) => {
                 let idle = pool.borrow_mut().pop();
@@ -201,18 +206,30 @@ impl Generator {
 /// Prints an empty line when the load starts, and the [`Samples`] as JSON at the end.
 pub fn run_client(options: &ClientOptions) -> Result<()> {
     let thread_count = options.sender_count.min(MAX_THREADS);
-    let (barrier, start) = (Barrier::new(thread_count), OnceLock::new());
-    let generate_load = async || {
-        let senders = (0..options.sender_count / thread_count)
-            .map(|_| Sender::new(options))
-            .collect::<Result<Vec<_>>>()?;
+    let (connected_count, start) = (AtomicUsize::new(0), OnceLock::new());
+    let generate_load = async |thread_index: usize| {
+        let count = options.sender_count / thread_count;
+        let senders = if count == 1 {
+            vec![Sender::new(options)?]
+        } else {
+            let callers = PolledCaller::start_group(
+                thread_index * count,
+                count,
+                &options.server.create_config(),
+                options.timeout_ms * 1_000_000,
+            )?;
+            callers.into_iter().map(Sender::Polled).collect()
+        };
         for sender in &senders {
             sender.wait_until_connected().await?;
         }
-        if barrier.wait().is_leader() {
+        if connected_count.fetch_add(1, Relaxed) + 1 == thread_count {
             println!();
         }
-let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK)?;
+        while connected_count.load(Relaxed) < thread_count {
+            tokio::task::yield_now().await;
+        }
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK)?;
         let generator = Rc::new(Generator {
             senders,
             shape: options.shape,
@@ -226,26 +243,25 @@ let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK)?;
             .run_until(generator.clone().offer_load(&options.phases, thread_count))
             .await?;
         calls.await;
-        let samples = generator.samples.take();
-        // The process exits next, which is faster than draining each endpoint in turn.
-        std::mem::forget(generator);
-        anyhow::Ok(samples)
+        anyhow::Ok(generator.samples.take())
     };
-    let run_thread = || {
+    let run_thread = &|thread_index| {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
-            .build();
+            .build_local(Default::default());
         runtime
             .map_err(anyhow::Error::from)
-            .and_then(|runtime| runtime.block_on(generate_load()))
+            .and_then(|runtime| runtime.block_on(generate_load(thread_index)))
             .unwrap_or_else(|error| {
-                // Other threads may be waiting at the barrier.
+                // Other threads may be waiting for this one.
                 eprintln!("client: {error:#}");
                 std::process::exit(1)
             })
     };
     let samples = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_thread)).collect();
+        let threads: Vec<_> = (0..thread_count)
+            .map(|index| scope.spawn(move || run_thread(index)))
+            .collect();
         threads
             .into_iter()
             .flat_map(|thread| thread.join().unwrap())

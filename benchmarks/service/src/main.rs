@@ -3,6 +3,7 @@
 mod client;
 mod grpc;
 mod message;
+mod polled;
 mod samples;
 mod server;
 mod suites;

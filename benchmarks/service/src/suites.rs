@@ -211,6 +211,7 @@ fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
             Some(1000),
         ),
     };
+    testbed.add_senders(case.sender_count)?;
     if let Some(link_megabits) = link_megabits {
         testbed.limit_link(link_megabits)?;
     }
@@ -254,7 +255,7 @@ fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
     })
 }
 
-/// Compares a client's p99 alone with its p99 beside a faulty one, whose replies have `size`.
+/// Compares a client's p99 alone with its p99 beside a faulty one. All replies have `size`.
 fn measure_isolation(
     testbed: &Testbed,
     server: ServerOptions,
@@ -262,19 +263,23 @@ fn measure_isolation(
     fault: Fault,
 ) -> Result<CaseResult> {
     let _server = testbed.start_process(Role::Server(server), &testbed.server_cpus)?;
+    // The first client uses about a tenth of the server.
+    let (shape, rate) = match size {
+        Size::Short => (QUERY, 1000.0),
+        Size::Long => (
+            CallShape {
+                reply_bytes: 1_000_000,
+                ..QUERY
+            },
+            200.0,
+        ),
+    };
     let (client_cpus, faulty_cpus) = testbed.client_cpus.split_at(2);
     let mut client = testbed.start_client(
-        create_client_options(server, QUERY, Load::Rate(1000.0), 9.0),
+        create_client_options(server, shape, Load::Rate(rate), 9.0),
         client_cpus,
     )?;
     sleep(Duration::from_secs(3));
-    let shape = match size {
-        Size::Short => QUERY,
-        Size::Long => CallShape {
-            reply_bytes: 1_000_000,
-            ..QUERY
-        },
-    };
     let faulty_client = testbed.start_client(
         create_client_options(server, shape, Load::Depth(1000), 60.0),
         faulty_cpus,

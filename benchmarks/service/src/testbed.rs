@@ -1,6 +1,8 @@
 //! A client namespace and a server namespace, joined by veth pairs to a router, and their processes.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
@@ -14,10 +16,11 @@ use crate::samples::Samples;
 pub const CPUS_PER_CASE: usize = 5;
 const SERVER_CPU_COUNT: usize = 2;
 
-/// The calling process has its own mount namespace, and its network namespace is the router.
-const SETUP_SCRIPT: &str = "
-mount -t tmpfs tmpfs /run
-echo 1 > /proc/sys/net/ipv4/ip_forward
+/// The kernel offers each packet to every endpoint of a host, which must stay cheap.
+pub const SENDERS_PER_HOST: usize = 10;
+
+/// Takes a name and a /24 prefix. The calling process's network namespace is the router.
+const ADD_HOST_FUNCTION: &str = "
 add_host() {
     ip netns add $1
     ip link add name $1 up type veth peer name eth0 netns $1
@@ -27,15 +30,25 @@ add_host() {
     ip -n $1 link set eth0 up
     ip -n $1 route add default via $2.1
 }
-add_host server 192.0.2
-add_host client 198.51.100";
+";
 
 fn run_script(script: &str) -> Result<()> {
     ensure!(
-        Command::new("sh").args(["-ec", script]).status()?.success(),
+        Command::new("sh")
+            .args(["-ec", &[ADD_HOST_FUNCTION, script].concat()])
+            .status()?
+            .success(),
         "this script failed: {script}"
     );
     Ok(())
+}
+
+/// Returns the namespace and the address of a host from [`Testbed::add_senders`].
+pub fn open_sender_host(index: usize) -> Result<(File, SocketAddr)> {
+    Ok((
+        File::open(format!("/run/netns/sender{index}"))?,
+        ([198, 18, index as u8, 2], 0).into(),
+    ))
 }
 
 pub struct Testbed {
@@ -45,7 +58,9 @@ pub struct Testbed {
 
 impl Testbed {
     pub fn create(mut cpus: Vec<usize>) -> Result<Self> {
-        run_script(SETUP_SCRIPT)?;
+        // The calling process has its own mount namespace.
+        run_script("mount -t tmpfs tmpfs /run; echo 1 > /proc/sys/net/ipv4/ip_forward")?;
+        run_script("add_host server 192.0.2; add_host client 198.51.100")?;
         let mut limit = rustix::process::getrlimit(Resource::Nofile);
         limit.current = limit.maximum;
         rustix::process::setrlimit(Resource::Nofile, limit)?;
@@ -53,6 +68,12 @@ impl Testbed {
             client_cpus: cpus.split_off(SERVER_CPU_COUNT),
             server_cpus: cpus,
         })
+    }
+
+    /// Adds the hosts of a client with several senders.
+    pub fn add_senders(&self, sender_count: usize) -> Result<()> {
+        (0..sender_count / SENDERS_PER_HOST)
+            .try_for_each(|index| run_script(&format!("add_host sender{index} 198.18.{index}")))
     }
 
     /// Limits the router's link to the server. The endpoints are not told.

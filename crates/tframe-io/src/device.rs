@@ -235,6 +235,11 @@ pub trait Device: Send {
     /// Prefer `ppoll` to `epoll`: a permanent registration costs a callback per received packet.
     fn list_descriptors(&self) -> Vec<BorrowedFd<'_>>;
 
+    /// Returns whether [`steer_flow`](Self::steer_flow) takes effect on this host.
+    fn can_steer_flows(&self) -> bool {
+        false
+    }
+
     /// Carries out [`tframe_proto::Action::Steer`] if the device can steer flows.
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>);
 

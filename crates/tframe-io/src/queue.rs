@@ -25,7 +25,7 @@ const WORD_BYTES: usize = size_of::<u64>();
 const WRITE_POSITION_OFFSET: usize = 0;
 const IS_BLOCKED_OFFSET: usize = WORD_BYTES;
 const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
-const IS_WAITING_OFFSET: usize = 4 * CACHE_LINE_BYTES;
+const WAKE_THRESHOLD_OFFSET: usize = 4 * CACHE_LINE_BYTES;
 const BUFFER_OFFSET: usize = 6 * CACHE_LINE_BYTES;
 const MEMORY_BYTES: usize = BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES;
 /// How far each end prefetches beyond its position.
@@ -35,6 +35,15 @@ const PREFETCH_BYTES: u64 = 3072;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the queue's memory holds an invalid position or entry length")]
 pub struct CorruptQueue;
+
+/// How soon the consumer must see an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A consumer that soon wakes by itself need not be woken.
+    Deferrable = 1,
+    /// At once.
+    Immediate,
+}
 
 /// The memory of one queue. Make one [`Producer`] and one [`Consumer`] from it.
 #[derive(Clone)]
@@ -164,7 +173,7 @@ impl Producer {
 
     /// Makes the pushed entries visible, and returns whether the consumer must be woken.
     #[inline(always)]
-    pub fn publish_entries(&mut self) -> bool {
+    pub fn publish_entries(&mut self, urgency: Urgency) -> bool {
         if !std::mem::take(&mut self.has_changed) {
             return false;
         }
@@ -176,8 +185,9 @@ impl Producer {
             .store(self.position, Ordering::Release);
         // With the fence in `begin_wait`, the consumer sees the entries or this sees its flag.
         fence(Ordering::SeqCst);
-        let is_waiting = self.memory.get_word(IS_WAITING_OFFSET);
-        is_waiting.load(Ordering::Relaxed) != 0 && is_waiting.swap(0, Ordering::Relaxed) != 0
+        let threshold = self.memory.get_word(WAKE_THRESHOLD_OFFSET);
+        (1..=urgency as u64).contains(&threshold.load(Ordering::Relaxed))
+            && threshold.swap(0, Ordering::Relaxed) != 0
     }
 
     /// Returns how many bytes the consumer has released.
@@ -281,11 +291,12 @@ impl Consumer {
             != 0
     }
 
-    /// Asks for a wake-up at the next publication. Returns false if there is work already.
-    pub fn begin_wait(&mut self) -> bool {
+    /// Asks for a wake-up at the next publication with at least `urgency`. Returns false if there is
+    /// work already.
+    pub fn begin_wait(&mut self, urgency: Urgency) -> bool {
         self.memory
-            .get_word(IS_WAITING_OFFSET)
-            .store(1, Ordering::Relaxed);
+            .get_word(WAKE_THRESHOLD_OFFSET)
+            .store(urgency as u64, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         !self.poll_entries() && !self.is_producer_blocked()
     }
@@ -293,7 +304,7 @@ impl Consumer {
     /// Withdraws the request of [`begin_wait`](Self::begin_wait).
     pub fn end_wait(&mut self) {
         self.memory
-            .get_word(IS_WAITING_OFFSET)
+            .get_word(WAKE_THRESHOLD_OFFSET)
             .store(0, Ordering::Relaxed);
     }
 }
@@ -322,14 +333,14 @@ mod tests {
             while index < ENTRY_COUNT {
                 let entry = create_entry(index);
                 index += usize::from(producer.push(entry.split_at(entry.len() / 3).into()));
-                if producer.publish_entries() {
+                if producer.publish_entries(Urgency::Immediate) {
                     _ = wake_sender.send(());
                 }
             }
         });
         let mut index = 0;
         while index < ENTRY_COUNT {
-            if consumer.begin_wait() {
+            if consumer.begin_wait(Urgency::Immediate) {
                 wake_receiver
                     .recv()
                     .expect("the producer ended without a wake-up");
@@ -344,13 +355,24 @@ mod tests {
     }
 
     #[test]
+    fn a_consumer_is_woken_once_and_only_at_its_urgency() {
+        let (mut producer, mut consumer) = map_ends(&QueueMemory::create_file().unwrap());
+        assert!(consumer.begin_wait(Urgency::Immediate));
+        let must_wake = |urgency| producer.push([b"", b""]) && producer.publish_entries(urgency);
+        assert_eq!(
+            [Urgency::Deferrable, Urgency::Immediate, Urgency::Immediate].map(must_wake),
+            [false, true, false]
+        );
+    }
+
+    #[test]
     fn invalid_positions_and_lengths_are_detected() {
         for offset in [WRITE_POSITION_OFFSET, BUFFER_OFFSET] {
             for value in [9, MAX_ENTRY_BYTES as u64 + BUFFER_BYTES, u64::MAX] {
                 let file = QueueMemory::create_file().unwrap();
                 let (mut producer, mut consumer) = map_ends(&file);
                 producer.push([b"entry", b""]);
-                producer.publish_entries();
+                producer.publish_entries(Urgency::Immediate);
                 file.write_all_at(&value.to_ne_bytes(), offset as u64)
                     .unwrap();
                 file.write_all_at(&value.to_ne_bytes(), READ_POSITION_OFFSET as u64)

@@ -42,6 +42,8 @@ pub struct Config {
     pub buffer_pool: BufferPool,
     /// Number of engines.
     pub engine_count: usize,
+    /// A lasting light load is gathered on as few as this many engines.
+    pub min_engine_count: usize,
     /// Subflows to keep open to each peer that has unresolved messages. Above 1 it spends firewall
     /// entries that load has not asked for: raise it to put extra subflows under faults. See
     /// `journal/subflows.md`.
@@ -81,6 +83,7 @@ impl Config {
             link: Link::new(None),
             buffer_pool: BufferPool::default(),
             engine_count: 1,
+            min_engine_count: usize::MAX,
             min_parallel_subflows: 1,
             short_dscp: 0,
             ecn: true,

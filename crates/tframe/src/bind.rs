@@ -103,6 +103,8 @@ pub(crate) struct Attachment {
     pub(crate) link: Arc<Link>,
     pub(crate) device_name: String,
     pub(crate) device_description: String,
+    /// See [`tframe_proto::Config::min_engine_count`].
+    pub(crate) min_engine_count: usize,
     /// One per engine.
     pub(crate) devices: Vec<PacketDevice>,
     /// `None` on a memory network.
@@ -141,10 +143,29 @@ impl Poller {
     /// It returns at once. The endpoint is then silent for about 300 ms, until the lease of any
     /// previous incarnation has ended, and queues what is sent meanwhile.
     pub fn bind(address: impl ToSocketAddrs, config: &Config) -> Result<Vec<Self>, BindError> {
-        create_pollers(
-            attach_to_host(address, config, |ports| open_devices(ports, config))?,
-            config,
-        )
+        Self::bind_engines(address, config, config.engines)
+    }
+
+    /// Returns `engine_count` pollers, of which a light load uses `config.engines`.
+    pub(crate) fn bind_engines(
+        address: impl ToSocketAddrs,
+        config: &Config,
+        engine_count: usize,
+    ) -> Result<Vec<Self>, BindError> {
+        config.validate()?;
+        let min_engine_count = config.engines;
+        let config = &Config {
+            engines: engine_count,
+            ..config.clone()
+        };
+        let mut attachment = attach_to_host(address, config, |ports| open_devices(ports, config))?;
+        // An engine cannot sleep while the NIC's hash gives it packets, as with `AF_XDP`.
+        if config.device != DeviceChoice::Xdp
+            && matches!(&attachment.devices[0], PacketDevice::Real(device) if device.can_steer_flows())
+        {
+            attachment.min_engine_count = min_engine_count;
+        }
+        create_pollers(attachment, config)
     }
 
     /// Like [`bind`](Self::bind), but framed packets use one side of the shared-memory link at
@@ -223,6 +244,7 @@ fn attach_to_host(
         mtu: 1500,
         max_burst_bytes: 0,
         link: Arc::new(Link::new(config.get_link_rate())),
+        min_engine_count: config.engines,
         device_name: "tcp".into(),
         device_description: "kernel TCP only".into(),
         devices: (0..config.engines).map(|_| PacketDevice::Absent).collect(),
@@ -321,6 +343,7 @@ pub(crate) fn create_pollers(
         link: Link::clone(&attachment.link),
         buffer_pool: BUFFER_POOL.clone(),
         engine_count: config.engines,
+        min_engine_count: attachment.min_engine_count,
         short_dscp: config.short_dscp,
         ecn: config.ecn,
         tags: config.tags,

@@ -10,6 +10,7 @@ use tframe_proto::{Limits, Tuning};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 pub(crate) const DEFAULT_SPIN_US: u64 = 200;
+const DEFAULT_MAX_ENGINES: usize = 4;
 const MAX_ENGINES: usize = 64;
 
 /// The device that carries framed packets.
@@ -82,8 +83,14 @@ pub struct Config {
     /// Use kernel TCP alone. It needs no privileges, and gives up the latency target: turn it on
     /// where the capabilities for framing are unavailable. See `journal/library-polling.md`.
     pub tcp_only: bool,
-    /// Number of engines, one for each core that the transport may use.
+    /// Number of pollers, and of the engines that an [`Endpoint`](crate::Endpoint) uses at any load.
     pub engines: usize,
+    /// Number of engines that [`Endpoint::bind`](crate::Endpoint::bind) starts, if above `engines`.
+    /// Those that the load does not need sleep.
+    ///
+    /// By default it is half the available CPUs and at most 4, or `engines` if
+    /// that, `cores`, `busy_poll`, `tcp_only` or a device with dedicated queues is set.
+    pub max_engines: Option<usize>,
     /// The core of each engine thread of an [`Endpoint`](crate::Endpoint). Empty leaves the
     /// threads unpinned.
     pub cores: Vec<usize>,
@@ -154,6 +161,7 @@ impl Default for Config {
             dpdk: DpdkConfig::default(),
             tcp_only: false,
             engines: 1,
+            max_engines: None,
             cores: Vec::new(),
             link_gbps: None,
             busy_poll: false,
@@ -208,10 +216,36 @@ impl Config {
 
     /// Parses and validates TOML text.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let config: Self = toml::from_str(text)
+        let mut config: Self = toml::from_str(text)
             .map_err(|error| ConfigError::Syntax(escape_controls(error.to_string().trim_end())))?;
+        if let Some(count) = config.max_engines {
+            check_range("max_engines", count, config.engines..=MAX_ENGINES)?;
+        }
+        // Unlike a struct, a file shows that it sets `engines = 1`.
+        if text
+            .parse::<toml::Table>()
+            .is_ok_and(|table| table.contains_key("engines"))
+        {
+            config.max_engines.get_or_insert(1);
+        }
         config.validate()?;
         Ok(config)
+    }
+
+    /// Returns the number of engines that an `Endpoint` starts.
+    pub(crate) fn compute_max_engines(&self) -> usize {
+        let is_automatic = self.engines == 1
+            && self.cores.is_empty()
+            && !(self.busy_poll || self.tcp_only)
+            && matches!(self.device, DeviceChoice::Auto | DeviceChoice::Packet);
+        let compute_default = || {
+            let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+            (cpu_count / 2).min(DEFAULT_MAX_ENGINES)
+        };
+        self.max_engines
+            .or_else(|| is_automatic.then(compute_default))
+            .unwrap_or(1)
+            .max(self.engines)
     }
 
     /// Returns `link_gbps` in bits per second.
@@ -230,6 +264,11 @@ impl Config {
             ));
         }
         check_range("engines", self.engines, 1..=MAX_ENGINES)?;
+        check_range(
+            "max_engines",
+            self.max_engines.unwrap_or(1),
+            1..=MAX_ENGINES,
+        )?;
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;
         check_range("short_dscp", self.short_dscp, 0..=63)?;
         if let Some(link_gbps) = self.link_gbps {
@@ -242,11 +281,16 @@ impl Config {
                 0..=rustix::thread::CpuSet::MAX_CPU - 1,
             )?;
         }
-        if !self.cores.is_empty() && self.cores.len() != self.engines {
+        if !self.cores.is_empty() && self.cores.len() != self.compute_max_engines() {
+            let key = if self.max_engines > Some(self.engines) {
+                "max_engines"
+            } else {
+                "engines"
+            };
             return Err(ConfigError::Value(format!(
-                "cores has {} entries and engines = {}; list one core per engine",
+                "cores has {} entries and {key} = {}; list one core per engine",
                 self.cores.len(),
-                self.engines
+                self.compute_max_engines()
             )));
         }
         if self.tcp_only && self.device != DeviceChoice::Auto {

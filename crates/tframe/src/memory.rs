@@ -147,6 +147,7 @@ impl MemoryNetwork {
             mtu: MTU,
             max_burst_bytes: MTU,
             link: Arc::new(Link::new(config.get_link_rate())),
+            min_engine_count: config.engines,
             device_name: "memory".into(),
             device_description: "in-process network".into(),
             devices: devices.into_iter().map(PacketDevice::Memory).collect(),

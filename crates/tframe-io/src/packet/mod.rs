@@ -159,6 +159,10 @@ impl Device for PacketDevice {
             .collect()
     }
 
+    fn can_steer_flows(&self) -> bool {
+        self.attachments.steering.is_some()
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         if let Some(table) = &self.attachments.steering {
             // The engines forward the packets of a flow that is not in the table.

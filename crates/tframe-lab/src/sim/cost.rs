@@ -81,23 +81,45 @@ impl CostTable {
             Device::Ring => ring,
             Device::Packet => add_kernel(4000, 350),
             Device::Xdp => add_kernel(3100, 350),
-            Device::Free => Self {
-                device,
-                poll_ns: 0,
-                transmit_packet_ns: 0,
-                receive_packet_ns: 0,
-                forward_packet_ns: 0,
-                handoff_work_ns: 0,
-                receive_segment_ns: 0,
-                timer_ns: 0,
-                wake_ns: 0,
-                wake_delay_ns: 0,
-                message_ns: 0,
-                kilobyte_ns: 0,
-                stream_call_ns: 0,
-                handoff_ns: 0,
-            },
+            Device::Free => ring.scale_costs(0.0),
         }
+    }
+
+    pub(super) fn scale_costs(mut self, factor: f64) -> Self {
+        let Self {
+            device: _,
+            poll_ns,
+            transmit_packet_ns,
+            receive_packet_ns,
+            receive_segment_ns,
+            forward_packet_ns,
+            handoff_work_ns,
+            timer_ns,
+            wake_ns,
+            wake_delay_ns,
+            message_ns,
+            kilobyte_ns,
+            stream_call_ns,
+            handoff_ns,
+        } = &mut self;
+        for cost in [
+            poll_ns,
+            transmit_packet_ns,
+            receive_packet_ns,
+            receive_segment_ns,
+            forward_packet_ns,
+            handoff_work_ns,
+            timer_ns,
+            wake_ns,
+            wake_delay_ns,
+            message_ns,
+            kilobyte_ns,
+            stream_call_ns,
+            handoff_ns,
+        ] {
+            *cost = (*cost as f64 * factor).round() as u64;
+        }
+        self
     }
 
     pub(super) fn get_byte_cost(&self, length: usize) -> u64 {

@@ -44,7 +44,13 @@ pub struct SimOptions {
     /// Packet device whose CPU costs are charged
     #[arg(long, value_enum, default_value_t)]
     pub device: Device,
-    /// Engines, and so cores, of each endpoint [default: 4 per host]
+    /// Multiply every CPU cost by this factor
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = |text: &str| parse_number(text, 0.0..=100.0))]
+    pub cost_scale: f64,
+    /// Let no engine sleep
+    #[arg(long)]
+    pub busy_poll: bool,
+    /// Engines, and so cores, of each endpoint [default: up to 4 per host, as in the library]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_ENGINES as i64))]
     pub engines: Option<u8>,
     /// Endpoints that share each host's link and divide its traffic
@@ -285,7 +291,11 @@ impl Simulation {
             setup.config.engine_count = self.get_engine_count();
             setup.config.limits = self.limits.clone();
             setup.config.tuning = self.tuning.clone();
-            setup.costs = CostTable::new(self.options.device);
+            setup.costs = CostTable::new(self.options.device).scale_costs(self.options.cost_scale);
+            setup.busy_poll = self.options.busy_poll;
+            if self.options.steering && self.options.engines.is_none() {
+                setup.config.min_engine_count = 1;
+            }
             setup.can_steer = self.options.steering;
             setup.measured = START_NS + self.window.start_ns..START_NS + self.window.end_ns;
             setup.endpoint_count = endpoint_count;

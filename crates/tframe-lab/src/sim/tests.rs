@@ -1,6 +1,7 @@
 use super::scenarios::{Scenario, ScenarioOptions};
 use super::*;
 use crate::report::RunOptions;
+use crate::workload::{Parameters, Workload};
 
 fn run_simulation(run: &RunOptions, options: SimOptions) -> SimReport {
     Simulation::new(run, &options).unwrap().run(&|_| {})
@@ -28,6 +29,49 @@ fn the_result_does_not_depend_on_the_thread_count() {
     assert_eq!(messages.delivered, messages.offered);
     assert_eq!(first.common.firewall.peak_entries, 20 * 20);
     assert_eq!(first.common.firewall.dropped_packets, 0);
+}
+
+#[test]
+fn engines_sleep_under_a_light_load_and_return_for_a_heavy_one() {
+    let run = RunOptions {
+        hosts: 9,
+        link_gbps: Some(5.0),
+        load: 0.04,
+        warmup_ms: Some(2200.0),
+        duration_ms: Some(2230.0),
+        ..RunOptions::default()
+    };
+    let options = SimOptions {
+        device: Device::Packet,
+        steering: true,
+        threads: Some(1),
+        ..SimOptions::default()
+    };
+    let mut simulation = Simulation::new(&run, &options).unwrap();
+    let light = simulation.run(&|_| {});
+    assert!(
+        light.max_core_utilization > 0.9 * light.busy_cores,
+        "{light}"
+    );
+
+    let parameters = Parameters {
+        load: 0.7,
+        duration_ns: 80 * MILLISECOND,
+        seed: !run.seed,
+        ..*simulation.workloads[0].1.get_parameters()
+    };
+    let start_ns = simulation.window.start_ns - 50 * MILLISECOND;
+    simulation.workloads.push((
+        start_ns,
+        Workload::generate(run.workload, parameters).unwrap(),
+    ));
+    let heavy = simulation.run(&|_| {});
+    assert!(
+        heavy.busy_cores > 1.5 && heavy.max_core_utilization < 0.95,
+        "{heavy}"
+    );
+    let messages = heavy.common.measurements.messages;
+    assert_eq!(messages.delivered, messages.offered);
 }
 
 #[test]

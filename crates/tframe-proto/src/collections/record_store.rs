@@ -10,6 +10,8 @@ use rustc_hash::FxHashMap;
 use crate::Nanos;
 use crate::wire::record::{self, AckPolicy};
 
+/// Bounds how long one trim stalls the engine.
+const MAX_TRIMMED_RECORDS: usize = 8192;
 const BUFFER_BYTES: usize = 1460;
 /// How much of the next free buffer is prefetched: enough for most short messages.
 const PREFETCH_BYTES: usize = 896;
@@ -62,6 +64,9 @@ impl StoredRecord {
 pub struct RecordStore {
     records: Vec<StoredRecord>,
     free: Vec<RecordId>,
+    /// How many of the first free records have not been used since the last trim.
+    unused_count: usize,
+    trim_at: Nanos,
 }
 
 /// Records in transit to another engine's store, by their old identifiers.
@@ -79,6 +84,7 @@ impl RecordStore {
             self.records.push(StoredRecord::new(Vec::new(), ack_policy));
             RecordId(self.records.len() as u32 - 1)
         });
+        self.unused_count = self.unused_count.min(self.free.len());
         if let Some(&next) = self.free.last() {
             super::prefetch_bytes(self[next].bytes.as_ptr(), PREFETCH_BYTES);
         }
@@ -95,6 +101,23 @@ impl RecordStore {
         self[id].reference_count -= 1;
         if self[id].reference_count == 0 {
             self.free.push(id);
+        }
+    }
+
+    /// Frees the buffers of records that have long been unused.
+    pub fn trim_buffers(&mut self, now: Nanos) {
+        if now < self.trim_at {
+            return;
+        }
+        self.trim_at = now + super::message_buffer::TRIM_INTERVAL_NS;
+        let unused = &self.free[..std::mem::replace(&mut self.unused_count, self.free.len())];
+        let mut freed_count = 0;
+        for id in unused {
+            freed_count +=
+                usize::from(std::mem::take(&mut self.records[id.0 as usize].bytes).capacity() > 0);
+            if freed_count == MAX_TRIMMED_RECORDS {
+                break;
+            }
         }
     }
 
@@ -131,5 +154,30 @@ impl Index<RecordId> for RecordStore {
 impl IndexMut<RecordId> for RecordStore {
     fn index_mut(&mut self, id: RecordId) -> &mut StoredRecord {
         &mut self.records[id.0 as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unused_buffers_are_freed() {
+        let mut store = RecordStore::default();
+        for (seconds, count) in [(0, 100), (10, 7)] {
+            let ids: Vec<_> = (0..count)
+                .map(|_| store.allocate(AckPolicy::Prompt))
+                .collect();
+            ids.into_iter().for_each(|id| store.release(id));
+            store.trim_buffers(seconds * crate::SECOND);
+        }
+        assert_eq!(
+            store
+                .records
+                .iter()
+                .filter(|record| record.bytes.capacity() > 0)
+                .count(),
+            7
+        );
     }
 }

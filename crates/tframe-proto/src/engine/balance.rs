@@ -5,6 +5,7 @@
 //! A saturated engine takes none: it does less work only because its core is slower.
 
 use super::group::Handoff;
+use super::scaling::{BusyTimes, Demand, LoadMonitor};
 use super::subflow::Subflow;
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
@@ -24,6 +25,9 @@ const MAX_MOVES_PER_CHECK: usize = 16;
 const BACKLOG_PACKETS: u64 = 16;
 /// An engine that had a backlog for half of a check interval counts as saturated for this long.
 const SATURATION_NS: Nanos = 20 * MILLISECOND;
+
+/// After an overload, all engines stay active for this long.
+const ACTIVATION_NS: Nanos = 5 * SECOND;
 
 /// An engine is busy if consecutive polls have this many packets for half of a check interval, as
 /// they do from about two thirds of its capacity.
@@ -55,6 +59,8 @@ impl<const MIN_PACKETS: u64> BatchTime<MIN_PACKETS> {
 
 #[derive(Default)]
 pub(super) struct Balancer {
+    busy_ns: Nanos,
+    load_monitor: LoadMonitor,
     total_work: u64,
     /// Work by peer index during the current measurement.
     peer_work: Vec<u64>,
@@ -117,6 +123,12 @@ fn get_arrival_engine(peer: &Subflow) -> Option<usize> {
 }
 
 impl Engine {
+    /// Sets the total time that the driver has spent neither sleeping nor polling in vain.
+    #[inline]
+    pub fn set_busy_time(&mut self, busy_ns: Nanos) {
+        self.balancer.busy_ns = busy_ns;
+    }
+
     pub(super) fn place_peer(&mut self, id: SubflowId) {
         let Some(arrival_engine) = self
             .subflows
@@ -129,6 +141,7 @@ impl Engine {
             .group
             .with_registry(|registry| registry.get_subflow_counts().to_vec());
         counts[self.index] -= 1;
+        counts.truncate(self.group.get_active_count());
         let limit = counts.iter().sum::<usize>() * 5 / (4 * counts.len());
         let sibling_counts = self.count_parallel_siblings(id);
         let best = (0..counts.len()).min_by_key(|&engine| {
@@ -151,10 +164,46 @@ impl Engine {
                 if self.balancer.finish_busy_interval()
                     && let Some(index) = self.balancer.find_dominant_peer()
                 {
+                    self.group.activate_all_until(now + ACTIVATION_NS);
                     self.split_subflow(now, index);
                 }
                 self.balancer.check_at = now + CHECK_INTERVAL_NS;
+                if self.config.min_engine_count < self.group.get_engine_count() {
+                    self.scale_engines(now);
+                }
                 self.check_balance(now);
+            }
+        }
+    }
+
+    fn scale_engines(&mut self, now: Nanos) {
+        let engine_ns = self.balancer.busy_ns;
+        let busy = BusyTimes {
+            engine_ns,
+            endpoint_ns: self.group.exchange_busy_time(engine_ns),
+        };
+        match self.balancer.load_monitor.measure_demand(now, busy) {
+            Some(Demand::Overloaded) => self.group.activate_all_until(now + ACTIVATION_NS),
+            Some(Demand::Engines(count)) => self
+                .group
+                .set_active_count(now, count.max(self.config.min_engine_count)),
+            None => {}
+        }
+        let active_count = self.group.get_active_count();
+        if self.index >= active_count {
+            // Idle peers stay, since they wake the engine only for keepalives.
+            let busy_peers = (0..)
+                .zip(&mut self.balancer.peer_work)
+                .filter_map(|(index, work)| (std::mem::take(work) > 0).then_some(index));
+            for index in Vec::from_iter(busy_peers.take(MAX_MOVES_PER_CHECK)) {
+                if self
+                    .subflows
+                    .get(index)
+                    .and_then(get_arrival_engine)
+                    .is_some()
+                {
+                    self.move_peer(index, index as usize % active_count);
+                }
             }
         }
     }
@@ -167,7 +216,8 @@ impl Engine {
             .zip(&self.balancer.initial_totals)
             .map(|(total, initial)| total - initial)
             .collect();
-        let mean = loads.iter().sum::<u64>() / loads.len() as u64;
+        let active_count = self.group.get_active_count();
+        let mean = loads.iter().sum::<u64>() / active_count as u64;
         let own_load = loads[self.index];
         let is_busiest = loads.iter().all(|&load| load <= own_load);
         // A gross imbalance stands out from the noise of a shorter measurement.
@@ -178,7 +228,7 @@ impl Engine {
         }
         if is_measured
             && own_load > mean + mean / 10
-            && let Some(target) = (0..loads.len())
+            && let Some(target) = (0..active_count)
                 .filter(|&engine| loads[engine] < mean && !self.group.is_saturated(now, engine))
                 .min_by_key(|&engine| loads[engine])
         {

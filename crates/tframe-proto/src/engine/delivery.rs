@@ -10,6 +10,7 @@ use crate::Nanos;
 use crate::event::{Event, FailureReason, Message, MessageId, MessageKind};
 use crate::session::{Charge, QueueTimes, Ticket};
 use crate::wire::frame::Refusal;
+use crate::wire::record::AckPolicy;
 
 impl Engine {
     /// Returns the next event. Returning a message confirms it. `now` must be current, because it
@@ -165,6 +166,11 @@ impl Engine {
                 Command::Confirm(message),
             ),
         }
+    }
+
+    /// Returns how long the receipt of a reply waits for other traffic.
+    pub fn get_reply_receipt_delay(&self) -> Nanos {
+        AckPolicy::Delayed.get_fixed_delay()
     }
 
     /// Tells the sender of a reply from `poll_event_deferred` that its caller will never dequeue it.

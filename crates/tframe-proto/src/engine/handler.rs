@@ -97,6 +97,12 @@ impl<'a> MessageView<'a> {
         })
     }
 
+    /// Returns the time of the poll that delivers the message.
+    #[inline(always)]
+    pub fn get_delivery_time(&self) -> Nanos {
+        self.now
+    }
+
     /// Returns the engine, for pausing delivery. It is in the middle of a packet.
     #[doc(hidden)]
     #[inline(always)]

@@ -21,6 +21,7 @@ mod messages;
 mod notices;
 mod paths;
 mod peers;
+mod scaling;
 mod shutdown;
 mod subflow;
 mod table_check;
@@ -239,6 +240,12 @@ impl Engine {
         self.open_configured_extra(now, id);
         self.handle_extra_timer(now, id);
         self.handle_dial_timer(now, index);
+    }
+
+    /// Frees buffers that have long been unused, and returns when to call this again.
+    pub fn trim_buffers(&mut self, now: Nanos) -> Nanos {
+        self.records.trim_buffers(now);
+        self.config.buffer_pool.trim_buffers(now)
     }
 
     /// Returns the next socket operation.

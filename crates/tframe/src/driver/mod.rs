@@ -118,6 +118,7 @@ impl Driver {
         let arrival_time = self.pass_time.midpoint(now);
         self.end_work(now);
         let previous_packet_count = engine.get_counters().packets_received;
+        engine.set_busy_time(self.busy_ns);
         let delivered_count = engine.get_counters().messages_delivered;
         // A backlog belongs in the engine, which is fair to peers and sheds what cannot finish. And
         // acknowledgments that arrived in time must not lose to expired timers.

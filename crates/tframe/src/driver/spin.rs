@@ -2,7 +2,7 @@
 
 use tframe_proto::Nanos;
 
-/// Each period starts with full credit and with a check of the CPU.
+/// The interval at which credit is renewed and the CPU is checked.
 const PERIOD_NS: Nanos = 100_000_000;
 /// A wait is short up to this fraction of the spin limit, and full credit is this many spin limits.
 const CREDIT_RATIO: Nanos = 5;
@@ -50,6 +50,8 @@ pub struct SpinPolicy {
     /// Added to the time, it gives a clock that hosts share.
     clock_offset_ns: Nanos,
     period_end: Nanos,
+    /// Waits in the current period.
+    wait_count: u64,
     times: Option<ThreadTimes>,
     /// The CPU counts as contended until then.
     backoff_end: Nanos,
@@ -66,6 +68,7 @@ impl SpinPolicy {
             credit_ns: 0,
             clock_offset_ns,
             period_end: 0,
+            wait_count: 0,
             times: None,
             backoff_end: 0,
             backoff_ns: 0,
@@ -87,6 +90,7 @@ impl SpinPolicy {
         if now >= self.period_end && self.limit_ns > 0 {
             self.begin_period(now, read_times());
         }
+        self.wait_count += 1;
         let may_spin = self.credit_ns >= self.limit_ns && now >= self.backoff_end;
         self.wait
             .insert((now, now + if may_spin { self.limit_ns } else { 0 }))
@@ -108,8 +112,12 @@ impl SpinPolicy {
 
     #[cold]
     fn begin_period(&mut self, now: Nanos, times: ThreadTimes) {
+        let is_after_pause = now >= self.period_end + PERIOD_NS / 10;
         self.period_end = now + PERIOD_NS - now.wrapping_add(self.clock_offset_ns) % PERIOD_NS;
-        self.credit_ns = self.limit_ns * CREDIT_RATIO;
+        // Threads that wait for each other have at least one wait per spin limit and wake-up.
+        if std::mem::take(&mut self.wait_count) * 2 * self.limit_ns >= PERIOD_NS || is_after_pause {
+            self.credit_ns = self.limit_ns * CREDIT_RATIO;
+        }
         let previous = self.times.replace(times).unwrap_or(times);
         let run_ns = times.run_ns.saturating_sub(previous.run_ns);
         if times.run_delay_ns.saturating_sub(previous.run_delay_ns)
@@ -175,7 +183,7 @@ mod tests {
         let mut thread = Thread::new();
         assert!(thread.measure_spinning(SECOND, 95_000, 0) <= 1);
         assert!(thread.measure_spinning(SECOND, 20_000, 0) >= 79);
-        assert!(thread.measure_spinning(SECOND, 995_000, 0) <= 1);
+        assert_eq!(thread.measure_spinning(SECOND, 995_000, 0), 0);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
+use tframe_io::queue::Urgency;
 use tframe_proto::{
     Arena, Delivery, FailureReason, Limits, MessageId, MessageKind, Nanos, PathKind, Payload,
     PeerIdentity, SHORT_MESSAGE_BYTES, SendError,
@@ -122,8 +123,8 @@ impl Channel {
     }
 
     #[inline(always)]
-    fn flush_and_unlock(&self, mut state: MutexGuard<'_, State>) {
-        let must_wake = state.commands.flush();
+    fn flush_and_unlock(&self, mut state: MutexGuard<'_, State>, urgency: Urgency) {
+        let must_wake = state.commands.flush(urgency);
         drop(state);
         if must_wake {
             self.wake_engine();
@@ -146,7 +147,7 @@ impl Channel {
             } = &mut *state;
             completions.queue.release_entries();
             inbox.unblock_senders(slots, commands);
-            self.flush_and_unlock(state);
+            self.flush_and_unlock(state, Urgency::Immediate);
             deferred.wakers.drain(..).for_each(Waker::wake);
             if !deferred.cancelled.is_empty() {
                 self.notifications
@@ -254,7 +255,7 @@ impl Channel {
 
     /// Reads the completions for an idle application, and publishes the commands that now fit.
     pub(super) fn update_queues(&self) {
-        self.flush_and_unlock(self.lock_updated());
+        self.flush_and_unlock(self.lock_updated(), Urgency::Immediate);
     }
 
     /// Reads up to `limit` completions, unless another thread has the lock.
@@ -274,7 +275,7 @@ impl Channel {
     fn push_and_unlock(&self, mut state: MutexGuard<'_, State>, command: Command) {
         if state.phase != Phase::Closed {
             state.commands.push(command);
-            self.flush_and_unlock(state);
+            self.flush_and_unlock(state, Urgency::Immediate);
         }
     }
 
@@ -320,7 +321,7 @@ impl Channel {
         state
             .commands
             .push_with_payload(command, copy.as_ref().map_or(payload, Payload::Shared));
-        self.flush_and_unlock(state);
+        self.flush_and_unlock(state, Urgency::Immediate);
         Ok(tag)
     }
 
@@ -346,14 +347,12 @@ impl Channel {
                 data,
             } if read_clock() < valid_until => {
                 state.slots.remove(tag);
-                self.push_and_unlock(
-                    state,
-                    Command::Dequeue {
-                        id,
-                        length: data.len() as u32,
-                        is_confirmed: true,
-                    },
-                );
+                state.commands.push(Command::Dequeue {
+                    id,
+                    length: data.len() as u32,
+                    is_confirmed: true,
+                });
+                self.flush_and_unlock(state, Urgency::Deferrable);
                 return Poll::Ready(Ok(Success::Replied(data)));
             }
             Outcome::Replied {
@@ -377,7 +376,7 @@ impl Channel {
                 state
                     .commands
                     .push_with_payload(command, Payload::Shared(&data));
-                self.flush_and_unlock(state);
+                self.flush_and_unlock(state, Urgency::Immediate);
                 return Poll::Pending;
             }
             Outcome::Replied { .. } => Err(Failure {
@@ -437,7 +436,7 @@ impl Channel {
                 is_confirmed,
             });
         }
-        self.flush_and_unlock(state);
+        self.flush_and_unlock(state, Urgency::Immediate);
         message
     }
 

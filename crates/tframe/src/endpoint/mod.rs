@@ -85,9 +85,13 @@ impl std::fmt::Debug for Endpoint {
 }
 
 impl Endpoint {
-    /// Binds `address` and starts one thread per engine. See [`Poller::bind`].
+    /// Binds `address` and starts [`Config::max_engines`] engine threads. See [`Poller::bind`].
     pub fn bind(address: impl ToSocketAddrs, config: &Config) -> Result<Self, BindError> {
-        Self::start(Poller::bind(address, config)?)
+        Self::start(Poller::bind_engines(
+            address,
+            config,
+            config.compute_max_engines(),
+        )?)
     }
 
     /// Starts one thread for each poller. The threads inherit the caller's capabilities.

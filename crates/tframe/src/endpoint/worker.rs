@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use event_listener::IntoNotification;
+use tframe_io::queue::Urgency;
 use tframe_proto::Nanos;
 
 use super::channel::Channel;
@@ -143,10 +144,19 @@ impl Worker {
         let deadline = self.get_next_deadline();
         self.application.drain_completions();
         let commands = &mut self.application.adapter.commands.queue;
-        if commands.begin_wait() {
+        // The receipt of a reply waits for other traffic anyway.
+        let receipt_time =
+            self.poller.driver.get_pass_time() + self.poller.engine.get_reply_receipt_delay();
+        let wakes_in_time = self.poller.get_wake_time() <= receipt_time;
+        if commands.begin_wait(if wakes_in_time {
+            Urgency::Immediate
+        } else {
+            Urgency::Deferrable
+        }) {
             self.poller.sleep_until(deadline);
         }
         commands.end_wait();
+        self.exchange_records(self.poller.driver.get_pass_time());
         self.exchange_at = 0;
     }
 }
@@ -168,7 +178,7 @@ struct Application {
 impl Application {
     #[inline]
     fn publish_completions(&mut self) {
-        self.adapter.reporter.completions.flush();
+        self.adapter.reporter.completions.flush(Urgency::Immediate);
         let reported_count = self.adapter.reporter.get_reported_count();
         let new_count =
             reported_count - std::mem::replace(&mut self.notified_count, reported_count);

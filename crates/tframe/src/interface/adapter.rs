@@ -39,6 +39,8 @@ pub(crate) struct Reporter {
     paused_senders: Vec<u32>,
     /// Replies that the application has not dequeued.
     reply_count: usize,
+    /// When the last reply was reported.
+    reply_time: Nanos,
     /// One-way messages and requests since the start.
     reported_count: u64,
     submit_count: u64,
@@ -57,6 +59,7 @@ impl Adapter {
             senders: Vec::new(),
             paused_senders: Vec::new(),
             reply_count: 0,
+            reply_time: 0,
             reported_count: 0,
             submit_count: 0,
             sampled_at: 0,
@@ -167,7 +170,8 @@ impl Reporter {
             } => {
                 self.release_message(id, length as usize);
                 if is_confirmed {
-                    engine.confirm(now, id);
+                    // A reply's receipt is then due with its acknowledgment, and shares its packet.
+                    engine.confirm(if id.is_reply() { self.reply_time } else { now }, id);
                 }
             }
             Command::Requeue(
@@ -302,6 +306,7 @@ impl Handler for Reporter {
         self.new_count += 1;
         let is_first = if matches!(message.kind, MessageKind::Reply { .. }) {
             self.reply_count += 1;
+            self.reply_time = message.get_delivery_time();
             false
         } else {
             self.admit_message(&mut message)

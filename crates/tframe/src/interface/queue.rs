@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use slab::Slab;
-use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory};
+use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory, Urgency};
 use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
 
 const MAX_RECORD_BYTES: usize = MAX_ENTRY_BYTES - SHORT_MESSAGE_BYTES;
@@ -94,7 +94,7 @@ impl<T: BorshSerialize> Sender<T> {
 
     /// Publishes as many records as fit, and returns whether the receiver must be woken.
     #[inline(always)]
-    pub(crate) fn flush(&mut self) -> bool {
+    pub(crate) fn flush(&mut self, urgency: Urgency) -> bool {
         while self
             .overflow
             .pop_front_if(|entry| self.queue.push([entry, &[]]))
@@ -104,7 +104,7 @@ impl<T: BorshSerialize> Sender<T> {
                 self.overflow.shrink_to_fit();
             }
         }
-        self.queue.publish_entries()
+        self.queue.publish_entries(urgency)
     }
 
     /// Returns whether the receiver has read every record.
@@ -161,7 +161,7 @@ mod tests {
         });
         let mut expected = 0;
         while !sender.is_empty() {
-            sender.flush();
+            sender.flush(Urgency::Immediate);
             assert!(receiver.queue.poll_entries());
             while let Some((index, body)) = receiver.pop().unwrap() {
                 assert_eq!(

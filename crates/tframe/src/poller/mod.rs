@@ -29,6 +29,10 @@ use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock}
 pub(crate) const RENEWAL_TIMEOUT_NS: Nanos = 50_000_000;
 /// A longer interval between polls means that the application polls rarely.
 const RARE_POLL_NS: Nanos = LEASE_NS / 6;
+/// Passes between events take at most this fraction of the time, so that refusing an excess leaves
+/// the rest to the application.
+const EXTRA_PASS_RATIO: Nanos = 8;
+const MAX_EXTRA_PASS_INTERVAL_NS: Nanos = 2_000_000;
 
 /// One engine of an endpoint, run by the thread that owns it.
 ///
@@ -76,6 +80,10 @@ pub struct Poller {
     batch_end: u64,
     /// Whether a pass has run since that poll.
     has_extra_pass: bool,
+    /// The earliest time of the next such pass.
+    extra_pass_at: Nanos,
+    /// When unused buffers are next freed.
+    trim_at: Nanos,
 }
 
 impl std::fmt::Debug for Poller {
@@ -111,6 +119,8 @@ impl Poller {
             renewal_deadline: 0,
             batch_end: 0,
             has_extra_pass: false,
+            extra_pass_at: 0,
+            trim_at: 0,
         };
         poller.publish_snapshot(false);
         poller
@@ -165,6 +175,9 @@ impl Poller {
         if is_rare {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
         }
+        if now >= self.trim_at {
+            self.trim_at = self.engine.trim_buffers(now);
+        }
         if flags & signal::WORK != 0 {
             self.driver.record_activity(now);
         }
@@ -181,8 +194,10 @@ impl Poller {
     /// sees all input.
     #[cold]
     fn run_extra_pass(&mut self) {
-        let batch_end = self.batch_end;
+        let (batch_end, start) = (self.batch_end, read_clock());
         self.poll();
+        self.extra_pass_at =
+            start + (EXTRA_PASS_RATIO * (read_clock() - start)).min(MAX_EXTRA_PASS_INTERVAL_NS);
         (self.batch_end, self.has_extra_pass) = (batch_end, true);
         // The pass may have consumed a call of the waker.
         self.signal.raise(signal::WORK);
@@ -219,10 +234,11 @@ impl Poller {
         true
     }
 
-    fn get_wake_time(&self) -> Nanos {
+    pub(crate) fn get_wake_time(&self) -> Nanos {
         self.engine
             .get_next_deadline()
             .min(self.backend.get_next_deadline())
+            .min(self.trim_at)
     }
 
     /// Returns whether to sleep after a pass that found no work.
@@ -292,7 +308,10 @@ impl Poller {
         let event = loop {
             self.clock.discard_reading();
             let mut now = read_clock();
-            if self.driver.is_pass_late(now) && self.engine.count_queued_messages() > 0 {
+            if self.driver.is_pass_late(now)
+                && now >= self.extra_pass_at
+                && self.engine.count_queued_messages() > 0
+            {
                 // Under overload the queue never empties, and the application's loop must still end.
                 if self.has_extra_pass && self.get_counters().messages_delivered >= self.batch_end {
                     self.has_extra_pass = false;

@@ -180,7 +180,8 @@ fn framing_survives_dropped_capabilities_and_a_later_bind_names_the_fix() {
     };
     let pair = Pair::new(client, Endpoint::bind("127.0.0.1:0", &config).unwrap()).connect();
     wait_until("the session is framed", || {
-        pair.server.get_status().engines[0].framed_sessions == 1
+        let engines = pair.server.get_status().engines;
+        engines.iter().any(|engine| engine.framed_sessions == 1)
     });
 
     let message = Poller::bind("127.0.0.1:0", &config)

@@ -180,22 +180,25 @@ fn slow_poller_transmits_and_reads_between_events() {
             .sum::<u64>()
             == 2001
     });
-    // The other client's second request follows the reply to its first, with no poll in between.
-    loop {
-        let Event::Message(request) = server
-            .poll_event()
-            .expect("the second request was not read")
-        else {
-            continue;
-        };
-        thread::sleep(Duration::from_millis(1));
-        server
-            .reply(request.id, b"", SendOptions::default())
-            .unwrap();
-        if request.data == "other" {
-            break;
+    // The other client's second request follows the reply to its first.
+    let mut served_count = 0;
+    'serving: loop {
+        server.wait(None);
+        while let Some(event) = server.poll_event() {
+            let Event::Message(request) = event else {
+                continue;
+            };
+            thread::sleep(Duration::from_millis(1));
+            server
+                .reply(request.id, b"", SendOptions::default())
+                .unwrap();
+            if request.data == "other" {
+                break 'serving;
+            }
+            served_count += 1;
         }
     }
+    assert!(served_count < 1000, "served_count = {served_count}");
     server.flush();
     assert!(caller.join().unwrap().iter().all(Result::is_ok));
 }

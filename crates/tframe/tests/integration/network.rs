@@ -1,5 +1,6 @@
 //! Endpoints on real sockets, in network namespaces.
 
+use std::collections::HashSet;
 use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
@@ -248,7 +249,13 @@ fn several_engines_share_the_peers() {
             }
         });
         let status = server.get_status();
-        assert_eq!(status.peers.len(), clients.len());
+        // A peer has one entry per subflow.
+        let names: HashSet<_> = status
+            .peers
+            .iter()
+            .filter_map(|peer| peer.name.as_ref())
+            .collect();
+        assert_eq!(names.len(), clients.len());
         assert!(
             status
                 .engines
@@ -322,4 +329,30 @@ fn neighbour_changes_are_followed() {
     let sent_bytes = pair.client.get_status().sum_counter("bytes_sent");
     check_echoes(&pair.client, pair.address, MIXED_LENGTHS);
     assert!(pair.client.get_status().sum_counter("bytes_sent") > sent_bytes + (4 << 20));
+}
+
+#[test]
+fn endpoint_starts_spare_engines_unless_their_number_is_set() {
+    let hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
+    let default_count = (thread::available_parallelism().unwrap().get() / 2).clamp(1, 4);
+    for (text, expected_count) in [
+        ("", default_count),
+        ("engines = 1", 1),
+        ("busy_poll = true", 1),
+        ("max_engines = 3", 3),
+    ] {
+        let config = Config::parse(text).unwrap();
+        assert_eq!(
+            hosts.bind(0, 0, &config).get_status().engines.len(),
+            expected_count,
+            "{text}"
+        );
+        assert_eq!(
+            hosts
+                .run(0, || Poller::bind((hosts.addresses[0], 0), &config))
+                .unwrap()
+                .len(),
+            1
+        );
+    }
 }

@@ -80,6 +80,9 @@ struct HandoffQueue {
 #[repr(align(128))]
 struct Progress {
     work: AtomicU64,
+    busy_ns: AtomicU64,
+    /// No engine is given up before this time.
+    overloaded_until: AtomicU64,
     saturated_until: AtomicU64,
     is_drained: AtomicBool,
 }
@@ -92,6 +95,8 @@ struct Shared {
     flow_version: AtomicU64,
     queues: Box<[HandoffQueue]>,
     progress: Box<[Progress]>,
+    /// The engines from this index on give their peers away.
+    active_count: AtomicU64,
 }
 
 /// One engine's handle on its group, with cached lookups and unsent handoffs.
@@ -123,6 +128,7 @@ impl Group {
             version: AtomicU64::new(0),
             flow_version: AtomicU64::new(0),
             queues: (0..engine_count).map(|_| HandoffQueue::default()).collect(),
+            active_count: AtomicU64::new(u64::MAX),
             progress: (0..engine_count).map(|_| Progress::default()).collect(),
         });
         (0..engine_count).map(move |index| Self {
@@ -310,6 +316,44 @@ impl Group {
 
     pub fn publish_work(&self, work: u64) {
         self.shared.progress[self.index].work.store(work, Relaxed);
+    }
+
+    /// Publishes this engine's busy time, and returns the sum over all engines.
+    pub fn exchange_busy_time(&self, busy_ns: Nanos) -> Nanos {
+        self.shared.progress[self.index]
+            .busy_ns
+            .store(busy_ns, Relaxed);
+        self.shared
+            .progress
+            .iter()
+            .map(|progress| progress.busy_ns.load(Relaxed))
+            .sum()
+    }
+
+    pub fn get_active_count(&self) -> usize {
+        self.get_engine_count()
+            .min(self.shared.active_count.load(Relaxed) as usize)
+    }
+
+    /// Has no effect while an engine holds all of them active.
+    pub fn set_active_count(&self, now: Nanos, count: usize) {
+        if self
+            .shared
+            .progress
+            .iter()
+            .all(|progress| now >= progress.overloaded_until.load(Relaxed))
+        {
+            self.shared.active_count.store(count as u64, Relaxed);
+        }
+    }
+
+    pub fn activate_all_until(&self, time: Nanos) {
+        self.shared.progress[self.index]
+            .overloaded_until
+            .store(time, Relaxed);
+        if self.get_active_count() < self.get_engine_count() {
+            self.shared.active_count.store(u64::MAX, Relaxed);
+        }
     }
 
     pub fn set_saturated_until(&self, time: Nanos) {
