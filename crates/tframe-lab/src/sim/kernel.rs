@@ -209,7 +209,8 @@ impl Kernel {
             if !passes_filter {
                 return false;
             }
-            if is_syn && segment.flags & (ACK | RST) == 0 && !self.sockets.contains_key(&key) {
+            if is_syn && segment.flags & (ACK | RST) == 0 {
+                self.unhash_socket(key);
                 self.insert_socket(now, key, Owner::Listener, 0);
                 self.update_socket(key, |socket| socket.connection.accept(now, segment, nic));
                 return true;
@@ -219,6 +220,22 @@ impl Kernel {
             send_reset(now, segment, payload.len(), nic);
         }
         false
+    }
+
+    /// Frees the 4-tuple of a closed socket whose process has not yet read the error.
+    fn unhash_socket(&mut self, key: Key) {
+        if let Some(
+            socket @ Socket {
+                owner: Owner::Stream(stream),
+                ..
+            },
+        ) = self.sockets.remove(&key)
+        {
+            let unique_key = (0, SocketAddrV4::new((stream.0 as u32).into(), 0));
+            self.ready[socket.engine].push_back(unique_key);
+            self.streams.insert(stream, unique_key);
+            self.sockets.insert(unique_key, socket);
+        }
     }
 
     pub fn handle_timers(&mut self, now: Nanos, nic: &mut Nic) {
