@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tframe_fabric::{Change, Network, NetworkConfig};
-use tframe_proto::{CongestionControl, Limits, Link, Nanos, Tuning};
+use tframe_proto::{CongestionControl, Limits, Link, Nanos, SendOptions, Tuning};
 
 use super::endpoint::{Control, Endpoint, EndpointSetup, MAX_ENGINES};
 use super::floor::compute_floor_p99;
@@ -146,7 +146,7 @@ impl Simulation {
             is_cold: run.cold,
             limits: Limits::default(),
             tuning,
-            timeout_ns: (5.0 * SECOND as f64 * (25.0 / link_gbps).max(1.0)) as Nanos,
+            timeout_ns: SendOptions::default().timeout_ns,
             controls: Vec::new(),
             changes: Vec::new(),
             stall: None,

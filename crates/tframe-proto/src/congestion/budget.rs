@@ -8,7 +8,7 @@ use super::state::LinkState;
 use super::tuning::CongestionControl;
 use crate::Nanos;
 
-const SLACK_BURSTS: f64 = 2.5;
+const SLACK_BURSTS: f64 = 2.0;
 /// A link is saturated at this fraction of its capacity.
 const SATURATED_FRACTION: f64 = 0.875;
 /// It also counts as saturated if it was on average over this many bursts. A receiver that sleeps
@@ -27,6 +27,14 @@ impl MeanRate {
             / (time_constant_ns + elapsed_ns).max(1) as f64;
         self.0
     }
+}
+
+/// What the link offers to one peer.
+pub struct LinkShare<F> {
+    /// Gives the most that the budget allows, for the peer's target latency.
+    pub compute_room: F,
+    /// Whether the peer has the message with the link's best priority.
+    pub is_best: bool,
 }
 
 #[derive(Default)]
@@ -100,7 +108,7 @@ mod tests {
 
     #[test]
     fn a_saturated_link_queues_only_the_slack() {
-        assert!(compute_budget(600, 400).abs_diff(8000 + 15_000) < 10);
+        assert!(compute_budget(600, 400).abs_diff(8000 + 12_000) < 10);
     }
 
     #[test]
@@ -112,6 +120,6 @@ mod tests {
 
     #[test]
     fn unused_capacity_is_granted_twice() {
-        assert!(compute_budget(600, 100).abs_diff(2000 + 2 * 6000 + 15_000) < 10);
+        assert!(compute_budget(600, 100).abs_diff(2000 + 2 * 6000 + 12_000) < 10);
     }
 }

@@ -22,13 +22,13 @@ const MAX_PLATEAU_MISSES: u32 = 12;
 /// queues lower it to this multiple of the highest rate so far.
 const COARSE_FACTOR: f64 = 2.0;
 /// A sample reaches the estimate at this fraction of it.
-const REACHED_FRACTION: f64 = 0.93;
+const REACHED_FRACTION: f64 = 0.91;
 /// A rate within this factor of the estimate is averaged with it. A higher one replaces it.
 const NOISE_FACTOR: f64 = 1.1;
 /// An estimate above this fraction of the stated rate confirms that rate.
 const CONFIRMED_FRACTION: f64 = 0.97;
 /// Pacing stays below a measured estimate, because any excess would accumulate in a queue.
-const PACING_GAIN: f64 = 0.98;
+const PACING_GAIN: f64 = 0.96;
 /// Pacing hides a higher capacity, so a probe exceeds the estimate for two samples. The first
 /// probe after a change has the higher gain.
 const PROBE_GAIN: f64 = 1.25;

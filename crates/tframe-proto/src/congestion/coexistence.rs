@@ -58,11 +58,13 @@ impl ForeignQueue {
         }
     }
 
-    /// Adds the time that a complete grant spent in network queues.
+    /// Adds the time that a complete grant spent in network queues. `grant_delay` also includes
+    /// waits that only long data has.
     pub fn add_sample(
         &mut self,
         now: Nanos,
         delay: Nanos,
+        grant_delay: Nanos,
         min_rtt_ns: Nanos,
         thresholds: &QueueThresholds,
     ) {
@@ -90,12 +92,13 @@ impl ForeignQueue {
             };
         }
         if is_measurement
-            || (self.delay_ns == 0 && delay < thresholds.drain_ns.min(thresholds.foreign_ns))
+            || (self.delay_ns == 0 && grant_delay < thresholds.drain_ns.min(thresholds.foreign_ns))
         {
             (self.phase, self.drain_at) = (Phase::Open, None);
             return;
         }
-        let interval = (DRAIN_INTERVAL_ROUND_TRIPS * (min_rtt_ns + delay)).next_power_of_two();
+        let interval =
+            (DRAIN_INTERVAL_ROUND_TRIPS * (min_rtt_ns + grant_delay)).next_power_of_two();
         if now
             >= *self
                 .drain_at

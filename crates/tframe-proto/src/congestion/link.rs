@@ -22,6 +22,7 @@ const MEMBER_SLOTS: usize = 60;
 struct MemberSlot {
     valid_until: AtomicU64,
     granted_rate: AtomicU64,
+    best_priority: AtomicU64,
     blocked_priority: AtomicU64,
     waiting_peer_count: AtomicU64,
 }
@@ -38,7 +39,9 @@ pub(super) struct SlotClaim {
 pub struct GrantSummary {
     /// In bytes per nanosecond.
     pub granted_rate: f64,
-    /// The best priority among their messages that wait for the budget; lower is better.
+    /// The best priority among their messages with bytes to grant; lower is better.
+    pub best_priority: u64,
+    /// The same among those that wait for the budget.
     pub blocked_priority: u64,
     /// How many of their peers have bytes to grant.
     pub waiting_peer_count: usize,
@@ -59,7 +62,7 @@ pub struct LinkMemory {
 
 impl LinkMemory {
     /// Changes with the layout or the meaning of the fields. Only equal versions may share memory.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     pub(super) fn get_idle_time(&self) -> Nanos {
         self.idle_at.load(Relaxed)
@@ -74,6 +77,7 @@ impl LinkMemory {
     pub(super) fn read_other_grants(&self, now: Nanos, claim: Option<SlotClaim>) -> GrantSummary {
         let mut others = GrantSummary {
             granted_rate: 0.0,
+            best_priority: u64::MAX,
             blocked_priority: u64::MAX,
             waiting_peer_count: 0,
         };
@@ -88,6 +92,7 @@ impl LinkMemory {
             if now < valid_until && !is_own {
                 others.granted_rate += f64::from_bits(member.granted_rate.load(Relaxed));
                 others.waiting_peer_count += member.waiting_peer_count.load(Relaxed) as usize;
+                others.best_priority = others.best_priority.min(member.best_priority.load(Relaxed));
                 others.blocked_priority = others
                     .blocked_priority
                     .min(member.blocked_priority.load(Relaxed));
@@ -124,6 +129,7 @@ impl LinkMemory {
             self.used_slot_count.fetch_max(index as u64 + 1, Relaxed);
         }
         let member = &self.members[index];
+        member.best_priority.store(grants.best_priority, Relaxed);
         member
             .granted_rate
             .store(grants.granted_rate.to_bits(), Relaxed);
@@ -189,6 +195,7 @@ mod tests {
 
     const GRANTS: GrantSummary = GrantSummary {
         granted_rate: 0.5,
+        best_priority: 5,
         blocked_priority: 7,
         waiting_peer_count: 2,
     };

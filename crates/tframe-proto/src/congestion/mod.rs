@@ -17,10 +17,10 @@ mod state;
 mod tuning;
 mod window;
 
-pub use budget::GrantBudget;
+pub use budget::{GrantBudget, LinkShare};
 pub use host_delay::HoldingTimeReporter;
 pub use link::{GrantSummary, Link, LinkMemory};
 pub use pacer::Pacer;
 pub use state::{LinkState, PacketArrival};
 pub use tuning::{CongestionControl, Tuning};
-pub use window::{GrantWindow, PathProfile};
+pub use window::{Demand, GrantWindow, PathProfile};

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use super::subflow::SubflowTable;
 use crate::Nanos;
-use crate::session::{Backlog, Choice, ReceiveBudget, WaitingSummary};
+use crate::session::{Backlog, Choice, ReceiveBudget, TransferTime, WaitingSummary};
 use crate::stats::Counters;
 use crate::timeouts::STANDING_QUEUE_NS;
 
 /// A review is repeated no sooner than this time per waiting message.
 const REVIEW_NS_PER_MESSAGE: Nanos = 500;
+/// Headers at an MTU of 1,500 bytes.
+const WIRE_BYTES_PER_BYTE: f64 = 1538.0 / 1448.0;
 
 pub struct LongAdmission {
     /// Subflows that may have announced messages without a grant.
@@ -48,24 +50,23 @@ impl LongAdmission {
         self.backlog.record_service(length as u64);
     }
 
-    /// Refuses the announced messages that cannot finish at `bytes_per_ns`, which is 0 if unknown, and
+    /// Refuses the announced messages that cannot finish at `bytes_per_ns`, and
     /// reorders the rest. Returns the subflows whose grant priority may have changed.
     pub fn review(
         &mut self,
         now: Nanos,
-        bytes_per_ns: f64,
+        bytes_per_ns: Option<f64>,
         subflows: &mut SubflowTable,
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Vec<u32> {
-        let mut ns_per_byte = if bytes_per_ns > 0.0 {
-            bytes_per_ns.recip()
-        } else {
-            0.0
+        let mut transfer = TransferTime {
+            at_capacity: bytes_per_ns.map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
+            measured: 0.0,
         };
         // The bottleneck may be a sender or the core, and not this link.
         if self.backlog.is_overloaded(now) {
-            ns_per_byte = ns_per_byte.max(self.backlog.get_service_time().into());
+            transfer.measured = self.backlog.get_service_time().into();
         }
         let reviewed: Vec<u32> = std::mem::take(&mut self.indices).into_iter().collect();
         let mut summary = WaitingSummary::default();
@@ -76,7 +77,7 @@ impl LongAdmission {
             let previous_count = summary.message_count;
             let refused_count = subflow.session.review_announcements(
                 now,
-                ns_per_byte,
+                transfer,
                 self.is_deferring,
                 &mut summary,
                 budget,

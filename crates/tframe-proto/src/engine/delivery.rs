@@ -112,7 +112,7 @@ impl Engine {
     #[inline]
     pub(super) fn refuse_late_messages(&mut self, now: Nanos) {
         if now >= self.admission.get_deadline() {
-            let bytes_per_ns = self.link_state.get_receive_limit().unwrap_or(0.0);
+            let bytes_per_ns = self.link_state.get_receive_limit();
             let indices = self.admission.review(
                 now,
                 bytes_per_ns,

@@ -3,7 +3,7 @@
 use super::Engine;
 use super::subflow::SubflowTable;
 use crate::Nanos;
-use crate::congestion::{GrantBudget, GrantSummary, GrantWindow};
+use crate::congestion::{GrantBudget, GrantSummary, GrantWindow, LinkShare};
 use crate::session::Session;
 use crate::timeouts::GRANT_RETRY_NS;
 
@@ -135,6 +135,7 @@ impl Engine {
         let mut blocked_priority = u64::MAX;
         let mut position = 0;
         while let Some(&(priority, index)) = self.grants.waiting.get(position) {
+            let is_best = position == 0 && priority <= others.best_priority;
             let compute_room = |target_ns| {
                 if others.blocked_priority < priority {
                     0
@@ -147,7 +148,10 @@ impl Engine {
             match self.subflows.get_mut(index).and_then(|peer| {
                 peer.session.issue_grant(
                     now,
-                    compute_room,
+                    LinkShare {
+                        compute_room,
+                        is_best,
+                    },
                     peer.dialer.fallback.allows_tags(now),
                     &self.link_state,
                     &mut self.receive_budget,
@@ -179,6 +183,11 @@ impl Engine {
             now,
             &GrantSummary {
                 granted_rate,
+                best_priority: self
+                    .grants
+                    .waiting
+                    .first()
+                    .map_or(u64::MAX, |entry| entry.0),
                 blocked_priority,
                 waiting_peer_count: self.grants.waiting.len(),
             },

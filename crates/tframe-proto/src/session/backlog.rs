@@ -25,8 +25,29 @@ impl QueueTimes {
         }
     }
 
+    /// Returns the time from `refuse_at` to the deadline.
+    pub fn get_margin(&self) -> Nanos {
+        (self.refuse_at.saturating_sub(self.queued_at) / 7).min(MAX_REFUSAL_MARGIN_NS)
+    }
+
     pub fn is_recent(&self, now: Nanos) -> bool {
         now < self.queued_at + RECENT_MESSAGE_NS
+    }
+}
+
+/// Nanoseconds per byte of a long message; 0 if unknown.
+#[derive(Clone, Copy)]
+pub struct TransferTime {
+    pub at_capacity: f64,
+    pub measured: f64,
+}
+
+impl TransferTime {
+    /// A measurement may extrapolate a short stall, so it claims at most half of a message's time.
+    pub fn estimate_duration(&self, bytes: usize, times: QueueTimes) -> Nanos {
+        let [minimum, measured] =
+            [self.at_capacity, self.measured].map(|ns| (bytes as f64 * ns) as Nanos);
+        minimum.max(measured.min(times.refuse_at.saturating_sub(times.queued_at) / 2))
     }
 }
 

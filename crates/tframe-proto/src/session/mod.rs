@@ -22,7 +22,7 @@ mod shared_lease;
 mod slots;
 mod state;
 
-pub use backlog::{Backlog, Choice, QueueTimes};
+pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
 pub use budget::{Charge, ReceiveBudget, SendBudget, Usage, is_within_share};
 pub use fair_queue::FairQueue;
 pub use inbox::Arrival;

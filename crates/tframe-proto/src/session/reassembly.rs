@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::backlog::QueueTimes;
+use super::backlog::{QueueTimes, TransferTime};
 use super::budget::ReceiveBudget;
 use super::incoming::{CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
 use super::slots::{Slot, SlotTable};
 use crate::Nanos;
-use crate::congestion::{GrantWindow, LinkState, PathProfile};
+use crate::congestion::{Demand, GrantWindow, LinkShare, LinkState, PathProfile};
 use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::RESERVATION_TIMEOUT_NS;
@@ -149,12 +149,12 @@ impl Reassembly {
             .map(|(_, number)| number)
     }
 
-    /// Returns the messages that can no longer finish at `ns_per_byte`, and adds the
+    /// Returns the messages that can no longer finish in time, and adds the
     /// others to `summary`. If `is_deferring`, those that are not recent get the lowest priority.
     pub fn review_waiting(
         &mut self,
         now: Nanos,
-        ns_per_byte: f64,
+        transfer: TransferTime,
         is_deferring: bool,
         summary: &mut WaitingSummary,
     ) -> Vec<u64> {
@@ -168,10 +168,13 @@ impl Reassembly {
             let refuse_at = message
                 .times
                 .refuse_at
-                .saturating_sub((remaining_bytes as f64 * ns_per_byte) as Nanos);
+                .saturating_sub(transfer.estimate_duration(remaining_bytes, message.times));
             if now >= refuse_at {
-                // A message that has started may use its margin, unless it yields to others.
-                if message.granted_bytes == 0 || message.is_deferred {
+                // A message that has started may use half its margin, unless it yields to others.
+                if message.granted_bytes == 0
+                    || message.is_deferred
+                    || now >= refuse_at + message.times.get_margin() / 2
+                {
                     late_numbers.push(number);
                 }
                 continue;
@@ -251,13 +254,12 @@ impl Reassembly {
         true
     }
 
-    /// Grants bytes of the best message. `compute_link_room` gives the link's limit for a target
-    /// latency. Returns the bytes granted, which are 0 if that limit is too small, or `None` if the
-    /// peer can take no grant.
+    /// Grants bytes of the best message. Returns the bytes granted, which are 0 if `share` has too
+    /// little room, or `None` if the peer can take no grant.
     pub fn issue_grant(
         &mut self,
         now: Nanos,
-        compute_link_room: impl FnOnce(Nanos) -> usize,
+        share: LinkShare<impl FnOnce(Nanos) -> usize>,
         allows_tags: bool,
         path: &mut Path,
         link_state: &LinkState,
@@ -271,9 +273,15 @@ impl Reassembly {
             min_rtt_ns: flow.map_or(path.get_rtt(), |flow| flow.get_rtt().get_minimum()),
             segment_size: flow.map(|flow| flow.get_receive_segment_size()),
         };
-        let allowance = self
-            .window
-            .update_allowance(now, ungranted_bytes, profile, link_state)?;
+        let allowance = self.window.update_allowance(
+            now,
+            Demand {
+                remaining_bytes: ungranted_bytes,
+                is_best: share.is_best,
+            },
+            profile,
+            link_state,
+        )?;
         let is_first = message.granted_bytes == 0;
         let is_tagged = if is_first {
             flow.is_some_and(|flow| flow.receives_tags()) && allows_tags
@@ -297,7 +305,7 @@ impl Reassembly {
         {
             return None;
         }
-        let link_room = compute_link_room(self.window.get_target_latency());
+        let link_room = (share.compute_room)(self.window.get_target_latency());
         if link_room < min_bytes.min(link_state.get_receive_burst().bytes) {
             return Some(0);
         }

@@ -1,6 +1,6 @@
 //! The receiving side of a session: accepting each message once, and confirming or refusing it.
 
-use super::backlog::QueueTimes;
+use super::backlog::{QueueTimes, TransferTime};
 use super::budget::ReceiveBudget;
 use super::inbox::Arrival;
 use super::incoming::{Announcement, CompleteMessage, Incoming, WaitingSummary};
@@ -9,7 +9,7 @@ use super::outgoing::Failure;
 use super::state::Session;
 use crate::Nanos;
 use crate::collections::RecordStore;
-use crate::congestion::LinkState;
+use crate::congestion::{LinkShare, LinkState};
 use crate::path::{Cursor, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, REPLY_REPLACEMENT_NS};
@@ -180,14 +180,14 @@ impl Session {
     pub fn issue_grant(
         &mut self,
         now: Nanos,
-        compute_link_room: impl FnOnce(Nanos) -> usize,
+        share: LinkShare<impl FnOnce(Nanos) -> usize>,
         allows_tags: bool,
         link_state: &LinkState,
         budget: &mut ReceiveBudget,
     ) -> Option<usize> {
         self.reassembly.as_mut()?.issue_grant(
             now,
-            compute_link_room,
+            share,
             allows_tags,
             self.path.as_mut()?,
             link_state,
@@ -200,7 +200,7 @@ impl Session {
     pub fn review_announcements(
         &mut self,
         now: Nanos,
-        ns_per_byte: f64,
+        transfer: TransferTime,
         is_deferring: bool,
         summary: &mut WaitingSummary,
         budget: &mut ReceiveBudget,
@@ -208,7 +208,7 @@ impl Session {
         let Some(reassembly) = &mut self.reassembly else {
             return 0;
         };
-        let mut late_numbers = reassembly.review_waiting(now, ns_per_byte, is_deferring, summary);
+        let mut late_numbers = reassembly.review_waiting(now, transfer, is_deferring, summary);
         late_numbers.retain(|&number| !self.inbox.is_duplicate(number));
         for &number in &late_numbers {
             // One that has a grant stays until the sender's `Cancel` says where its segments end.

@@ -39,6 +39,8 @@ const MAX_SIZE_WEIGHT: f64 = 2.0;
 /// over more of them, so that one busy sender does not leave the link idle.
 const TOTAL_SIZE_WEIGHT: f64 = 10.0;
 const MIN_SHARED_SIZE_WEIGHT: f64 = 0.9;
+/// On a saturated link, the best message's slack exceeds the link's, so it can take the whole link.
+const BEST_MESSAGE_WEIGHT: f64 = 2.0;
 /// A stream's bursts cost a system call each, and its target covers the socket buffers.
 const STREAM_BURST_BYTES: usize = 64 << 10;
 const STREAM_DELAY_NS: Nanos = 2 * MILLISECOND;
@@ -69,6 +71,14 @@ pub struct PathProfile {
     pub min_rtt_ns: Nanos,
     /// `None` on a kernel TCP stream.
     pub segment_size: Option<usize>,
+}
+
+/// The message that a grant would be for.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    pub remaining_bytes: usize,
+    /// Whether it has the link's best priority.
+    pub is_best: bool,
 }
 
 /// What a peer can be granted now. With nothing outstanding, it can always take the minimum.
@@ -243,13 +253,13 @@ impl GrantWindow {
             return;
         }
         // The window itself fills the jitter tolerance with a queue.
-        let queue_ns = network_ns
-            .min(latest_rtt_ns.saturating_sub(host_ns))
-            .saturating_sub(min_rtt_ns + self.get_jitter_tolerance() * 3 / 2);
+        let base_ns = min_rtt_ns + self.get_jitter_tolerance() * 3 / 2;
+        let grant_delay = network_ns.saturating_sub(base_ns);
+        let queue_ns = grant_delay.min(latest_rtt_ns.saturating_sub(host_ns + base_ns));
         let tolerance_ns = self.foreign_queue.get_tolerance();
         let thresholds = self.compute_queue_thresholds(link);
         self.foreign_queue
-            .add_sample(now, queue_ns, min_rtt_ns, &thresholds);
+            .add_sample(now, queue_ns, grant_delay, min_rtt_ns, &thresholds);
         // The same rate needs fewer bytes once the foreign queue is shorter.
         let decrease_ns = tolerance_ns.saturating_sub(self.foreign_queue.get_tolerance());
         if decrease_ns > 0 {
@@ -302,7 +312,10 @@ impl GrantWindow {
 
     /// Returns the factor of the slack. A low rate means that many peers share the bottleneck, so
     /// each queues less there. A shorter message queues more, which gives it a larger share.
-    fn compute_slack_factor(&self, remaining_bytes: usize, link: &LinkState) -> f64 {
+    fn compute_slack_factor(&self, demand: Demand, link: &LinkState) -> f64 {
+        if demand.is_best && link.is_saturated() {
+            return BEST_MESSAGE_WEIGHT;
+        }
         let rates = link.get_receive_rates();
         let burst_bytes = link.get_receive_burst().bytes as f64;
         let link_bytes = (rates.proven_capacity * self.path.min_rtt_ns as f64 + burst_bytes)
@@ -310,7 +323,7 @@ impl GrantWindow {
         let rate = self.transit_bytes / (FULL_SLACK_SHARE * link_bytes);
         let max_weight = (TOTAL_SIZE_WEIGHT / link.get_waiting_peer_count() as f64)
             .clamp(MIN_SHARED_SIZE_WEIGHT, MAX_SIZE_WEIGHT);
-        let size_weight = (REFERENCE_MESSAGE_BYTES / remaining_bytes as f64)
+        let size_weight = (REFERENCE_MESSAGE_BYTES / demand.remaining_bytes as f64)
             .sqrt()
             .sqrt();
         rate.sqrt().min(MAX_SLACK_PER_RATE * rate).min(1.0) * size_weight.min(max_weight)
@@ -320,7 +333,7 @@ impl GrantWindow {
     fn update_flow_window(
         &mut self,
         now: Nanos,
-        remaining_bytes: usize,
+        demand: Demand,
         segment_size: usize,
         full_slack: f64,
         link: &LinkState,
@@ -338,7 +351,7 @@ impl GrantWindow {
         if self.foreign_queue.is_measuring() {
             return (0.0, 0.0);
         }
-        let slack = full_slack * self.compute_slack_factor(remaining_bytes, link);
+        let slack = full_slack * self.compute_slack_factor(demand, link);
         let window =
             (self.transit_bytes + slack).min(self.mark_limit.get_bytes().unwrap_or(f64::INFINITY));
         let pause = (segment_size as f64 / window - 1.0).clamp(0.0, MAX_PAUSE_ROUND_TRIPS);
@@ -347,11 +360,11 @@ impl GrantWindow {
         (window, slack.min(window))
     }
 
-    /// Returns what may be granted to a message with `remaining_bytes`, or `None` during a pause.
+    /// Returns what may be granted for `demand`, or `None` during a pause.
     pub fn update_allowance(
         &mut self,
         now: Nanos,
-        remaining_bytes: usize,
+        demand: Demand,
         path: PathProfile,
         link: &LinkState,
     ) -> Option<Allowance> {
@@ -372,7 +385,7 @@ impl GrantWindow {
             (CongestionControl::Homa, _) => (HOMA_WINDOW_BYTES, full_slack),
             (CongestionControl::GrantsOnly, Some(_)) => (link_bytes + full_slack, full_slack),
             (_, Some(segment_size)) => {
-                self.update_flow_window(now, remaining_bytes, segment_size, full_slack, link)
+                self.update_flow_window(now, demand, segment_size, full_slack, link)
             }
             // Kernel TCP controls a stream's congestion, and the link's budget orders the streams.
             (_, None) => (

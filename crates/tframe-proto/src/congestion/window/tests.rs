@@ -10,6 +10,11 @@ const SEGMENT_BYTES: usize = 1000;
 /// The receiver's link carries one byte per nanosecond.
 const LINK_BITS_PER_SECOND: u64 = 8_000_000_000;
 
+const DEMAND: Demand = Demand {
+    remaining_bytes: 1_000_000,
+    is_best: false,
+};
+
 struct Model {
     duration_ns: Nanos,
     min_rtt_ns: Nanos,
@@ -50,7 +55,7 @@ impl Model {
         let (mut now, mut idle_at, mut segment_count, mut total_queue_ns) = (0, 0, 0, 0);
         while now < self.duration_ns {
             link.record_short_message(now);
-            if let Some(allowance) = window.update_allowance(now, 1_000_000, path, &link)
+            if let Some(allowance) = window.update_allowance(now, DEMAND, path, &link)
                 && (allowance.room_bytes >= allowance.min_grant_bytes.max(SEGMENT_BYTES)
                     || segments.is_empty())
             {
