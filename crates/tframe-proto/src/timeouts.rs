@@ -85,6 +85,8 @@ const _: () = assert!(STALL_NS < ECHO_TIMEOUT_NS);
 
 // Congestion control.
 
+/// A measured capacity expires if traffic has not reached it for this long.
+pub const CAPACITY_TIMEOUT_NS: Nanos = 30 * SECOND;
 /// Bursts stay short for this long after the last short message.
 pub const SHORT_TRAFFIC_TIMEOUT_NS: Nanos = SECOND;
 /// A window below one segment pauses for at most this long between grants.

@@ -7,6 +7,9 @@
 
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::Nanos;
+use crate::timeouts::CAPACITY_TIMEOUT_NS;
+
 /// The first estimate of a link without a stated rate: 10 Gb/s.
 const DEFAULT_RATE: f64 = 1.25;
 /// The estimate falls to a plateau of this many samples. The queue may be elsewhere, so a small
@@ -40,6 +43,7 @@ const MAX_PROBE_BACKOFF: u32 = 5;
 #[derive(Clone, Copy)]
 pub struct RateSample {
     pub rate: f64,
+    pub duration_ns: Nanos,
     /// Whether every round trip of the interval passed through a queue.
     pub has_standing_queue: bool,
 }
@@ -92,6 +96,8 @@ pub struct CapacityEstimator {
     peak_rate: f64,
     previous_rate: f64,
     plateau: Plateau,
+    /// The time since a sample last reached the estimate.
+    age_ns: Nanos,
     /// Samples that reached the estimate since the last probe.
     paced_count: u64,
     probe_backoff: u32,
@@ -137,8 +143,12 @@ impl CapacityEstimator {
         self.peak_rate = self.peak_rate.max(rate);
         if self.measured_rate > 0.0 {
             self.refine_measurement(sample);
-            if self.measured_rate > CONFIRMED_FRACTION * stated_rate {
-                self.measured_rate = 0.0;
+            self.age_ns += sample.duration_ns;
+            // Light traffic cannot probe, so an old measurement yields to other evidence.
+            let is_outdated = self.age_ns > CAPACITY_TIMEOUT_NS
+                && (stated_rate.is_finite() || self.peak_rate > 2.0 * self.measured_rate);
+            if is_outdated || self.measured_rate > CONFIRMED_FRACTION * stated_rate {
+                (self.measured_rate, self.age_ns) = (0.0, 0);
             }
         }
         let limit = if self.measured_rate > 0.0 {
@@ -147,7 +157,7 @@ impl CapacityEstimator {
             stated_rate
         };
         if rate > REACHED_FRACTION * limit {
-            self.plateau = Plateau::default();
+            (self.plateau, self.age_ns) = Default::default();
             self.paced_count += 1;
             if self.remaining_probe_samples == 0 && self.paced_count >= 1 << self.probe_backoff {
                 (self.paced_count, self.remaining_probe_samples) = (0, 2);
@@ -162,7 +172,7 @@ impl CapacityEstimator {
         };
         if self.plateau.sample_count >= required_count {
             self.measured_rate = std::mem::take(&mut self.plateau).rate;
-            self.probe_backoff = 0;
+            (self.probe_backoff, self.age_ns) = (0, 0);
         } else if self.plateau.sample_count + self.plateau.miss_count >= 2
             && 2.0 * COARSE_FACTOR * self.peak_rate < self.get_rates(stated_rate).capacity
         {
@@ -188,6 +198,7 @@ impl CapacityEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SECOND;
 
     /// Sends as fast as pacing allows through a link of `true_rate`, and returns the pacing rates.
     fn saturate_link(
@@ -199,6 +210,7 @@ mod tests {
         let add_sample = |_| {
             let pacing_rate = estimator.get_rates(stated_rate).pacing_rate;
             let sample = RateSample {
+                duration_ns: SECOND / 10,
                 rate: pacing_rate.min(true_rate),
                 has_standing_queue: pacing_rate > true_rate,
             };
@@ -229,6 +241,7 @@ mod tests {
         for _ in 0..100 {
             estimator.add_sample(
                 RateSample {
+                    duration_ns: SECOND / 10,
                     rate: 0.1,
                     has_standing_queue: false,
                 },
@@ -248,6 +261,7 @@ mod tests {
         for rate in [1.0, 1.3, 1.6, 2.0, 2.4, 2.4, 1.8, 1.2].repeat(10) {
             estimator.add_sample(
                 RateSample {
+                    duration_ns: SECOND / 10,
                     rate,
                     has_standing_queue: true,
                 },
@@ -268,11 +282,27 @@ mod tests {
     }
 
     #[test]
+    fn a_measurement_that_traffic_no_longer_reaches_expires() {
+        let mut estimator = CapacityEstimator::default();
+        saturate_link(&mut estimator, 3.0, 0.1, 20);
+        estimator.add_sample(
+            RateSample {
+                rate: 0.001,
+                duration_ns: 2 * CAPACITY_TIMEOUT_NS,
+                has_standing_queue: false,
+            },
+            3.0,
+        );
+        assert_eq!(estimator.get_rates(3.0).capacity, 3.0);
+    }
+
+    #[test]
     fn the_burst_of_a_token_bucket_does_not_raise_the_estimate() {
         let mut estimator = CapacityEstimator::default();
         saturate_link(&mut estimator, 3.0, 0.1, 20);
         estimator.add_sample(
             RateSample {
+                duration_ns: SECOND / 10,
                 rate: 2.0,
                 has_standing_queue: false,
             },

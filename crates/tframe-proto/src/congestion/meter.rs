@@ -14,6 +14,8 @@ const SAMPLE_BYTES: u64 = 256 << 10;
 const SAMPLE_ROUND_TRIPS: u64 = 4;
 /// A queue counts as standing if it always held this many of the link's own long bytes.
 const STANDING_QUEUE_BYTES: f64 = 1500.0;
+/// The link was idle if, beyond two round trips, a gap in its traffic had room for this many bytes.
+const MAX_GAP_BYTES: f64 = 40_000.0;
 
 const ESTIMATOR_WORDS: usize = size_of::<CapacityEstimator>() / 8;
 
@@ -42,7 +44,9 @@ impl Default for Traffic {
 pub struct Meter {
     wire_bytes: AtomicU64,
     long_bytes: AtomicU64,
-    /// The minimum in the current sample.
+    traffic_at: AtomicU64,
+    /// These two cover the current sample.
+    max_gap_ns: AtomicU64,
     min_queue_delay_ns: AtomicU64,
     /// The time, `wire_bytes` and `long_bytes` at its start.
     start_time: AtomicU64,
@@ -73,6 +77,13 @@ impl Meter {
         stated_rate: f64,
     ) {
         let total = self.wire_bytes.fetch_add(traffic.wire_bytes, Relaxed) + traffic.wire_bytes;
+        if traffic.wire_bytes > 0 {
+            let gap_ns = now.saturating_sub(self.traffic_at.load(Relaxed));
+            self.traffic_at.store(now, Relaxed);
+            if gap_ns > self.max_gap_ns.load(Relaxed) {
+                self.max_gap_ns.fetch_max(gap_ns, Relaxed);
+            }
+        }
         if traffic.long_bytes > 0 {
             self.long_bytes.fetch_add(traffic.long_bytes, Relaxed);
         }
@@ -97,9 +108,14 @@ impl Meter {
             as f64
             / duration as f64;
         let queue_delay = self.min_queue_delay_ns.swap(Nanos::MAX, Relaxed);
+        let rate = (total - start_bytes) as f64 / duration as f64;
+        let idle_ns = self.max_gap_ns.swap(0, Relaxed) as f64
+            - 2.0 * (round_trip_ns as f64 + queue_delay as f64);
         let sample = RateSample {
-            rate: (total - start_bytes) as f64 / duration as f64,
+            rate,
+            duration_ns: duration,
             has_standing_queue: queue_delay != Nanos::MAX
+                && idle_ns * rate < MAX_GAP_BYTES
                 && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
         };
         let mut estimator = self.load_estimator();
@@ -129,6 +145,20 @@ mod tests {
             meter.add_traffic(step * 10_000, traffic, 20_000, 3.0);
         }
         meter.load_estimator().get_rates(3.0).capacity
+    }
+
+    #[test]
+    fn a_link_that_idles_between_messages_is_not_the_bottleneck() {
+        let meter = Meter::new_zeroed();
+        for step in (1..=10_000).filter(|step| step % 30 < 10) {
+            let traffic = Traffic {
+                wire_bytes: 10_000,
+                long_bytes: 10_000,
+                min_queue_delay_ns: 8000,
+            };
+            meter.add_traffic(step * 10_000, traffic, 20_000, 3.0);
+        }
+        assert_eq!(meter.load_estimator().get_rates(3.0).capacity, 3.0);
     }
 
     #[test]

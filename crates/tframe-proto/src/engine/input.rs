@@ -225,6 +225,8 @@ impl Engine {
 
     /// Processes bytes read from a stream. Drain `poll_action` before reading the stream again.
     pub fn handle_stream_data(&mut self, now: Nanos, stream: StreamId, bytes: &[u8]) {
+        self.link_state
+            .add_received_bytes(Stream::compute_wire_bytes(bytes.len(), self.config.mtu));
         let Some((completed, records)) = self
             .find_stream(now, stream)
             .map(|stream| stream.split_records(bytes))

@@ -41,6 +41,11 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// Returns the link's bytes for `length` bytes of a stream in full segments.
+    pub fn compute_wire_bytes(length: usize, mtu: usize) -> usize {
+        length + length.div_ceil(mtu - HEADER_BYTES) * (HEADER_BYTES + ETHERNET_OVERHEAD_BYTES)
+    }
+
     pub fn new(id: StreamId, key: FlowKey) -> Self {
         Self {
             id,
@@ -200,9 +205,8 @@ impl Stream {
             self.unwritten.clear();
         } else {
             let written_length = writer.output.write_stream(self.id, &self.unwritten);
-            let segment_count = written_length.div_ceil(writer.settings.mtu - HEADER_BYTES);
             writer.totals.wire_bytes +=
-                (written_length + segment_count * (HEADER_BYTES + ETHERNET_OVERHEAD_BYTES)) as u64;
+                Self::compute_wire_bytes(written_length, writer.settings.mtu) as u64;
             self.unwritten.drain(..written_length);
             self.is_blocked = !self.unwritten.is_empty();
         }

@@ -10,8 +10,7 @@ use crate::wire::checksum::Digest;
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, MAX_DATA_HEADER_BYTES, Role};
 use crate::wire::record::{self, AckPolicy};
 
-/// The longest message that may be sent without a grant. Streams use all of it, because the kernel
-/// controls their congestion.
+/// The longest message that may be sent without a grant.
 pub const MAX_UNSCHEDULED_BYTES: usize = 256 << 10;
 /// Bytes of a record that holds one granted chunk, apart from the chunk's data.
 pub const CHUNK_OVERHEAD_BYTES: usize = record::OVERHEAD_BYTES + MAX_DATA_HEADER_BYTES;

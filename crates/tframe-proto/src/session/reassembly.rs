@@ -165,18 +165,17 @@ impl Reassembly {
             .filter(|(_, message)| message.granted_bytes < message.length)
         {
             let remaining_bytes = message.length - message.granted_bytes;
-            let refuse_at = message
-                .times
-                .refuse_at
+            // A message that has started may use half its margin, unless it yields to others.
+            let has_margin = message.granted_bytes > 0 && !message.is_deferred;
+            let margin_ns = if has_margin {
+                message.times.get_margin() / 2
+            } else {
+                0
+            };
+            let refuse_at = (message.times.refuse_at + margin_ns)
                 .saturating_sub(transfer.estimate_duration(remaining_bytes, message.times));
             if now >= refuse_at {
-                // A message that has started may use half its margin, unless it yields to others.
-                if message.granted_bytes == 0
-                    || message.is_deferred
-                    || now >= refuse_at + message.times.get_margin() / 2
-                {
-                    late_numbers.push(number);
-                }
+                late_numbers.push(number);
                 continue;
             }
             summary.add_message(

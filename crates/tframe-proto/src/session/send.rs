@@ -18,6 +18,9 @@ use crate::timeouts::{MAX_QUERY_INTERVAL_NS, RECENT_MESSAGE_NS, STANDING_QUEUE_N
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 
+/// Streams send this much more without a grant than flows, because the kernel controls their congestion.
+const STREAM_UNSCHEDULED_FACTOR: usize = 16;
+
 impl Session {
     /// Returns why the session cannot take a submission, if it cannot.
     #[inline(always)]
@@ -78,6 +81,7 @@ impl Session {
             None => self.settings.unscheduled_bytes,
             Some(stream) => stream
                 .admit_unscheduled(now, submission.deadline.saturating_sub(now))
+                .min(STREAM_UNSCHEDULED_FACTOR * self.settings.unscheduled_bytes)
                 .min(MAX_UNSCHEDULED_BYTES),
         };
         message.start(path, unscheduled_bytes);

@@ -54,6 +54,8 @@ const MAX_HOST_QUEUE_BYTES: f64 = (256 << 10) as f64;
 /// A lasting delay of this many bursts is measured again with a drained window. If it remains on
 /// most paths, it is taken for interrupt moderation.
 const DRAIN_THRESHOLD_BURSTS: u64 = 8;
+/// A drain of the link's only peer counts as this many samples of that delay.
+const SOLE_DRAIN_WEIGHT: usize = 6;
 /// A lasting queue may be foreign from this length, or from the shorter one on a path that marks.
 const FOREIGN_QUEUE_BURSTS: f64 = 64.0;
 const MARKED_FOREIGN_QUEUE_BURSTS: f64 = 4.0;
@@ -225,7 +227,11 @@ impl GrantWindow {
         // at the rate of one, so that they do not outnumber the others.
         if now >= self.sampled_at + 2 * link.get_waiting_peer_count() as u64 * latency {
             self.sampled_at = now;
-            link.add_interrupt_sample(latency.saturating_sub(self.path.min_rtt_ns));
+            let is_only_source =
+                self.foreign_queue.is_measuring() && link.get_waiting_peer_count() == 1;
+            for _ in 0..if is_only_source { SOLE_DRAIN_WEIGHT } else { 1 } {
+                link.add_interrupt_sample(latency.saturating_sub(self.path.min_rtt_ns));
+            }
         }
     }
 
