@@ -1,7 +1,7 @@
 //! The rate that all peers of a link may be granted together.
 //!
 //! A peer's granted rate is its outstanding bytes over its target latency, so near and far peers
-//! share one budget. The budget is the rate at which long data arrives, plus twice what the link
+//! share one budget. The budget is the rate at which long data arrives, plus a multiple of what the link
 //! could carry and does not, plus a constant slack. A saturated link then queues about the slack.
 
 use super::state::LinkState;
@@ -9,9 +9,12 @@ use super::tuning::CongestionControl;
 use crate::Nanos;
 
 const SLACK_BURSTS: f64 = 2.0;
-/// A link is saturated at this fraction of its capacity.
-const SATURATED_FRACTION: f64 = 0.875;
-/// It also counts as saturated if it was on average over this many bursts. A receiver that sleeps
+/// Unused capacity is granted several times, because senders may be busy with other receivers. Many
+/// waiting peers mean that most senders are.
+const OVERCOMMITMENT_PER_PEER: f64 = 0.5;
+const MIN_OVERCOMMITMENT: f64 = 2.0;
+const MAX_OVERCOMMITMENT: f64 = 8.0;
+/// The utilization is also averaged over this many bursts. A receiver that sleeps
 /// sees gaps of a round trip between batches, and must not take them for an empty queue.
 const SATURATION_BURSTS: u64 = 128;
 const HOMA_BUDGET_BYTES: f64 = 400_000.0;
@@ -69,11 +72,14 @@ impl GrantBudget {
             elapsed_ns,
             SATURATION_BURSTS * burst.duration_ns,
         );
-        link.set_saturated(rate.max(sustained_rate) > SATURATED_FRACTION * capacity);
+        link.set_utilization([rate, sustained_rate].map(|rate| rate / capacity));
+        let overcommitment = (OVERCOMMITMENT_PER_PEER * link.get_waiting_peer_count() as f64)
+            .clamp(MIN_OVERCOMMITMENT, MAX_OVERCOMMITMENT);
         let slack_bytes = SLACK_BURSTS * (burst.bytes * link.get_bulk_factor(now)) as f64;
         (self.rate, self.slack_bytes) = match link.get_congestion_control() {
             CongestionControl::DelayWindow => (
-                long_rate + 2.0 * (link.get_receive_rates().probed_capacity - rate).max(0.0),
+                long_rate
+                    + overcommitment * (link.get_receive_rates().probed_capacity - rate).max(0.0),
                 slack_bytes,
             ),
             CongestionControl::GrantsOnly => (capacity, slack_bytes),

@@ -23,6 +23,11 @@ const HOST_DELAY_DIVISOR: u64 = 4;
 const BULK_FACTOR: usize = 4;
 /// A waiting long message gains one byte of priority per this many bytes sent and received.
 const AGING_DIVISOR: u64 = 160;
+const SATURATED_FRACTION: f64 = 0.875;
+const FULL_FRACTION: f64 = 0.97;
+/// A lasting delay of this many bursts is measured again with a drained window. If it remains on
+/// most paths, it is taken for interrupt moderation.
+const DRAIN_THRESHOLD_BURSTS: u64 = 8;
 /// Traffic is added to the link's meters in steps of this size.
 const METER_STEP_BYTES: u64 = 3000;
 
@@ -87,8 +92,11 @@ pub struct LinkState {
     interrupt_delay: InterruptDelay,
     /// The minimum round trip of the path that was measured last.
     min_rtt_ns: Nanos,
+    /// Round trips above the drain threshold less those below it, saturating.
+    slow_round_trip_count: i8,
     short_traffic_until: Nanos,
-    is_saturated: bool,
+    /// The downlink's, over the last round trip and over a longer time.
+    utilization: [f64; 2],
     /// Peers of all engines on the link that have bytes to grant.
     waiting_peer_count: usize,
 }
@@ -107,8 +115,9 @@ impl LinkState {
             pending_host_delay: None,
             interrupt_delay: InterruptDelay::default(),
             min_rtt_ns: 0,
+            slow_round_trip_count: 0,
             short_traffic_until: 0,
-            is_saturated: false,
+            utilization: [0.0; 2],
             waiting_peer_count: 0,
         }
     }
@@ -126,11 +135,18 @@ impl LinkState {
 
     /// Returns whether this transport's traffic fills the downlink.
     pub fn is_saturated(&self) -> bool {
-        self.is_saturated
+        self.utilization
+            .iter()
+            .any(|&fraction| fraction > SATURATED_FRACTION)
     }
 
-    pub(super) fn set_saturated(&mut self, is_saturated: bool) {
-        self.is_saturated = is_saturated;
+    /// Returns whether the downlink has had no idle time for a while.
+    pub(super) fn is_full(&self) -> bool {
+        self.utilization[1] > FULL_FRACTION
+    }
+
+    pub(super) fn set_utilization(&mut self, utilization: [f64; 2]) {
+        self.utilization = utilization;
     }
 
     pub fn get_send_burst(&self) -> Burst {
@@ -222,6 +238,12 @@ impl LinkState {
     pub fn add_round_trip(&mut self, rtt_ns: Nanos, min_rtt_ns: Nanos) {
         self.min_rtt_ns = min_rtt_ns;
         let queue_delay = rtt_ns.saturating_sub(min_rtt_ns + self.arrival.delay_ns);
+        let step = if queue_delay > self.get_drain_threshold() {
+            1
+        } else {
+            -1
+        };
+        self.slow_round_trip_count = self.slow_round_trip_count.saturating_add(step);
         for traffic in [&mut self.uplink.traffic, &mut self.downlink.traffic] {
             traffic.min_queue_delay_ns = traffic.min_queue_delay_ns.min(queue_delay);
         }
@@ -309,6 +331,15 @@ impl LinkState {
     /// Returns at least 1.
     pub(super) fn get_waiting_peer_count(&self) -> usize {
         self.waiting_peer_count.max(1)
+    }
+
+    pub(super) fn get_drain_threshold(&self) -> Nanos {
+        DRAIN_THRESHOLD_BURSTS * self.downlink.burst.duration_ns
+    }
+
+    /// Returns whether most recent round trips exceeded their minimum by the drain threshold.
+    pub(super) fn has_slow_round_trips(&self) -> bool {
+        self.slow_round_trip_count > 0
     }
 
     pub(super) fn get_interrupt_delay(&self) -> &InterruptDelay {

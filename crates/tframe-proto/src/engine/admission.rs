@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::subflow::SubflowTable;
 use crate::Nanos;
+use crate::congestion::LinkState;
 use crate::session::{Backlog, Choice, ReceiveBudget, TransferTime, WaitingSummary};
 use crate::stats::Counters;
 use crate::timeouts::STANDING_QUEUE_NS;
@@ -50,19 +51,22 @@ impl LongAdmission {
         self.backlog.record_service(length as u64);
     }
 
-    /// Refuses the announced messages that cannot finish at `bytes_per_ns`, and
+    /// Refuses the announced messages that cannot finish on `link`, and
     /// reorders the rest. Returns the subflows whose grant priority may have changed.
     pub fn review(
         &mut self,
         now: Nanos,
-        bytes_per_ns: Option<f64>,
+        link: &LinkState,
         subflows: &mut SubflowTable,
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Vec<u32> {
         let mut transfer = TransferTime {
-            at_capacity: bytes_per_ns.map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
+            at_capacity: link
+                .get_receive_limit()
+                .map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
             measured: 0.0,
+            is_link_saturated: link.is_saturated(),
         };
         // The bottleneck may be a sender or the core, and not this link.
         if self.backlog.is_overloaded(now) {

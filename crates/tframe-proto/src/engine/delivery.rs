@@ -112,10 +112,9 @@ impl Engine {
     #[inline]
     pub(super) fn refuse_late_messages(&mut self, now: Nanos) {
         if now >= self.admission.get_deadline() {
-            let bytes_per_ns = self.link_state.get_receive_limit();
             let indices = self.admission.review(
                 now,
-                bytes_per_ns,
+                &self.link_state,
                 &mut self.subflows,
                 &mut self.receive_budget,
                 &mut self.counters,

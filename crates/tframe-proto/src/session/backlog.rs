@@ -35,11 +35,14 @@ impl QueueTimes {
     }
 }
 
-/// Nanoseconds per byte of a long message; 0 if unknown.
+/// How long a long message takes.
 #[derive(Clone, Copy)]
 pub struct TransferTime {
+    /// Nanoseconds per byte; 0 if unknown.
     pub at_capacity: f64,
     pub measured: f64,
+    /// Whether that time is taken from other messages.
+    pub is_link_saturated: bool,
 }
 
 impl TransferTime {

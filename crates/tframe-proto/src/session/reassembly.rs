@@ -175,7 +175,9 @@ impl Reassembly {
             let refuse_at = (message.times.refuse_at + margin_ns)
                 .saturating_sub(transfer.estimate_duration(remaining_bytes, message.times));
             if now >= refuse_at {
-                late_numbers.push(number);
+                if !has_margin || transfer.is_link_saturated {
+                    late_numbers.push(number);
+                }
                 continue;
             }
             summary.add_message(

@@ -39,8 +39,10 @@ const MAX_SIZE_WEIGHT: f64 = 2.0;
 /// over more of them, so that one busy sender does not leave the link idle.
 const TOTAL_SIZE_WEIGHT: f64 = 10.0;
 const MIN_SHARED_SIZE_WEIGHT: f64 = 0.9;
-/// On a saturated link, the best message's slack exceeds the link's, so it can take the whole link.
+/// On a full link, the best message's slack exceeds the link's, so it can take the whole link.
 const BEST_MESSAGE_WEIGHT: f64 = 2.0;
+/// With more delay than this, its sender or the core limits it, and more slack would be wasted.
+const BEST_MESSAGE_DELAY_BURSTS: u64 = 3;
 /// A stream's bursts cost a system call each, and its target covers the socket buffers.
 const STREAM_BURST_BYTES: usize = 64 << 10;
 const STREAM_DELAY_NS: Nanos = 2 * MILLISECOND;
@@ -51,9 +53,6 @@ const HOMA_WINDOW_BYTES: f64 = 200_000.0;
 const JITTER_SCALE_NS: f64 = MILLISECOND as f64;
 /// The target covers the delay in hosts until they hold this many of the peer's bytes.
 const MAX_HOST_QUEUE_BYTES: f64 = (256 << 10) as f64;
-/// A lasting delay of this many bursts is measured again with a drained window. If it remains on
-/// most paths, it is taken for interrupt moderation.
-const DRAIN_THRESHOLD_BURSTS: u64 = 8;
 /// A drain of the link's only peer counts as this many samples of that delay.
 const SOLE_DRAIN_WEIGHT: usize = 6;
 /// A lasting queue may be foreign from this length, or from the shorter one on a path that marks.
@@ -62,10 +61,6 @@ const MARKED_FOREIGN_QUEUE_BURSTS: f64 = 4.0;
 const MAX_FOREIGN_QUEUE_THRESHOLD_NS: Nanos = 3 * MILLISECOND;
 /// That length counts at the rate that traffic has reached, or at the estimate over this factor.
 const MAX_OVERSTATEMENT: f64 = 10.0;
-
-fn compute_drain_threshold(link: &LinkState) -> Nanos {
-    DRAIN_THRESHOLD_BURSTS * link.get_receive_burst().duration_ns
-}
 
 /// What a window needs to know about its path.
 #[derive(Clone, Copy, Default)]
@@ -229,8 +224,16 @@ impl GrantWindow {
             self.sampled_at = now;
             let is_only_source =
                 self.foreign_queue.is_measuring() && link.get_waiting_peer_count() == 1;
-            for _ in 0..if is_only_source { SOLE_DRAIN_WEIGHT } else { 1 } {
-                link.add_interrupt_sample(latency.saturating_sub(self.path.min_rtt_ns));
+            let delay = latency.saturating_sub(self.path.min_rtt_ns);
+            if is_only_source {
+                (0..SOLE_DRAIN_WEIGHT).for_each(|_| link.add_interrupt_sample(delay));
+            } else {
+                // Busy senders delay grants too, but not the link's other round trips.
+                link.add_interrupt_sample(if link.has_slow_round_trips() {
+                    delay
+                } else {
+                    0
+                });
             }
         }
     }
@@ -274,7 +277,7 @@ impl GrantWindow {
     }
 
     fn compute_queue_thresholds(&self, link: &LinkState) -> QueueThresholds {
-        let mut drain_ns = compute_drain_threshold(link);
+        let mut drain_ns = link.get_drain_threshold();
         if !link.is_saturated() {
             drain_ns += link.get_interrupt_delay().get_tolerance(drain_ns);
         }
@@ -305,7 +308,7 @@ impl GrantWindow {
         let max_host_ns = max_host_bytes * self.target_ns as f64 / self.transit_bytes.max(1.0);
         let interrupt_ns = link
             .get_interrupt_delay()
-            .get_tolerance(compute_drain_threshold(link));
+            .get_tolerance(link.get_drain_threshold());
         self.path.min_rtt_ns
             + self.get_jitter_tolerance()
             + self.foreign_queue.get_tolerance().max(interrupt_ns)
@@ -319,7 +322,11 @@ impl GrantWindow {
     /// Returns the factor of the slack. A low rate means that many peers share the bottleneck, so
     /// each queues less there. A shorter message queues more, which gives it a larger share.
     fn compute_slack_factor(&self, demand: Demand, link: &LinkState) -> f64 {
-        if demand.is_best && link.is_saturated() {
+        let max_latency_ns = self.target_ns
+            + BEST_MESSAGE_DELAY_BURSTS
+                * link.get_bulk_factor(self.active_at) as u64
+                * link.get_receive_burst().duration_ns;
+        if demand.is_best && link.is_full() && self.latency_ns <= max_latency_ns {
             return BEST_MESSAGE_WEIGHT;
         }
         let rates = link.get_receive_rates();
