@@ -50,13 +50,21 @@ impl Pacer {
         SHORT_BACKLOG_BURSTS * self.burst_ns + 4 * self.host_delay_ns
     }
 
-    /// Returns until when short messages must wait, if they must. A measured capacity may be too
-    /// low, so it never delays them.
+    /// Returns the sent bytes above which short messages must wait, or `None` if they must already. A
+    /// measured capacity may be too low, so it never delays them.
     #[inline]
-    pub fn find_short_resume_time(&self, sent_bytes: u64) -> Option<Nanos> {
-        let (idle_at, backlog_ns) = (self.get_idle_time(sent_bytes), self.get_short_backlog());
+    pub fn compute_short_limit(&self) -> Option<u64> {
+        if self.is_measured {
+            return Some(u64::MAX);
+        }
+        let room_ns = (self.now + self.get_short_backlog()).checked_sub(self.idle_at)?;
+        Some(((room_ns as f64 + 0.5) / self.ns_per_byte) as u64)
+    }
+
+    /// Returns until when short messages wait once `sent_bytes` exceeds their limit.
+    pub fn compute_short_resume_time(&self, sent_bytes: u64) -> Nanos {
         // Waiting for a quarter of the backlog to drain lets the next call send a batch.
-        (idle_at > self.now + backlog_ns && !self.is_measured).then(|| idle_at - backlog_ns * 3 / 4)
+        self.get_idle_time(sent_bytes) - self.get_short_backlog() * 3 / 4
     }
 
     /// Returns until when a long message with `remaining_bytes` must wait, if it must.
@@ -109,7 +117,7 @@ mod tests {
         let pacer = create_pacer(&memory, false, 0);
         assert_eq!(pacer.find_long_resume_time(0, 1 << 24), Some(4000));
         assert!(pacer.find_long_resume_time(0, 10_000) < Some(4000));
-        assert_eq!(pacer.find_short_resume_time(0), None);
+        assert!(pacer.compute_short_limit() >= Some(0));
     }
 
     #[test]
@@ -121,13 +129,9 @@ mod tests {
     #[test]
     fn only_a_stated_rate_delays_short_messages() {
         let memory = LinkMemory::new_zeroed();
-        assert!(
-            create_pacer(&memory, false, 0)
-                .find_short_resume_time(1 << 20)
-                .is_some()
-        );
+        assert!(create_pacer(&memory, false, 0).compute_short_limit() < Some(1 << 20));
         let pacer = create_pacer(&memory, true, 0);
-        assert_eq!(pacer.find_short_resume_time(1 << 20), None);
+        assert!(pacer.compute_short_limit() >= Some(1 << 20));
         pacer.commit_bytes(1 << 20, &memory);
         assert_eq!(memory.get_idle_time(), 32_000);
     }

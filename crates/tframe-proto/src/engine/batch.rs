@@ -6,7 +6,7 @@
 
 use super::handler::{Handler, Recipient};
 use super::{Engine, Route};
-use crate::collections::{Ipv4Key, prefetch_value};
+use crate::collections::{Ipv4Key, prefetch_half};
 use crate::path::Path;
 use crate::wire::packet::{Segment, peek_ipv4_flow};
 use crate::{Nanos, ReceivedPacket};
@@ -54,10 +54,13 @@ impl Engine {
                 peer_indices[slot] = self.prefetch_tables(pipeline[slot].0).unwrap_or(NO_PEER);
             }
             let find_peer = |age| self.subflows.get(peer_indices[find_slot(age)?]);
-            if let Some(peer) = find_peer(2) {
-                prefetch_value(peer);
+            // More prefetches in a row would wait for the core's fill buffers.
+            for (age, half) in [(2, 0), (3, 1)] {
+                if let Some(peer) = find_peer(age) {
+                    prefetch_half(peer, half);
+                }
             }
-            if let Some(peer) = find_peer(4) {
+            if let Some(peer) = find_peer(5) {
                 peer.session.prefetch_queues();
                 if recipient.handler.is_none() {
                     peer.prefetch_identity();

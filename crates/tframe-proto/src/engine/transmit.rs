@@ -110,9 +110,11 @@ impl Engine {
             is_paced: self.link_state.is_paced(),
         };
 
+        let byte_limit = pacer.compute_short_limit();
         while self.subflows.has_ready() {
-            if let Some(resume_at) = pacer.find_short_resume_time(writer.get_totals().wire_bytes) {
-                self.scheduler.short_resume_at = resume_at;
+            let sent_bytes = writer.get_totals().wire_bytes;
+            if Some(sent_bytes) > byte_limit {
+                self.scheduler.short_resume_at = pacer.compute_short_resume_time(sent_bytes);
                 return;
             }
             if !writer.has_capacity() {

@@ -14,12 +14,15 @@ const TIMEOUT_DIVISOR: u64 = 3;
 /// While the limit is far, there are at most this many measurements per timeout.
 const MEASUREMENTS_PER_TIMEOUT: u64 = 32;
 
+const RATE_SHIFT: u32 = 24;
+
 pub struct DrainRate {
     /// The start of the current or last measurement.
     started_at: Nanos,
     /// The bytes that were in flight then, or 0 if that measurement has ended.
     measured_bytes: u32,
-    bytes_per_ns: f32,
+    /// Bytes per `1 << RATE_SHIFT` nanoseconds.
+    scaled_rate: u32,
 }
 
 impl DrainRate {
@@ -27,7 +30,7 @@ impl DrainRate {
         Self {
             started_at: 0,
             measured_bytes: 0,
-            bytes_per_ns: f32::INFINITY,
+            scaled_rate: u32::MAX,
         }
     }
 
@@ -40,7 +43,8 @@ impl DrainRate {
     /// of `min_rtt_ns`, so it shrinks only in a queue.
     fn compute_limit(&self, timeout_ns: Nanos, min_rtt_ns: Nanos) -> u32 {
         let drain_ns = (timeout_ns / TIMEOUT_DIVISOR).max(MIN_DRAIN_TIME_NS) + 2 * min_rtt_ns;
-        ((self.bytes_per_ns * drain_ns as f32) as u32).max(MIN_LIMIT_BYTES)
+        let bytes = drain_ns.saturating_mul(self.scaled_rate.into()) >> RATE_SHIFT;
+        bytes.clamp(MIN_LIMIT_BYTES.into(), u32::MAX.into()) as u32
     }
 
     /// Returns how many bytes with `timeout_ns` may be added to `in_flight`, and whether a
@@ -67,8 +71,9 @@ impl DrainRate {
     /// Ends the measurement, if any, once its bytes have arrived. Returns their number.
     pub fn finish_measurement(&mut self, now: Nanos) -> u32 {
         if self.measured_bytes > 0 {
-            self.bytes_per_ns =
-                self.measured_bytes as f32 / now.saturating_sub(self.started_at) as f32;
+            let elapsed_ns = now.saturating_sub(self.started_at).max(1);
+            let rate = (u64::from(self.measured_bytes) << RATE_SHIFT).div_ceil(elapsed_ns);
+            self.scaled_rate = rate.try_into().unwrap_or(u32::MAX);
         }
         std::mem::take(&mut self.measured_bytes)
     }

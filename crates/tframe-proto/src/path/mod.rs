@@ -337,8 +337,26 @@ impl Path {
     }
 
     /// Sends repairs of the short class, then control records, to which `append_frames` may add.
-    #[inline]
+    #[inline(always)]
     pub fn send_control(
+        &mut self,
+        now: Nanos,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+        append_frames: impl FnMut(&mut StoredRecord),
+    ) {
+        if self.has_control()
+            || self
+                .get_flow()
+                .is_some_and(|flow| flow.has_repairs(Class::Short))
+        {
+            self.send_queued_control(now, records, writer, append_frames);
+        }
+    }
+
+    /// Kept out of line, so that the code of the short-message path stays contiguous.
+    #[inline(never)]
+    fn send_queued_control(
         &mut self,
         now: Nanos,
         records: &mut RecordStore,

@@ -7,7 +7,7 @@ use super::backlog::{Backlog, Choice, QueueTimes};
 use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use crate::Nanos;
-use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord};
+use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord, prefetch_bytes};
 use crate::driver::Output;
 use crate::event::{Delivery, Payload};
 use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
@@ -75,6 +75,7 @@ impl Outbox {
     #[inline(always)]
     pub fn prefetch_first(&self) {
         self.messages.prefetch_first();
+        prefetch_bytes(self.unsent.as_slices().0.as_ptr().cast(), 1);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Outgoing)> {
@@ -368,6 +369,10 @@ impl Outbox {
         self.backlog.record_service(count as u64);
         if count == 1 {
             self.unsent.pop_front();
+            if self.unsent.is_empty() {
+                // Rewinds the ring buffer, so that the next entry reuses this one's cache line.
+                self.unsent.clear();
+            }
             path.send_records(now, &[first], Class::Short, records, writer);
         } else {
             path.send_records(

@@ -151,20 +151,17 @@ pub enum Frame<'a> {
 /// The largest variable-length integer.
 pub const MAX_INTEGER: u64 = (1 << 62) - 1;
 
-/// Encodes `value` at the start of `target` and returns its length.
+/// Encodes `value` at the start of `target`, which has room for 8 bytes, and returns its length.
 #[inline(always)]
 fn encode_integer(target: &mut [u8], value: u64) -> usize {
-    #[inline(always)]
-    fn copy_array<const N: usize>(target: &mut [u8], bytes: [u8; N]) -> usize {
-        target[..N].copy_from_slice(&bytes);
-        N
-    }
-    match value {
-        0..0x40 => copy_array(target, [value as u8]),
-        0x40..0x4000 => copy_array(target, (value as u16 | 0x4000).to_be_bytes()),
-        0x4000..0x4000_0000 => copy_array(target, (value as u32 | 0x8000_0000).to_be_bytes()),
-        _ => copy_array(target, (value | !MAX_INTEGER).to_be_bytes()),
-    }
+    let (length, word) = match value {
+        0..0x40 => (1, value << 56),
+        0x40..0x4000 => (2, value << 48 | 1 << 62),
+        0x4000..0x4000_0000 => (4, value << 32 | 2 << 62),
+        _ => (8, value | !MAX_INTEGER),
+    };
+    target[..8].copy_from_slice(&word.to_be_bytes());
+    length
 }
 
 pub(super) fn write_integer(buffer: &mut Vec<u8>, value: u64) {
