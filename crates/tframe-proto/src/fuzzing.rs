@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use crate::path::pair::FlowPair;
 use crate::path::{FlowKey, Stream};
 use crate::wire::frame::{Frame, Reader};
+use crate::wire::offer::{Offer, starts_with_offer};
 use crate::wire::packet::{self, IpHeader, Segment, Timestamps};
 use crate::wire::record::{self, AckPolicy};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, StreamId};
@@ -94,6 +95,8 @@ pub fn check_record(input: &[u8]) -> bool {
 
 /// Decodes frames, those of the handshake included. Each must survive encoding and decoding.
 pub fn check_frames(input: &[u8]) -> bool {
+    let echoed_nonce = Offer::peek_echoed_nonce(input);
+    assert!(echoed_nonce.is_none() || starts_with_offer(input));
     let mut reader = Reader(input);
     while !reader.is_empty() {
         let Some(frame) = reader.read_frame() else {

@@ -2,11 +2,15 @@
 
 use fastrand::Rng;
 
+use super::Sender;
+use super::rtt::RttEstimator;
+use super::timer::ProbeTimer;
 use crate::driver::Class::{self, Long, Short};
 use crate::path::PathLoss;
 use crate::path::pair::{FlowPair, SEGMENT_BYTES};
 use crate::timeouts::STALL_NS;
 use crate::wire::packet::Segment;
+use crate::wire::record::AckPolicy;
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 const RTT_NS: Nanos = 40 * MICROSECOND;
@@ -355,4 +359,79 @@ fn random_loss_in_both_directions_stalls_no_flow() {
         }
         assert_eq!(pair.delivered_counts, [20_000, 0]);
     }
+}
+
+#[test]
+fn one_very_late_segment_does_not_delay_later_repairs_until_a_timeout() {
+    let mut pair = FlowPair::new(RTT_NS, true);
+    let mut delays = std::iter::once(20 * MILLISECOND);
+    transfer_segments(&mut pair, [2, 0], |_, _| delays.next().or(Some(RTT_NS)));
+    assert!(transfer_segments(&mut pair, [20, 0], drop_segments(0..1)) < MILLISECOND);
+}
+
+#[test]
+fn arrivals_of_first_copies_postpone_the_repairs_that_a_probe_suggests() {
+    let mut pair = FlowPair::new(RTT_NS, true);
+    transfer_segments(
+        &mut pair,
+        [20, 0],
+        create_bottleneck(5 * MILLISECOND, 200 * MICROSECOND, SECOND),
+    );
+    assert_eq!(count_repairs(&pair), 2);
+}
+
+#[test]
+fn lost_acknowledgments_do_not_raise_the_allowance_above_its_initial_value() {
+    let mut timer = ProbeTimer::new(MILLISECOND);
+    timer.halve_allowance();
+    (0..3).for_each(|_| timer.double_allowance(false));
+    assert_eq!(
+        timer.compute_base_timeout(&RttEstimator::new(0)),
+        MILLISECOND
+    );
+}
+
+/// Returns a sender that has sent one short span of 1,000 bytes at each of `times`.
+fn create_sender(times: &[Nanos]) -> Sender {
+    let mut sender = Sender::new(1000, true, RTT_NS, MILLISECOND);
+    sender.set_peer_window(1 << 20);
+    for &time in times {
+        sender.push_span(time, None, 1000, Short, AckPolicy::Prompt);
+    }
+    sender
+}
+
+/// Returns a sender of three spans that has repaired the first at `2 * RTT_NS`, after the second's SACK.
+fn create_repairing_sender() -> Sender {
+    let mut sender = create_sender(&[0, RTT_NS, 2 * RTT_NS]);
+    sender.handle_ack(2 * RTT_NS, 0, std::slice::from_ref(&(1000..2000)), drop);
+    assert!(sender.take_repair(2 * RTT_NS, Short, 0).is_some());
+    sender
+}
+
+#[test]
+fn an_acknowledgment_too_early_for_a_repair_reveals_no_loss() {
+    let mut sender = create_repairing_sender();
+    sender.handle_ack(2 * RTT_NS + 1, 2000, &[], drop);
+    sender.handle_timers(10 * RTT_NS, 0);
+    assert!(!sender.has_repairs(Short));
+}
+
+#[test]
+fn the_wait_behind_a_hole_is_no_round_trip() {
+    let mut sender = create_repairing_sender();
+    sender.handle_ack(3 * RTT_NS, 2000, &[], drop);
+    sender.handle_ack(3 * RTT_NS + RTT_NS / 8, 3000, &[], drop);
+    assert_eq!(sender.get_rtt().get_smoothed(), RTT_NS);
+}
+
+#[test]
+fn short_bytes_in_flight_follow_the_drain_rate() {
+    let mut sender = create_sender(&[SECOND; 20]);
+    sender.admit_unscheduled(SECOND, 60 * MILLISECOND);
+    sender.handle_ack(SECOND + 40 * MILLISECOND, 20_000, &[], drop);
+    assert_eq!(
+        sender.admit_unscheduled(2 * SECOND, 60 * MILLISECOND) / 1000,
+        10
+    );
 }
