@@ -25,6 +25,10 @@ Figures are simulated unless marked, between two hosts, with 24 messages of 4 Mi
 The 667 probably includes a lost handshake packet: calls on that network and seed had a p99 of 237 ms,
 and of 0.5 ms without their first 400 ms.
 
+In wall-clock time with the link rate withheld from the endpoints, three runs gave 747 to 790 Mb/s at
+10 ms and 1%, and with 5% on a LAN 851 to 869 of 1 Gb/s and 2,222 to 3,798 of 5 Gb/s. BBR gave 635 to 817,
+885 to 892, and 2,670 to 3,022.
+
 We expected the loss window to be the whole gap. At 10 ms the next limit was the tag: a grant could
 reach only 512 segments past the first hole, so each loss stopped the message for a round trip. Offsets
 rise with positions, so a tag can be resolved against the nearest lower arrival instead, with no
