@@ -18,7 +18,7 @@ from tframe_checker.measurements import (
 )
 from tframe_checker.network import FRAMED, HOST_INTERFACE, PORT, TAGGED, Network
 from tframe_checker.payload import MAX_BYTES
-from tframe_checker.process import build_affinity_wrapper
+from tframe_checker.process import build_affinity_wrapper, split_cores
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
 
 FALLBACK_LIMIT_S = 1.0
@@ -287,7 +287,7 @@ def test_first_message_from_behind_pasta_on_one_core(lab: Lab) -> None:
     """pasta terminates TCP in user space, and loses a SYN that follows the RST of its 4-tuple at once."""
     network, cluster = lab.create_network(), lab.cluster
     host, container = network.hosts[0], network.create_container(network.hosts[0])
-    cluster.default_wrapper = build_affinity_wrapper(slice(-1, None))
+    cluster.default_wrapper = build_affinity_wrapper(split_cores(1)[0])
     # pasta drops the capability to open another process's descriptors, so it needs a mount.
     namespace_path = lab.output_directory / "container"
     namespace_path.touch()

@@ -11,8 +11,8 @@ from tframe_checker.filters import KeepHalfOpenEntries
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Destination, Load, by_address, by_name
 from tframe_checker.measurements import get_percentile
-from tframe_checker.network import PORT, SYN_ONLY, Network
-from tframe_checker.process import PipeProcess, build_affinity_wrapper
+from tframe_checker.network import HOST_INTERFACE, PORT, SYN_ONLY, Network
+from tframe_checker.process import PipeProcess, build_affinity_wrapper, split_cores
 from tframe_checker.record import CONFIRMED_FRAMED, Ownership
 
 RECOVERY_LIMIT_S = 1.0
@@ -150,12 +150,16 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
 
     Both ends of every session send during the outage, and again when it ends.
     """
-    network, cluster, record = lab.create_network(13 if lab.is_full else 2), lab.cluster, lab.cluster.record
-    cluster.default_wrapper = build_affinity_wrapper(slice(2))
+    network, cluster, record = lab.create_network(37 if lab.is_full else 2), lab.cluster, lab.cluster.record
+    # The two cores run the host's own network stack, but not the router's or the peers'.
+    local_cores, other_cores = split_cores(2)
+    network.hosts[0].namespace.set_receive_cores(HOST_INTERFACE, local_cores)
+    network.wire.set_receive_cores("h0", other_cores)
+    cluster.default_wrapper = build_affinity_wrapper(local_cores)
     local_nodes = [
         cluster.spawn_process(f"local{i}", network.hosts[0], port=PORT + 10 * i) for i in range(10)
     ]
-    cluster.default_wrapper = build_affinity_wrapper(slice(2, None))
+    cluster.default_wrapper = build_affinity_wrapper(other_cores)
     routes: list[tuple[PipeProcess, Destination]] = []
 
     def send_messages() -> list[int]:
@@ -171,7 +175,7 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
         # The peers stand for separate machines, so they must not take each other's cores by spinning.
         peers = [
             cluster.spawn_process(f"peer{host.index}_{i}", host, port=PORT + 10 * i, config="spin_us = 0")
-            for i in range(30 if lab.is_full else 8)
+            for i in range(10)
         ]
         cluster.wait_for_ready(*local_nodes, *peers)
         # Each side dials half of the sessions.
@@ -190,7 +194,7 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
     network.clear_rules("outage")
     start = time.monotonic()
     recovery_s = measure_round(indices + send_messages(), start)
-    lab.figures["messages"] = cluster.summarize()
+    lab.figures.update(first_exchange_s=measure_round(indices, start), messages=cluster.summarize())
     cluster.check_promises()
     lab.check_target("recovery_s", recovery_s, RECOVERY_LIMIT_S)
 

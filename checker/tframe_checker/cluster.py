@@ -20,6 +20,7 @@ from .promises import find_violations, format_violations
 from .record import PENDING, Incarnation, Outcome, Record, Violation
 
 TICK_S = 0.002
+# For up to 20 processes. With more it grows in proportion, so that sampling does not delay the reads.
 SAMPLE_INTERVAL_S = 0.1
 # How much longer than a send's timeout the checker waits before it stops the run.
 OUTCOME_WAIT_S = 5.0
@@ -265,7 +266,7 @@ class Cluster:
                     if now - last_tick > 10 * TICK_S:
                         self.record.checker_delays.add_delay(last_tick, now, now - last_tick)
                     last_tick = now
-                    if now - last_sample > SAMPLE_INTERVAL_S:
+                    if now - last_sample > SAMPLE_INTERVAL_S * max(1, len(self._open_processes) / 20):
                         for process in self._open_processes:
                             process.sample_scheduling_delay(last_sample, now)
                         last_sample = now

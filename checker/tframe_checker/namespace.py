@@ -90,6 +90,12 @@ class Namespace:
             probe.settimeout(timeout_s)
             return probe.connect_ex((address, port)) == 0
 
+    def set_receive_cores(self, interface: str, cores: list[int]) -> None:
+        """Moves the processing of the interface's received packets from their sender's core to cores."""
+        mask = sum(1 << core for core in cores).to_bytes(4 * (max(cores) // 32 + 1)).hex(",", 4)
+        script = f"mount -t sysfs sysfs /sys && echo {mask} >/sys/class/net/{interface}/queues/rx-0/rps_cpus"
+        self.run_command(f"unshare --mount sh -c '{script}'")
+
     def set_sysctl(self, name: str, value: int) -> None:
         with self.enter():
             Path("/proc/sys", *name.split(".")).write_text(str(value))

@@ -17,10 +17,13 @@ from .record import Incarnation, Pause
 PIPE_BYTES = 1 << 20
 
 
-def build_affinity_wrapper(selection: slice) -> list[str]:
-    """Returns a command that runs its argument on a selection of cores, or on all if that is empty."""
-    allowed_cores = sorted(os.sched_getaffinity(0))
-    cores = allowed_cores[selection] or allowed_cores
+def split_cores(count: int) -> tuple[list[int], list[int]]:
+    """Returns the checker's last count cores, and the others or, if there are none, the same ones."""
+    cores = sorted(os.sched_getaffinity(0))
+    return cores[-count:], cores[:-count] or cores
+
+
+def build_affinity_wrapper(cores: list[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
