@@ -166,6 +166,8 @@ pub const UNAVAILABLE_NS: Nanos = SECOND;
 const _: () = assert!(MAX_DIAL_BACKOFF_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < UNAVAILABLE_NS);
 /// A firewall may keep the entry of an unanswered SYN for this long. Linux conntrack does for 120 s.
 pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
+/// During a burst of dials, one side of a new pair waits this long for the other's connection.
+pub const YIELDED_DIAL_DELAY_NS: Nanos = 20 * MILLISECOND;
 /// A dial counts against the limit of concurrent dials for at most this long.
 pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
 /// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to

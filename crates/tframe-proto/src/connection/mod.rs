@@ -26,7 +26,7 @@ pub use handshake::{Handshake, Step};
 
 pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::format_default_name;
-pub use limiter::DialLimiter;
+pub use limiter::{DialLimiter, yields_first_dial};
 pub use registry::{
     Acceptance, Admission, AdmissionError, Completion, Notice, Notices, Registry, Verdict,
 };

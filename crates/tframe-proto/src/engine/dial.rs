@@ -2,7 +2,9 @@
 
 use super::Engine;
 use super::group::Handoff;
-use crate::connection::{DialFailure, DialResult, DialState, MessageFailure, add_jitter};
+use crate::connection::{
+    DialFailure, DialResult, DialState, MessageFailure, add_jitter, yields_first_dial,
+};
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
 use crate::{FailureReason, MILLISECOND, Nanos, PathKind};
@@ -57,7 +59,19 @@ impl Engine {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
         peer.dialer.state = DialState::Queued;
-        self.handshakes.dial_limiter.request_slot(id);
+        let local = self
+            .config
+            .advertised_address
+            .unwrap_or(self.config.address);
+        let can_yield = peer.identity.is_none()
+            && peer.extra.is_none()
+            && peer
+                .dialer
+                .address
+                .is_some_and(|remote| yields_first_dial(local, remote));
+        self.handshakes
+            .dial_limiter
+            .request_slot(now, id, can_yield);
     }
 
     #[inline]

@@ -10,12 +10,17 @@ use crate::sim::{MILLISECOND, SECOND, SimReport};
 const MESSAGE_BYTES: u32 = 600;
 
 pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
-    Ok(vec![
+    let mut cases = vec![
         create_idle_case(options)?,
         create_blocked_case(options)?,
         create_sparse_case(options)?,
         create_mesh_case(options)?,
-    ])
+    ];
+    // The few peers of a small network are no burst.
+    if !options.small {
+        cases.push(create_cold_case(options)?);
+    }
+    Ok(cases)
 }
 
 fn list_table_figures(report: &SimReport, max_entries: usize) -> Vec<Figure> {
@@ -47,6 +52,17 @@ fn create_global_firewall(options: &ScenarioOptions) -> (u32, NetworkConfig) {
     network.firewall.scope = Scope::All;
     network.firewall.max_entries = options.choose_scale(640, 64_000);
     (options.choose_scale(80, 800), network)
+}
+
+/// Every host starts `lanmark` at once, without a flow.
+fn create_cold_case(options: &ScenarioOptions) -> Result<Case> {
+    let (hosts, network) = create_reference(options);
+    let max_entries = network.firewall.max_entries;
+    let mut simulation = options.create_lanmark(network, hosts, 0.8, (0, 30))?;
+    simulation.is_cold = true;
+    Ok(Case::new("cold-start", simulation, move |report| {
+        list_table_figures(report, max_entries)
+    }))
 }
 
 /// A millisecond of `lanmark` on a full mesh, 35 s of silence, and another millisecond.
