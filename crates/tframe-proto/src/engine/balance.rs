@@ -5,116 +5,24 @@
 //! A saturated engine takes none: it does less work only because its core is slower.
 
 use super::group::Handoff;
-use super::scaling::{BusyTimes, Demand, LoadMonitor};
+use super::scaling::{BusyTimes, Demand};
 use super::subflow::Subflow;
+use super::work::{CHECK_INTERVAL_NS, PACKET_WORK};
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
 use crate::event::SubflowId;
 use crate::{MILLISECOND, Nanos, SECOND};
 
-/// Work is counted in units of about one byte's cost.
-const PACKET_WORK: u64 = 2048;
-const FORWARDING_WORK: u64 = 768;
-const CHECK_INTERVAL_NS: Nanos = MILLISECOND;
 /// A measurement ends once the mean engine has done this much, which makes its noise about 1%.
 const MIN_MEAN_WORK: u64 = 10_000 * PACKET_WORK;
 /// An endpoint that takes longer than this to do that work is too idle to need balancing.
 const MAX_MEASUREMENT_NS: Nanos = 2 * SECOND;
 const MAX_MOVES_PER_CHECK: usize = 16;
-/// Consecutive polls with at least this many packets indicate a backlog of input.
-const BACKLOG_PACKETS: u64 = 16;
 /// An engine that had a backlog for half of a check interval counts as saturated for this long.
 const SATURATION_NS: Nanos = 20 * MILLISECOND;
 
 /// After an overload, all engines stay active for this long.
 const ACTIVATION_NS: Nanos = 5 * SECOND;
-
-/// An engine is busy if consecutive polls have this many packets for half of a check interval, as
-/// they do from about two thirds of its capacity.
-const BUSY_PACKETS: u64 = 2;
-/// Fewer packets in a check interval are batches from a NIC that delays its interrupts.
-const MIN_BUSY_PACKETS: u64 = 128;
-
-/// The time between consecutive polls that both had at least `MIN_PACKETS`.
-#[derive(Default)]
-struct BatchTime<const MIN_PACKETS: u64> {
-    polled_at: Option<Nanos>,
-    total_ns: Nanos,
-}
-
-impl<const MIN_PACKETS: u64> BatchTime<MIN_PACKETS> {
-    fn record_poll(&mut self, now: Nanos, batch_length: u64) {
-        let previous_time = self.polled_at.take();
-        if batch_length >= MIN_PACKETS {
-            self.total_ns += now.saturating_sub(previous_time.unwrap_or(now));
-            self.polled_at = Some(now);
-        }
-    }
-
-    /// Starts the next check interval, and returns whether the time was over half of the last.
-    fn finish_interval(&mut self) -> bool {
-        std::mem::take(&mut self.total_ns) > CHECK_INTERVAL_NS / 2
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Balancer {
-    busy_ns: Nanos,
-    load_monitor: LoadMonitor,
-    total_work: u64,
-    /// Work by peer index during the current measurement.
-    peer_work: Vec<u64>,
-    /// Each engine's total at the start of the measurement.
-    initial_totals: Vec<u64>,
-    started_at: Nanos,
-    check_at: Nanos,
-    /// Packets received up to the last poll.
-    packet_count: u64,
-    /// Packets received up to the last check.
-    checked_packet_count: u64,
-    backlog_time: BatchTime<BACKLOG_PACKETS>,
-    busy_time: BatchTime<BUSY_PACKETS>,
-}
-
-impl Balancer {
-    #[inline]
-    pub fn add_peer_work(&mut self, index: u32, bytes: usize) {
-        let work = PACKET_WORK + bytes as u64;
-        self.total_work += work;
-        if self.peer_work.len() <= index as usize {
-            self.peer_work.resize(index as usize + 1, 0);
-        }
-        self.peer_work[index as usize] += work;
-    }
-
-    #[inline(always)]
-    pub fn prefetch_peer_work(&self, index: u32) {
-        crate::collections::prefetch_element(&self.peer_work, index as usize);
-    }
-
-    fn record_poll(&mut self, now: Nanos, packet_count: u64) {
-        let batch_length = packet_count - std::mem::replace(&mut self.packet_count, packet_count);
-        self.backlog_time.record_poll(now, batch_length);
-        self.busy_time.record_poll(now, batch_length);
-    }
-
-    /// Starts the next check interval, and returns whether the engine was busy in the last.
-    fn finish_busy_interval(&mut self) -> bool {
-        let packet_count = self.packet_count
-            - std::mem::replace(&mut self.checked_packet_count, self.packet_count);
-        self.busy_time.finish_interval() && packet_count >= MIN_BUSY_PACKETS
-    }
-
-    /// Returns the peer that causes most of this engine's work, which no move can then relieve.
-    fn find_dominant_peer(&self) -> Option<u32> {
-        let (index, &work) = (0..).zip(&self.peer_work).max_by_key(|&(_, work)| work)?;
-        (2 * work > self.peer_work.iter().sum()).then_some(index)
-    }
-
-    pub fn add_forwarding_work(&mut self, bytes: usize) {
-        self.total_work += FORWARDING_WORK + bytes as u64 / 2;
-    }
-}
 
 /// Returns the engine at which a peer's packets arrive, if the peer can move.
 fn get_arrival_engine(peer: &Subflow) -> Option<usize> {

@@ -6,6 +6,7 @@ use crate::Nanos;
 use crate::event::{Event, FailureReason, PathKind};
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
+use crate::timeouts::MAX_LENDING_NS;
 
 /// The initial value of a queue entry, which is overwritten at once. It owns no memory.
 const PLACEHOLDER: Event = Event::Confirmed {
@@ -188,5 +189,26 @@ impl EventQueues {
             .iter()
             .for_each(|event| budget.remove_message(get_event_length(event)));
         events
+    }
+}
+
+/// Limits how long one pass of the driver lends packets to a handler.
+#[derive(Default)]
+pub(super) struct LendingPeriod {
+    pass_time: Nanos,
+    end: Nanos,
+}
+
+impl LendingPeriod {
+    /// Returns whether the pass that began at `pass_time` may still lend at the clock's `reading`.
+    #[inline(always)]
+    pub fn is_open(&mut self, pass_time: Nanos, reading: Nanos) -> bool {
+        if pass_time != self.pass_time {
+            *self = Self {
+                pass_time,
+                end: reading.saturating_add(MAX_LENDING_NS),
+            };
+        }
+        reading < self.end
     }
 }

@@ -4,10 +4,16 @@ use std::net::IpAddr;
 
 use rustc_hash::FxHashMap;
 
-use super::Route;
 use crate::collections::{Ipv4Key, Ipv4Map};
 use crate::path::FlowKey;
 use crate::wire::packet::Segment;
+
+/// Who on this engine handles a path's input.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Peer(u32),
+    Handshake(u32),
+}
 
 #[derive(Default)]
 pub(super) struct FlowTable {

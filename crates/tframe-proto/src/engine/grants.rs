@@ -1,10 +1,9 @@
 //! Sharing the link's grant budget among peers, shortest message first.
 
-use super::Engine;
 use super::subflow::SubflowTable;
 use crate::Nanos;
-use crate::congestion::{GrantBudget, GrantSummary, GrantWindow, LinkShare};
-use crate::session::Session;
+use crate::congestion::{GrantBudget, GrantSummary, GrantWindow, LinkShare, LinkState};
+use crate::session::{ReceiveBudget, Session};
 use crate::timeouts::GRANT_RETRY_NS;
 
 pub(super) struct GrantScheduler {
@@ -68,48 +67,57 @@ fn find_window(subflows: &SubflowTable, index: u32) -> Option<&GrantWindow> {
     Some(subflows.get(index)?.session.get_reassembly()?.get_window())
 }
 
-impl Engine {
+impl GrantScheduler {
     #[inline]
-    pub(super) fn issue_grants(&mut self, now: Nanos) {
-        if !self.grants.updates.is_empty() || now >= self.grants.deadline {
-            self.run_grant_scheduler(now);
+    pub(super) fn issue_grants(
+        &mut self,
+        now: Nanos,
+        subflows: &mut SubflowTable,
+        link_state: &mut LinkState,
+        receive_budget: &mut ReceiveBudget,
+    ) {
+        if !self.updates.is_empty() || now >= self.deadline {
+            self.run_grant_scheduler(now, subflows, link_state, receive_budget);
         }
     }
 
-    fn update_grant_lists(&mut self, index: u32) {
-        let reassembly = self
-            .subflows
+    fn update_grant_lists(&mut self, index: u32, subflows: &mut SubflowTable) {
+        let reassembly = subflows
             .get_mut(index)
             .and_then(|peer| peer.session.get_reassembly());
-        self.grants.set_priority(
+        self.set_priority(
             index,
             reassembly.and_then(|reassembly| reassembly.get_priority()),
         );
         if reassembly.is_some_and(|reassembly| reassembly.get_window().get_outstanding_bytes() > 0)
-            && !self.grants.granted.contains(&index)
+            && !self.granted.contains(&index)
         {
-            self.grants.granted.push(index);
+            self.granted.push(index);
         }
     }
 
     /// Returns the granted rate that counts against the budget. That of a stopped or unreachable
     /// sender does not.
-    fn sum_granted_rates(&mut self, now: Nanos) -> f64 {
-        let grants = &mut self.grants;
+    fn sum_granted_rates(
+        &mut self,
+        now: Nanos,
+        subflows: &SubflowTable,
+        link_state: &LinkState,
+    ) -> f64 {
         let (mut total, mut min_target_ns) = (0.0, Nanos::MAX);
-        grants.granted.retain(|&index| {
-            let Some(window) = find_window(&self.subflows, index) else {
+        self.granted.retain(|&index| {
+            let Some(window) = find_window(subflows, index) else {
                 return false;
             };
             // On a saturated link, late bytes may be in its queue.
             let is_late = now >= window.get_stale_time();
-            if window.get_outstanding_bytes() == 0 || (is_late && !self.link_state.is_saturated()) {
+            if window.get_outstanding_bytes() == 0 || (is_late && !link_state.is_saturated()) {
                 return false;
             }
             total += window.get_granted_rate();
             min_target_ns = min_target_ns.min(window.get_target_latency());
-            grants.round_trip_ns = min_target_ns;
-            grants.deadline = grants.deadline.min(if is_late {
+            self.round_trip_ns = min_target_ns;
+            self.deadline = self.deadline.min(if is_late {
                 now + window.get_target_latency()
             } else {
                 window.get_stale_time()
@@ -119,33 +127,35 @@ impl Engine {
         total
     }
 
-    fn run_grant_scheduler(&mut self, now: Nanos) {
-        while let Some(index) = self.grants.updates.pop() {
-            self.update_grant_lists(index);
+    fn run_grant_scheduler(
+        &mut self,
+        now: Nanos,
+        subflows: &mut SubflowTable,
+        link_state: &mut LinkState,
+        receive_budget: &mut ReceiveBudget,
+    ) {
+        while let Some(index) = self.updates.pop() {
+            self.update_grant_lists(index, subflows);
         }
-        self.grants.deadline = Nanos::MAX;
+        self.deadline = Nanos::MAX;
 
-        let others = self
-            .link_state
-            .read_other_grants(now, self.grants.waiting.len());
-        let mut granted_rate = self.sum_granted_rates(now);
-        self.grants
-            .budget
-            .update_rates(now, self.grants.round_trip_ns, &mut self.link_state);
+        let others = link_state.read_other_grants(now, self.waiting.len());
+        let mut granted_rate = self.sum_granted_rates(now, subflows, link_state);
+        self.budget
+            .update_rates(now, self.round_trip_ns, link_state);
         let mut blocked_priority = u64::MAX;
         let mut position = 0;
-        while let Some(&(priority, index)) = self.grants.waiting.get(position) {
+        while let Some(&(priority, index)) = self.waiting.get(position) {
             let is_best = position == 0 && priority <= others.best_priority;
             let compute_room = |target_ns| {
                 if others.blocked_priority < priority {
                     0
                 } else {
-                    self.grants
-                        .budget
+                    self.budget
                         .compute_room(granted_rate + others.granted_rate, target_ns)
                 }
             };
-            match self.subflows.get_mut(index).and_then(|peer| {
+            match subflows.get_mut(index).and_then(|peer| {
                 peer.session.issue_grant(
                     now,
                     LinkShare {
@@ -153,16 +163,16 @@ impl Engine {
                         is_best,
                     },
                     peer.dialer.fallback.allows_tags(now),
-                    &self.link_state,
-                    &mut self.receive_budget,
+                    link_state,
+                    receive_budget,
                 )
             }) {
                 None => {
-                    if let Some(resume_at) = find_window(&self.subflows, index)
+                    if let Some(resume_at) = find_window(subflows, index)
                         .map(GrantWindow::get_resume_time)
                         .filter(|&time| time > now)
                     {
-                        self.grants.deadline = self.grants.deadline.min(resume_at);
+                        self.deadline = self.deadline.min(resume_at);
                     }
                     position += 1;
                 }
@@ -171,36 +181,31 @@ impl Engine {
                     break;
                 }
                 Some(bytes) => {
-                    granted_rate += find_window(&self.subflows, index).map_or(0.0, |window| {
+                    granted_rate += find_window(subflows, index).map_or(0.0, |window| {
                         bytes as f64 / window.get_target_latency() as f64
                     });
-                    self.subflows.mark_ready(index);
-                    self.update_grant_lists(index);
+                    subflows.mark_ready(index);
+                    self.update_grant_lists(index, subflows);
                 }
             }
         }
-        self.link_state.publish_grants(
+        link_state.publish_grants(
             now,
             &GrantSummary {
                 granted_rate,
-                best_priority: self
-                    .grants
-                    .waiting
-                    .first()
-                    .map_or(u64::MAX, |entry| entry.0),
+                best_priority: self.waiting.first().map_or(u64::MAX, |entry| entry.0),
                 blocked_priority,
-                waiting_peer_count: self.grants.waiting.len(),
+                waiting_peer_count: self.waiting.len(),
             },
         );
         let retry_ns = match blocked_priority {
-            u64::MAX if self.grants.waiting.is_empty() && self.grants.granted.is_empty() => return,
+            u64::MAX if self.waiting.is_empty() && self.granted.is_empty() => return,
             u64::MAX => GRANT_RETRY_NS,
-            _ => self
-                .link_state
+            _ => link_state
                 .get_receive_burst()
                 .duration_ns
                 .min(GRANT_RETRY_NS),
         };
-        self.grants.deadline = self.grants.deadline.min(now + retry_ns);
+        self.deadline = self.deadline.min(now + retry_ns);
     }
 }

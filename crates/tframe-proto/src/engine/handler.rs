@@ -4,7 +4,6 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 
-use crate::timeouts::MAX_LENDING_NS;
 use crate::{
     Engine, Event, Message, MessageId, MessageKind, Nanos, Payload, PeerIdentity, SendError,
     SendOptions,
@@ -140,26 +139,5 @@ impl Recipient<Infallible, fn() -> Nanos> {
             handler: None,
             read_clock: || Nanos::MAX,
         }
-    }
-}
-
-/// Limits how long one pass of the driver lends packets to a handler.
-#[derive(Default)]
-pub(super) struct LendingPeriod {
-    pass_time: Nanos,
-    end: Nanos,
-}
-
-impl LendingPeriod {
-    /// Returns whether the pass that began at `pass_time` may still lend at the clock's `reading`.
-    #[inline(always)]
-    pub fn is_open(&mut self, pass_time: Nanos, reading: Nanos) -> bool {
-        if pass_time != self.pass_time {
-            *self = Self {
-                pass_time,
-                end: reading.saturating_add(MAX_LENDING_NS),
-            };
-        }
-        reading < self.end
     }
 }

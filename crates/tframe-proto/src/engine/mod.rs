@@ -22,12 +22,14 @@ mod notices;
 mod paths;
 mod peers;
 mod scaling;
+mod scheduler;
 mod shutdown;
 mod subflow;
 mod table_check;
 #[cfg(test)]
 mod tests;
 mod transmit;
+mod work;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,6 +37,7 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 
+use self::flow_table::Route;
 use self::group::{Group, Handoff};
 pub use self::handler::{Handler, MessageView};
 use crate::collections::{Arena, RecordStore, TimerHeap};
@@ -49,13 +52,6 @@ use crate::{Action, Config, Counters, Nanos, PathKind, PeerStatus, Status, Strea
 /// Well below a driver's receive batch. Otherwise an engine with a backlog of acknowledgments would
 /// spend its time retransmitting what they acknowledge.
 const MAX_PEER_TIMERS_PER_CALL: usize = 32;
-
-/// Who on this engine handles a path's input.
-#[derive(Clone, Copy)]
-enum Route {
-    Peer(u32),
-    Handshake(u32),
-}
 
 /// One core's share of an endpoint. It is `Send`.
 ///
@@ -74,7 +70,7 @@ pub struct Engine {
     counters: Counters,
     latencies: LatencyRecorder,
     events: events::EventQueues,
-    lending: handler::LendingPeriod,
+    lending: events::LendingPeriod,
     admission: admission::LongAdmission,
     send_budget: SendBudget,
     receive_budget: ReceiveBudget,
@@ -90,9 +86,9 @@ pub struct Engine {
     handshakes: handshake::HandshakeTable,
     flows: flow_table::FlowTable,
     streams: FxHashMap<StreamId, Route>,
-    scheduler: transmit::Scheduler,
+    scheduler: scheduler::Scheduler,
     grants: grants::GrantScheduler,
-    balancer: balance::Balancer,
+    balancer: work::Balancer,
     /// RST and FIN packets of flows that have no state any more.
     final_packets: VecDeque<Envelope>,
     actions: VecDeque<Action>,
@@ -134,7 +130,7 @@ impl Engine {
             counters: Counters::default(),
             latencies: LatencyRecorder::default(),
             events: events::EventQueues::new(index),
-            lending: handler::LendingPeriod::default(),
+            lending: events::LendingPeriod::default(),
             admission: admission::LongAdmission::default(),
             send_budget: SendBudget::new(config.limits.clone()),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
@@ -150,9 +146,9 @@ impl Engine {
             handshakes: handshake::HandshakeTable::default(),
             flows: flow_table::FlowTable::default(),
             streams: FxHashMap::default(),
-            scheduler: transmit::Scheduler::default(),
+            scheduler: scheduler::Scheduler::default(),
             grants: grants::GrantScheduler::default(),
-            balancer: balance::Balancer::default(),
+            balancer: work::Balancer::default(),
             final_packets: VecDeque::new(),
             actions: VecDeque::new(),
             handoff_buffer: Vec::new(),

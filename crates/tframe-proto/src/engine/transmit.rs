@@ -13,24 +13,6 @@ use crate::{Nanos, Output};
 const MAX_LONG_BYTES_PER_CALL: usize = 192 << 10;
 /// A peer that has had no long data for this many bursts gets one, whatever its priority.
 const FAIR_SHARE_BURSTS: u64 = 40;
-/// Choosing a burst compares at most this many peers. With more, a served peer goes to the back.
-const MAX_COMPARED_SENDERS: usize = 48;
-
-#[derive(Default)]
-pub(super) struct Scheduler {
-    /// Peers that may have long data to send.
-    senders: Vec<u32>,
-    short_resume_at: Nanos,
-    long_resume_at: Nanos,
-    /// When the pacer lets the data go that the last `transmit` held back.
-    due_at: Option<Nanos>,
-}
-
-impl Scheduler {
-    pub fn remove_sender(&mut self, index: u32) {
-        self.senders.retain(|&sender| sender != index);
-    }
-}
 
 impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
@@ -57,9 +39,14 @@ impl Engine {
         {
             self.transmit_handshake(now, index, &mut writer);
         }
-        self.issue_grants(now);
+        self.grants.issue_grants(
+            now,
+            &mut self.subflows,
+            &mut self.link_state,
+            &mut self.receive_budget,
+        );
         self.transmit_short(now, pacer, &mut writer);
-        if !self.scheduler.senders.is_empty() {
+        if self.scheduler.has_senders() {
             self.transmit_long(now, pacer, &mut writer);
         }
         let totals = writer.get_totals();
@@ -136,7 +123,7 @@ impl Engine {
             if !peer.is_sending && peer.session.find_long_data().is_some() {
                 peer.is_sending = true;
                 peer.session.update_scheduling(&self.link_state);
-                self.scheduler.senders.push(index);
+                self.scheduler.add_sender(index);
             }
             if has_more {
                 self.subflows.mark_ready(index);
@@ -153,36 +140,14 @@ impl Engine {
         let burst = self.link_state.get_send_burst();
         let burst_bytes = self.link_state.get_long_packet_bytes(now);
         let max_bytes = burst_bytes.min(self.get_max_burst_payload());
-        let senders = &mut self.scheduler.senders;
+
         self.scheduler.long_resume_at = 0;
         for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(burst_bytes) {
-            let mut best = None;
-            let mut position = 0;
-            senders.retain(|&index| {
-                if position == MAX_COMPARED_SENDERS {
-                    return true;
-                }
-                let Some(peer) = self.subflows.get_mut(index) else {
-                    return false;
-                };
-                let long_data = peer.session.find_long_data();
-                peer.is_sending = long_data.is_some();
-                if let Some((priority, remaining_bytes)) = long_data {
-                    // A receiver learns that this sender is busy only from bytes that arrive late.
-                    let is_overdue = now >= peer.served_at + FAIR_SHARE_BURSTS * burst.duration_ns;
-                    let candidate = if is_overdue {
-                        (false, peer.served_at, 0, position)
-                    } else {
-                        (true, priority, remaining_bytes, position)
-                    };
-                    best = Some(best.map_or(candidate, |best: (bool, u64, usize, usize)| {
-                        best.min(candidate)
-                    }));
-                    position += 1;
-                }
-                peer.is_sending
-            });
-            let Some((_, _, remaining_bytes, position)) = best else {
+            let Some((position, remaining_bytes)) = self.scheduler.select_sender(
+                now,
+                FAIR_SHARE_BURSTS * burst.duration_ns,
+                &mut self.subflows,
+            ) else {
                 return;
             };
             if let Some(resume_at) =
@@ -195,10 +160,7 @@ impl Engine {
                 self.scheduler.long_resume_at = now + burst.duration_ns;
                 return;
             }
-            let index = senders[position];
-            if senders.len() > MAX_COMPARED_SENDERS {
-                senders[position..].rotate_left(1);
-            }
+            let index = self.scheduler.take_turn(position);
             let Some(peer) = self.subflows.get_mut(index) else {
                 return;
             };
@@ -225,10 +187,10 @@ impl Engine {
         } else {
             Nanos::MAX
         };
-        let long_at = if self.scheduler.senders.is_empty() {
-            Nanos::MAX
-        } else {
+        let long_at = if self.scheduler.has_senders() {
             self.scheduler.long_resume_at
+        } else {
+            Nanos::MAX
         };
         let grant_at = if self.grants.updates.is_empty() {
             self.grants.deadline

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+pub use super::field::{MAX_INTEGER, Reader};
+use super::field::{encode_integer, write_bytes, write_integer};
 use super::hello::{Bind, Hello};
 use super::offer::{self, Offer};
 
@@ -148,28 +150,6 @@ pub enum Frame<'a> {
     Reject(Rejection),
 }
 
-/// The largest variable-length integer.
-pub const MAX_INTEGER: u64 = (1 << 62) - 1;
-
-/// Encodes `value` at the start of `target`, which has room for 8 bytes, and returns its length.
-#[inline(always)]
-fn encode_integer(target: &mut [u8], value: u64) -> usize {
-    let (length, word) = match value {
-        0..0x40 => (1, value << 56),
-        0x40..0x4000 => (2, value << 48 | 1 << 62),
-        0x4000..0x4000_0000 => (4, value << 32 | 2 << 62),
-        _ => (8, value | !MAX_INTEGER),
-    };
-    target[..8].copy_from_slice(&word.to_be_bytes());
-    length
-}
-
-pub(super) fn write_integer(buffer: &mut Vec<u8>, value: u64) {
-    let mut bytes = [0; 8];
-    let length = encode_integer(&mut bytes, value);
-    buffer.extend_from_slice(&bytes[..length]);
-}
-
 /// Extends `buffer` once, by the longest encoding, so that the offset stays in a register.
 #[inline(always)]
 fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u64; N]) {
@@ -182,12 +162,6 @@ fn write_fields<const N: usize>(buffer: &mut Vec<u8>, frame_type: u8, fields: [u
         length += encode_integer(&mut target[length..], field);
     }
     buffer.truncate(start + length);
-}
-
-#[inline(always)]
-pub(super) fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
-    write_integer(buffer, bytes.len() as u64);
-    buffer.extend_from_slice(bytes);
 }
 
 #[inline(always)]
@@ -276,37 +250,7 @@ impl Frame<'_> {
     }
 }
 
-/// Decodes the frames of one record.
-pub struct Reader<'a>(pub &'a [u8]);
-
 impl<'a> Reader<'a> {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    #[inline(always)]
-    pub(super) fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
-        let (array, rest) = self.0.split_first_chunk()?;
-        self.0 = rest;
-        Some(*array)
-    }
-
-    #[inline(always)]
-    pub(super) fn read_integer(&mut self) -> Option<u64> {
-        Some(match self.0.first()? >> 6 {
-            0 => u8::from_be_bytes(self.read_array()?).into(),
-            1 => (u16::from_be_bytes(self.read_array()?) & 0x3fff).into(),
-            2 => (u32::from_be_bytes(self.read_array()?) & 0x3fff_ffff).into(),
-            _ => u64::from_be_bytes(self.read_array()?) & MAX_INTEGER,
-        })
-    }
-
-    #[inline(always)]
-    pub(super) fn read_bytes(&mut self) -> Option<&'a [u8]> {
-        let length = usize::try_from(self.read_integer()?).ok()?;
-        self.0.split_off(..length)
-    }
-
     #[inline(always)]
     fn read_range(&mut self) -> Option<Range<u64>> {
         let start = self.read_integer()?;

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use super::frame::{MAX_INTEGER, Reader, write_bytes, write_integer};
+use super::field::{MAX_INTEGER, Reader, write_bytes, write_integer};
 
 /// Why a pair has a subflow besides its primary one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! The wire format.
 
 pub(crate) mod checksum;
+mod field;
 pub(crate) mod frame;
 pub(crate) mod hello;
 pub(crate) mod offer;

@@ -3,10 +3,9 @@
 //! An extra subflow borrows the address of the primary one, so it takes new messages only while both
 //! still have the connections that they had when it was accepted.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::{Notice, Notices, Registry, SubflowKey};
+use super::{Extras, Notice, Notices, Registry, SubflowKey};
 use crate::Nanos;
 use crate::connection::extras::SubflowSet;
 use crate::event::{PeerId, SubflowId};
@@ -15,14 +14,6 @@ use crate::wire::hello::SubflowNumber;
 
 /// Extra subflows that are dialling, open or recently closed, whichever side opened them.
 const MAX_EXTRAS: usize = 32;
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Extras {
-    /// Each extra subflow, and the primary one whose messages it may take.
-    subflows: Vec<(SubflowId, Option<SubflowId>)>,
-    /// When each recent handshake began. A failed one leaves a firewall entry and no subflow.
-    attempts: VecDeque<Nanos>,
-}
 
 impl Extras {
     /// Counts a handshake, unless that would exceed the limit.

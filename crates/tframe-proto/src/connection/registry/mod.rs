@@ -97,7 +97,7 @@ pub struct Registry {
     max_peers: usize,
     trusts_claims: bool,
     peers: peers::PeerTable,
-    extras: extras::Extras,
+    extras: Extras,
     entries: Slab<Entry>,
     /// By engine.
     subflow_counts: Vec<usize>,
@@ -124,7 +124,7 @@ impl Registry {
             trusts_claims: config.trust_address_claims,
             subflow_counts: vec![0; config.engine_count.max(1)],
             peers: peers::PeerTable::default(),
-            extras: extras::Extras::default(),
+            extras: Extras::default(),
             entries: Slab::new(),
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
@@ -370,4 +370,12 @@ impl Registry {
             self.eviction_count -= 1;
         }
     }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Extras {
+    /// Each extra subflow, and the primary one whose messages it may take.
+    subflows: Vec<(SubflowId, Option<SubflowId>)>,
+    /// When each recent handshake began. A failed one leaves a firewall entry and no subflow.
+    attempts: std::collections::VecDeque<Nanos>,
 }

@@ -17,7 +17,6 @@ use crate::collections::{RecordId, RecordStore, prefetch_value};
 use crate::driver::Class;
 use crate::stats::Counters;
 use crate::wire::packet::{Timestamps, convert_to_timestamp};
-use output::TaggedBurst;
 
 /// After this many timeouts of tagged segments, the flow tests whether records pass.
 const TAG_CHECK_TIMEOUT_COUNT: u8 = 3;
@@ -245,5 +244,19 @@ impl Flow {
     pub(super) fn shrink_to_fit(&mut self) {
         self.sender.shrink_to_fit();
         self.tagged_bursts.shrink_to_fit();
+    }
+}
+
+/// Sent bytes of a long message, kept for retransmission.
+struct TaggedBurst {
+    position: u64,
+    window: u16,
+    data: bytes::Bytes,
+}
+
+impl TaggedBurst {
+    #[inline(always)]
+    pub fn get_end(&self) -> u64 {
+        self.position + self.data.len() as u64
     }
 }

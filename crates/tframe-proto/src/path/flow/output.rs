@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::Flow;
+use super::{Flow, TaggedBurst};
 use crate::Nanos;
 use crate::collections::{RecordId, RecordStore};
 use crate::driver::{Class, Output, PacketPayload};
@@ -10,20 +10,6 @@ use crate::path::{Envelope, PacketWriter};
 use crate::wire::packet::{self, ACK, ECE, FIN, PSH};
 use crate::wire::record::{self, AckPolicy};
 use crate::wire::tag;
-
-/// Sent bytes of a long message, kept for retransmission.
-pub(super) struct TaggedBurst {
-    position: u64,
-    window: u16,
-    data: Bytes,
-}
-
-impl TaggedBurst {
-    #[inline(always)]
-    pub fn get_end(&self) -> u64 {
-        self.position + self.data.len() as u64
-    }
-}
 
 impl Flow {
     #[inline(always)]

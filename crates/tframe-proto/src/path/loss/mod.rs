@@ -14,8 +14,9 @@ mod window;
 
 use std::ops::Range;
 
-use recovery::Recovery;
+use rack::Rack;
 pub use recovery::TimerOutcome;
+use repair_log::{LossRate, RepairLog};
 pub use rtt::RttEstimator;
 pub use scoreboard::Span;
 use scoreboard::{Scoreboard, SpanState};
@@ -27,6 +28,23 @@ use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
 use crate::wire::record::AckPolicy;
+
+#[derive(Default)]
+struct Recovery {
+    rack: Rack,
+    repairs: RepairLog,
+    loss_rate: LossRate,
+    /// The order of the latest retransmission that the cumulative position has passed.
+    repaired_order: u64,
+    /// By class, transmissions before this time cause no further reduction.
+    next_reduction_at: [Nanos; 2],
+    /// By class, the window to restore if all logged repairs were needless.
+    undo_windows: [Option<LossWindow>; 2],
+    /// Whether the peer has reported data above a hole.
+    has_reported_hole: bool,
+    /// Whether a probe of the first segment has turned out to be needed.
+    has_confirmed_loss: bool,
+}
 
 pub struct Sender {
     next_position: u64,

@@ -3,11 +3,8 @@
 
 use std::ops::Range;
 
-use super::Sender;
-use super::rack::Rack;
-use super::repair_log::{LossRate, RepairLog};
 use super::scoreboard::{RepairCause, Span, SpanState};
-use super::window::LossWindow;
+use super::{Recovery, Sender};
 use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
@@ -26,23 +23,6 @@ pub enum TimerOutcome {
     /// The probe timeout has expired this many times without progress.
     Timeout(u8),
     Stalled,
-}
-
-#[derive(Default)]
-pub(super) struct Recovery {
-    rack: Rack,
-    repairs: RepairLog,
-    loss_rate: LossRate,
-    /// The order of the latest retransmission that the cumulative position has passed.
-    repaired_order: u64,
-    /// By class, transmissions before this time cause no further reduction.
-    next_reduction_at: [Nanos; 2],
-    /// By class, the window to restore if all logged repairs were needless.
-    undo_windows: [Option<LossWindow>; 2],
-    /// Whether the peer has reported data above a hole.
-    has_reported_hole: bool,
-    /// Whether a probe of the first segment has turned out to be needed.
-    has_confirmed_loss: bool,
 }
 
 impl Sender {
