@@ -2,6 +2,9 @@
 //!
 //! Positions count bytes and never wrap. An entry starts on a cache line with an [`EntryHeader`],
 //! and is contiguous: one that starts near the end of the buffer extends into an overflow area.
+//!
+//! The other process can write to the memory at any time, so no reference points into it: packets
+//! are copied in and out.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,6 +22,10 @@ const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
 const BUFFER_OFFSET: usize = 4 * CACHE_LINE_BYTES;
 pub(super) const CHANNEL_BYTES: usize =
     (BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES).next_multiple_of(4096);
+/// A batch of bursts ends after this much, so that the producer gets space back.
+const BATCH_BYTES: usize = 96 << 10;
+/// Size of the buffer that a batch is copied to.
+pub(super) const COPY_BUFFER_BYTES: usize = BATCH_BYTES + MAX_PACKET_BYTES;
 /// How far each end prefetches beyond the current entry.
 const PREFETCH_BYTES: u64 = 2048;
 /// About one packet. A loop over single lines would end in a mispredicted branch for each packet.
@@ -119,7 +126,7 @@ impl Producer {
                 .channel
                 .get_position(READ_POSITION_OFFSET)
                 .load(Ordering::Acquire)
-                + BUFFER_BYTES;
+                .wrapping_add(BUFFER_BYTES);
         }
         end <= self.limit
     }
@@ -127,11 +134,11 @@ impl Producer {
     #[inline]
     pub(super) fn push(
         &mut self,
-        length: usize,
+        parts: &[&[u8]],
         segment_size: Option<u16>,
         checksum_verified: bool,
-        write_packet: impl FnOnce(&mut [u8]),
     ) -> bool {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
         assert!(
             length <= MAX_PACKET_BYTES,
             "a packet of {length} bytes exceeds the limit of {MAX_PACKET_BYTES}"
@@ -158,10 +165,12 @@ impl Producer {
         // consumer has released it and does not read it before it is published.
         unsafe {
             entry.cast::<EntryHeader>().write(header);
-            write_packet(std::slice::from_raw_parts_mut(
-                entry.add(HEADER_BYTES),
-                length,
-            ));
+            // The first part has usually just been written. Reading it last avoids a wait for its stores.
+            let mut target = entry.add(HEADER_BYTES + length);
+            for part in parts.iter().rev() {
+                target = target.sub(part.len());
+                target.copy_from_nonoverlapping(part.as_ptr(), part.len());
+            }
         }
         true
     }
@@ -220,25 +229,26 @@ impl Consumer {
     #[inline]
     pub(super) fn prefetch_entries(&mut self) {
         let end = self
-            .read_entries(0)
-            .limit
+            .channel
+            .get_position(WRITE_POSITION_OFFSET)
+            .load(Ordering::Relaxed)
             .min(self.position + PREFETCH_BYTES);
         self.prefetched_position = self.prefetched_position.max(self.position);
         self.channel
             .prefetch(&mut self.prefetched_position, end, end, sys::prefetch_line);
     }
 
-    /// Returns at most `max_packets` packets, in place.
+    /// Returns at most `max_packets` packets, which are copied to `buffer`.
     #[inline]
-    fn read_entries(&mut self, max_packets: usize) -> Entries<'_> {
+    fn read_entries<'a>(&'a mut self, max_packets: usize, buffer: &'a mut [u8]) -> Entries<'a> {
         let limit = self
             .channel
             .get_position(WRITE_POSITION_OFFSET)
             .load(Ordering::Acquire);
         Entries {
             limit,
-            // A batch of bursts ends early, so that the producer gets space back.
-            batch_end: limit.min(self.position + BUFFER_BYTES / 8),
+            batch_end: limit.min(self.position + BATCH_BYTES as u64),
+            buffer,
             remaining_count: max_packets,
             consumer: self,
         }
@@ -249,12 +259,13 @@ impl Consumer {
     pub(super) fn pop(
         &mut self,
         max_packets: usize,
+        buffer: &mut [u8],
         handler: &mut impl FnMut(&mut Entries<'_>),
     ) -> usize {
         if !self.has_packets() {
             return 0;
         }
-        let mut entries = self.read_entries(max_packets);
+        let mut entries = self.read_entries(max_packets, buffer);
         handler(&mut entries);
         let packet_count = max_packets - entries.remaining_count;
         self.channel
@@ -264,9 +275,11 @@ impl Consumer {
     }
 }
 
-/// Published entries. They are released only after the borrow of the consumer has ended.
+/// Published entries.
 pub(super) struct Entries<'a> {
     consumer: &'a mut Consumer,
+    /// The unused part of the batch's buffer.
+    buffer: &'a mut [u8],
     limit: u64,
     batch_end: u64,
     remaining_count: usize,
@@ -290,15 +303,16 @@ impl<'a> Iterator for Entries<'a> {
         let end = *position + 2 * PREFETCH_BYTES;
         channel.prefetch(prefetched_position, end, self.limit, sys::prefetch_line);
         let entry = channel.get_entry(*position);
-        // SAFETY: The producer has published the aligned entry and does not write to it before
-        // it is released. The length is limited to the entry's room.
-        let (header, bytes) = unsafe {
-            let header = entry.cast::<EntryHeader>().read();
-            let length = MAX_PACKET_BYTES.min(header.length as usize);
-            (
-                header,
-                std::slice::from_raw_parts(entry.add(HEADER_BYTES), length),
-            )
+        // SAFETY: The entry is aligned, and any bytes are a valid header. It is read only once.
+        let header = unsafe { entry.cast::<EntryHeader>().read_volatile() };
+        let bytes = self
+            .buffer
+            .split_off_mut(..MAX_PACKET_BYTES.min(header.length as usize))?;
+        // SAFETY: The entry has room for `MAX_PACKET_BYTES`. A concurrent write only damages the copy.
+        unsafe {
+            entry
+                .add(HEADER_BYTES)
+                .copy_to_nonoverlapping(bytes.as_mut_ptr(), bytes.len())
         };
         *position += get_entry_size(bytes.len()) as u64;
         Some(RingPacket {

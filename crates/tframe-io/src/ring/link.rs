@@ -111,7 +111,11 @@ impl LinkMemory {
             descriptors @ ..,
         ] = header.map(u32::from_ne_bytes);
         let queue_counts = [host_queue_count as usize, network_queue_count as usize];
+        // Access to a mapping beyond the end of its file raises SIGBUS.
+        let is_sealed =
+            rustix::fs::fcntl_get_seals(&file).is_ok_and(|seals| seals.contains(SealFlags::SHRINK));
         if !is_complete
+            || !is_sealed
             || magic != MAGIC
             || queue_counts
                 .iter()

@@ -16,8 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 
 use rustc_hash::FxBuildHasher;
+use tframe_proto::Packet;
 
-use self::channel::{Consumer, Entries, Producer};
+use self::channel::{COPY_BUFFER_BYTES, Consumer, Entries, Producer};
 use self::link::LinkMemory;
 pub use self::link::RingLink;
 use crate::error::{Context, Error};
@@ -48,7 +49,7 @@ impl Side {
     }
 }
 
-/// A received packet, still in the shared memory.
+/// A copy of a received packet.
 #[derive(Debug)]
 pub struct RingPacket<'a> {
     /// The IP packet.
@@ -66,6 +67,7 @@ pub struct RingQueue {
     index: usize,
     producers: Vec<Producer>,
     consumers: Vec<Consumer>,
+    copy_buffer: Vec<u8>,
     next_consumer: usize,
     /// Bit set of the queues that have been sent to since the last flush.
     unflushed_queues: u64,
@@ -91,6 +93,7 @@ impl RingQueue {
                 .clone()
                 .map(|other| Consumer::new(memory.get_channel(opposite, other, index)))
                 .collect(),
+            copy_buffer: vec![0; COPY_BUFFER_BYTES],
             next_consumer: 0,
             unflushed_queues: 0,
             is_sleep_announced: false,
@@ -104,6 +107,7 @@ impl RingQueue {
             memory: self.memory.clone(),
             producers: std::mem::take(&mut self.producers),
             consumers: Vec::new(),
+            copy_buffer: Vec::new(),
             ..*self
         }
     }
@@ -132,34 +136,8 @@ impl RingQueue {
         segment_size: Option<u16>,
         checksum_verified: bool,
     ) -> bool {
-        let length = parts.iter().map(|part| part.len()).sum();
-        self.send_in_place(
-            queue,
-            length,
-            segment_size,
-            checksum_verified,
-            |mut buffer| {
-                // The first part has usually just been written. Reading it last avoids a wait for its stores.
-                for part in parts.iter().rev() {
-                    let target;
-                    (buffer, target) = buffer.split_at_mut(buffer.len() - part.len());
-                    target.copy_from_slice(part);
-                }
-            },
-        )
-    }
-
-    #[inline]
-    fn send_in_place(
-        &mut self,
-        queue: usize,
-        length: usize,
-        segment_size: Option<u16>,
-        checksum_verified: bool,
-        write_packet: impl FnOnce(&mut [u8]),
-    ) -> bool {
         let producer = &mut self.producers[queue];
-        let is_sent = producer.push(length, segment_size, checksum_verified, write_packet);
+        let is_sent = producer.push(parts, segment_size, checksum_verified);
         if producer.count_unpublished_bytes() >= PUBLISH_BYTES {
             producer.publish();
         }
@@ -236,8 +214,11 @@ impl RingQueue {
         }
         let mut packet_count = 0;
         for _ in 0..self.consumers.len() {
-            packet_count +=
-                self.consumers[self.next_consumer].pop(max_packets - packet_count, &mut handler);
+            packet_count += self.consumers[self.next_consumer].pop(
+                max_packets - packet_count,
+                &mut self.copy_buffer,
+                &mut handler,
+            );
             self.next_consumer += 1;
             if self.next_consumer == self.consumers.len() {
                 self.next_consumer = 0;
@@ -359,6 +340,26 @@ impl RingDevice {
         };
         Ok((queues, info))
     }
+
+    #[inline(always)]
+    fn send_parts(&mut self, headers: &[u8], payload: &[u8], segment_size: Option<u16>) {
+        let queue = match self.queue.producers.len() {
+            1 => Some(0),
+            queue_count => self.queue.get_steered_queue(headers).or_else(|| {
+                let (source, destination) = headers::parse_flow(headers)?;
+                Some(select_queue(source.ip(), destination.ip(), queue_count))
+            }),
+        };
+        let is_sent = queue.is_some_and(|queue| {
+            let is_sent = self
+                .queue
+                .send(queue, &[headers, payload], segment_size, true);
+            self.has_known_capacity &= self.queue.producers[queue].has_capacity();
+            is_sent
+        });
+        self.counters.sent_packets += 1;
+        self.counters.send_drops += u64::from(!is_sent);
+    }
 }
 
 impl Device for RingDevice {
@@ -382,29 +383,20 @@ impl Device for RingDevice {
         self.has_known_capacity
     }
 
-    #[inline(always)]
     fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
-        let queue = match self.queue.producers.len() {
-            1 => Some(0),
-            queue_count => self.queue.get_steered_queue(head.headers).or_else(|| {
-                let (source, destination) = headers::parse_flow(head.headers)?;
-                Some(select_queue(source.ip(), destination.ip(), queue_count))
-            }),
-        };
-        let length = head.headers.len() + head.payload_bytes;
-        let is_sent = queue.is_some_and(|queue| {
-            let is_sent =
-                self.queue
-                    .send_in_place(queue, length, head.segment_size, true, |buffer| {
-                        let (headers, payload) = buffer.split_at_mut(head.headers.len());
-                        write_payload(payload);
-                        headers.copy_from_slice(head.headers);
-                    });
-            self.has_known_capacity &= self.queue.producers[queue].has_capacity();
-            is_sent
-        });
-        self.counters.sent_packets += 1;
-        self.counters.send_drops += u64::from(!is_sent);
+        let mut buffer = std::mem::take(&mut self.queue.copy_buffer);
+        let payload = &mut buffer[..head.payload_bytes];
+        write_payload(payload);
+        self.send_parts(head.headers, payload, head.segment_size);
+        self.queue.copy_buffer = buffer;
+    }
+
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        self.send_parts(
+            packet.headers,
+            packet.payload.as_slice(),
+            packet.segment_size,
+        );
     }
 
     fn flush(&mut self) {

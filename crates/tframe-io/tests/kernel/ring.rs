@@ -149,3 +149,43 @@ fn refuses_a_second_user_and_other_files() {
         2
     );
 }
+
+#[test]
+fn a_link_that_can_shrink_is_refused() {
+    let link = RingLink::create(1, 1).unwrap();
+    let copy = rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::ALLOW_SEALING).unwrap();
+    let path = link
+        .get_path()
+        .with_file_name(std::os::fd::AsRawFd::as_raw_fd(&copy).to_string());
+    std::fs::write(&path, std::fs::read(link.get_path()).unwrap()).unwrap();
+    assert!(RingQueue::open_all(&path, Side::Host).is_err());
+    rustix::fs::fcntl_add_seals(&copy, rustix::fs::SealFlags::SHRINK).unwrap();
+    assert!(RingQueue::open_all(&path, Side::Host).is_ok());
+}
+
+#[test]
+fn a_write_to_the_link_does_not_change_a_lent_packet() {
+    use std::os::unix::fs::FileExt;
+    let link = RingLink::create(1, 1).unwrap();
+    let [mut sender, mut receiver] = [Side::Host, Side::Network].map(|side| {
+        RingQueue::open_all(&link.get_path(), side)
+            .unwrap()
+            .remove(0)
+    });
+    sender.send(0, &[b"original"], None, true);
+    sender.flush();
+    let content = std::fs::read(link.get_path()).unwrap();
+    let offset = content
+        .windows(8)
+        .position(|bytes| bytes == b"original")
+        .unwrap();
+    let file = std::fs::File::options()
+        .write(true)
+        .open(link.get_path())
+        .unwrap();
+    let packet_count = receiver.receive(1, |packet| {
+        file.write_all_at(b"replaced", offset as u64).unwrap();
+        assert_eq!(packet.bytes, b"original");
+    });
+    assert_eq!(packet_count, 1);
+}
