@@ -140,6 +140,9 @@ impl Trial {
     pub(super) fn yield_if_shared(&self) {
         if self.shares_cpus {
             std::thread::yield_now();
+        } else {
+            // The host under test may be on the other thread of this core.
+            std::hint::spin_loop();
         }
     }
 }

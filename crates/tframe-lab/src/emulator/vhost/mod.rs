@@ -29,6 +29,8 @@ const BATCH_PACKETS: usize = 32;
 const RELEASE_INTERVAL_NS: u64 = 8000;
 /// An emulator without a core of its own polls at this interval.
 const IDLE_SLEEP: Duration = Duration::from_micros(20);
+/// About 0.2 µs.
+const IDLE_PAUSES: usize = 8;
 
 /// Keeps the hosts' memory mapped until the last thread has ended.
 type RetiredQueues = Arc<Mutex<Vec<TransmitQueue>>>;
@@ -107,6 +109,9 @@ impl Worker {
             }
             if !is_busy && !shared.layout.busy_poll {
                 std::thread::sleep(IDLE_SLEEP);
+            } else if !is_busy {
+                // A host may be on the other thread of this core.
+                (0..IDLE_PAUSES).for_each(|_| std::hint::spin_loop());
             }
             Ok(is_busy)
         })?;
