@@ -1,4 +1,4 @@
-//! An emulated zero-copy NIC: packet queues in memory that processes share.
+//! Packet queues in memory that processes share.
 //!
 //! A [`RingLink`] joins a host to the emulator or to another host. Bursts cross it unsegmented
 //! with their segment size. A [`Device`] marks its packets as verified and leaves

@@ -20,7 +20,7 @@ pub enum Device {
     Packet,
     /// AF_XDP on veth
     Xdp,
-    /// Shared-memory rings, standing in for a zero-copy NIC queue
+    /// Shared-memory rings, without a driver
     Ring,
     /// DPDK on an emulated virtio NIC
     Dpdk,

@@ -149,6 +149,10 @@ pub(super) fn measure_device(trial: &Trial) -> Result<Measurement> {
     let window = (options.peers * options.depth)
         .saturating_mul(packets_per_call)
         .min(max_window);
+    anyhow::ensure!(
+        trial.dpdk.is_none() || length <= SEGMENT_BYTES,
+        "the DPDK device receives single segments, so it cannot reflect bursts"
+    );
     let interval = plan_interval(trial);
     let run_core = |(core, device)| {
         let mut reflector = Reflector::new(device);
