@@ -33,7 +33,7 @@ def test_carrier_loss_causes_no_fallback(lab: Lab, host_index: int) -> None:
         network.router.run_ip(f"link set {interface} down")
         lab.cluster.run_for(duration_s)
         network.router.run_ip(f"link set {interface} up")
-        lab.wait_for_confirmation(pair.client, pair.to_server)
+        lab.cluster.send_and_wait(pair.client, pair.to_server)
     lab.check_all_framed()
 
 
@@ -47,7 +47,7 @@ def test_random_loss_causes_no_fallback(lab: Lab) -> None:
     for _ in range(100 if lab.is_full else 4):
         lab.cluster.run_for(0.2)
         lab.cluster.run_pipe_command(pair.client, command="reconnect")
-        lab.wait_for_confirmation(pair.client, pair.to_server)
+        lab.cluster.send_and_wait(pair.client, pair.to_server)
     lab.check_all_framed()
     assert network.get_hit_count("loss") > 0
 

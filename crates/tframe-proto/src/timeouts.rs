@@ -155,6 +155,11 @@ const _: () = assert!(KERNEL_RETRANSMISSION_NS < LEASE_NS && LEASE_NS < OFFER_TI
 /// A responder that has lost its path waits this long for the initiator, which can reuse the
 /// firewall entry.
 pub const RESPONDER_DELAY_NS: Nanos = 300 * MILLISECOND;
+/// The same after an outage, from the first answered dial.
+pub const RESPONDER_RECOVERY_DELAY_NS: Nanos = MAX_CONNECT_TIMEOUT_NS / 2;
+const _: () = assert!(
+    MAX_CONNECT_TIMEOUT_NS + RESPONDER_RECOVERY_DELAY_NS + 3 * VERIFICATION_TIMEOUT_NS < SECOND
+);
 /// The range of the delay between dials that the peer's host has answered.
 pub const MIN_DIAL_BACKOFF_NS: Nanos = 20 * MILLISECOND;
 pub const MAX_DIAL_BACKOFF_NS: Nanos = 250 * MILLISECOND;

@@ -11,6 +11,9 @@ use crate::{FailureReason, MILLISECOND, Nanos, PathKind};
 
 /// How long a dial waits when the flow budget is exhausted.
 const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
+/// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
+/// would delay all of them past their timeouts.
+const MAX_DIALS_PER_CALL: usize = 2;
 
 impl Engine {
     pub(super) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
@@ -79,7 +82,10 @@ impl Engine {
         if now >= self.handshakes.table_check.get_deadline() {
             self.start_test_dial(now);
         }
-        while let Some(id) = self.handshakes.dial_limiter.assign_slot(now) {
+        for _ in 0..MAX_DIALS_PER_CALL {
+            let Some(id) = self.handshakes.dial_limiter.assign_slot(now) else {
+                return;
+            };
             if self.start_dial(now, id).is_none() {
                 self.handshakes.dial_limiter.release_slot(id);
             }

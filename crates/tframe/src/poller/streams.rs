@@ -19,6 +19,8 @@ use super::signal::{self, Signal};
 const LISTENER_KEY: u64 = u64::MAX;
 const IPSEC_KEY: u64 = u64::MAX - 1;
 const READY_BATCH_LENGTH: usize = 64;
+/// Further connections wait in the kernel, so that the handshakes in progress finish first.
+const ACCEPT_BATCH_LENGTH: usize = 2;
 /// A poll reads no further stream after this many bytes, so that output keeps up with input.
 const READ_BUDGET_BYTES: usize = 192 << 10;
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -227,7 +229,7 @@ impl Streams {
     }
 
     fn accept_streams(&mut self, now: Nanos, engine: &mut Engine) {
-        for _ in 0..READY_BATCH_LENGTH {
+        for _ in 0..ACCEPT_BATCH_LENGTH {
             match self.ports.accept_stream() {
                 Ok(Some((socket, remote))) => {
                     if let Ok(parameters) = self.ports.prepare_stream(&socket, remote)

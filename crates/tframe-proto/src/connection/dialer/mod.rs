@@ -18,7 +18,7 @@ use crate::timeouts::{
     CONNECT_TIMEOUT_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS,
     FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
     MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, RESPONDER_DELAY_NS,
-    STALL_NS,
+    RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind, SECOND};
@@ -117,6 +117,8 @@ pub struct Dialer {
     /// How long the last answered dial from an ephemeral port took.
     connect_rtt_ns: Option<Nanos>,
     dialled_at: Nanos,
+    /// Whether the peer opened the last path.
+    was_responder: bool,
 }
 
 impl Dialer {
@@ -130,6 +132,7 @@ impl Dialer {
             ports: PortSelector::new(random.usize(..1 << 16)),
             availability: Availability::default(),
             dialled_at: now,
+            was_responder: false,
             connect_rtt_ns: None,
             unanswered_count: 0,
             backoff_count: 0,
@@ -280,6 +283,7 @@ impl Dialer {
         self.unanswered_count = 0;
         self.ports.finish_series();
         self.connect_rtt_ns = None;
+        self.was_responder = !path.is_initiator;
         self.backoff_count = 0;
         self.required_until = 0;
         self.availability = Availability::default();
@@ -411,6 +415,11 @@ impl Dialer {
             return None;
         }
         let fatal_failure = match failure {
+            // Both sides find the end of an outage at about the same time, and one handshake is enough.
+            DialFailure::EphemeralPort if std::mem::take(&mut self.was_responder) => {
+                self.schedule_dial(now + RESPONDER_RECOVERY_DELAY_NS);
+                return None;
+            }
             DialFailure::EphemeralPort
             | DialFailure::FramingBlocked
             | DialFailure::SlowVerification

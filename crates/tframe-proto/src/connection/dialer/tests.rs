@@ -228,6 +228,18 @@ fn a_responder_waits_for_the_initiator() {
 }
 
 #[test]
+fn after_an_outage_the_initiator_dials_first() {
+    let [initiator_time, responder_time] = [true, false].map(|is_initiator| {
+        let mut fixture = Fixture::new();
+        fixture.stall_flow(is_initiator, SECOND);
+        fixture.plan_after(DialFailure::Unanswered);
+        fixture.fail_dial(DialFailure::EphemeralPort);
+        fixture.dialer.get_deadline()
+    });
+    assert!(initiator_time + RESPONDER_RECOVERY_DELAY_NS / 2 < responder_time);
+}
+
+#[test]
 fn a_closed_port_never_makes_a_new_message_wait() {
     let mut fixture = Fixture::new();
     let mut dial_count = 0;
