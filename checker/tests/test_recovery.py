@@ -202,7 +202,7 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
 @pytest.mark.benchmark
 @pytest.mark.parametrize("is_fail_fast", [False, True], ids=["default", "fail_fast"])
 @pytest.mark.parametrize("port_count", [1, 200], ids=["same_port", "new_ports"])
-def test_closed_port_fails_a_send_after_one_syn(lab: Lab, is_fail_fast: bool, port_count: int) -> None:
+def test_closed_port_fails_a_send_at_once(lab: Lab, is_fail_fast: bool, port_count: int) -> None:
     """The times include the pipes, and waking the sender from sleep."""
     network, cluster, record = lab.create_network(), lab.cluster, lab.cluster.record
     pair = lab.start_pair(network)
@@ -219,7 +219,11 @@ def test_closed_port_fails_a_send_after_one_syn(lab: Lab, is_fail_fast: bool, po
     cluster.check_promises(allow_failures=True)
     lab.figures.update(p50_ms=get_percentile(delays_ms, 0.5), worst_ms=max(delays_ms))
     lab.check_target("p99_ms", get_percentile(delays_ms, 0.99), 2)
-    assert 0 < network.get_hit_count("syns") <= len(delays_ms)
+    if port_count == 1:
+        # The port is also dialled in the background. No send may wait for the backoff of those dials.
+        assert get_percentile(delays_ms, 0.5) < 25
+    else:
+        assert network.get_hit_count("syns") == len(delays_ms)
 
 
 def test_send_to_a_starting_endpoint_waits_unless_it_is_fail_fast(lab: Lab) -> None:
