@@ -189,9 +189,22 @@ fn create_client_options(
 
 /// Measures the capacity in a closed loop. Then offers 0.8 of it, the overload, and 0.8 again.
 fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
+    // Many senders share no packets, and the client's CPUs then make about 30,000 calls a second.
+    let slowdown = if case.sender_count > 1 && case.factor > 2.0 {
+        5
+    } else {
+        1
+    };
     // Even at the shortest timeout, a link carries six long requests in that time.
     let (shape, depth, link_megabits) = match (case.bottleneck, case.size) {
-        (Bottleneck::Server, Size::Short) => (QUERY, 32, None),
+        (Bottleneck::Server, Size::Short) => (
+            CallShape {
+                service_us: QUERY.service_us * slowdown,
+                ..QUERY
+            },
+            32,
+            None,
+        ),
         (Bottleneck::Server, Size::Long) => (
             CallShape {
                 request_bytes: 64 << 10,
@@ -201,7 +214,7 @@ fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
             8,
             None,
         ),
-        (Bottleneck::Link, Size::Short) => (ECHO, 64, Some(50)),
+        (Bottleneck::Link, Size::Short) => (ECHO, 64, Some(50 / slowdown)),
         (Bottleneck::Link, Size::Long) => (
             CallShape {
                 request_bytes: 1 << 20,
@@ -296,8 +309,9 @@ fn measure_isolation(
     Ok(CaseResult {
         meets_target: beside_ms.is_finite() && beside_ms <= 2.0 * alone_ms,
         figures: format!(
-            "p99 {alone_ms:.2} ms alone and {beside_ms:.2} beside it, p99.9 {:.2}",
-            samples.compute_latency_ms(3.3..9.0, 0.999)
+            "p99 {alone_ms:.2} ms alone and {beside_ms:.2} beside it, p50 {:.2} and {:.2}",
+            samples.compute_latency_ms(0.0..3.0, 0.5),
+            samples.compute_latency_ms(3.3..9.0, 0.5)
         ),
     })
 }

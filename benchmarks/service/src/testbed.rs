@@ -79,7 +79,7 @@ impl Testbed {
     /// Limits the router's link to the server. The endpoints are not told.
     pub fn limit_link(&self, megabits_per_second: u32) -> Result<()> {
         run_script(&format!(
-            "tc qdisc add dev server root tbf rate {megabits_per_second}mbit burst 128k limit 2m"
+            "tc qdisc add dev server root tbf rate {megabits_per_second}mbit burst 128k latency 15ms"
         ))
     }
 
@@ -91,6 +91,8 @@ impl Testbed {
         };
         let cpus: Vec<_> = cpus.iter().map(usize::to_string).collect();
         let mut command = Command::new("ip");
+        // A backtrace for each refusal would saturate the client.
+        command.env("RUST_LIB_BACKTRACE", "0");
         role.append_to(command.args([
             "netns",
             "exec",
