@@ -8,6 +8,7 @@
 
 use std::fs::File;
 use std::io;
+use std::marker::PhantomData;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
@@ -107,6 +108,50 @@ fn get_entry_size(length: usize) -> u64 {
     (WORD_BYTES + length.next_multiple_of(WORD_BYTES)) as u64
 }
 
+/// An entry that is being written.
+pub struct EntryWriter<'a> {
+    /// Has `MAX_ENTRY_BYTES` of the mapping.
+    start: *mut u8,
+    length: usize,
+    memory: PhantomData<&'a QueueMemory>,
+}
+
+impl EntryWriter<'_> {
+    /// Panics if the entry becomes longer than [`MAX_ENTRY_BYTES`].
+    #[inline(always)]
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        let (start, length) = (self.start, self.length);
+        self.length += bytes.len();
+        assert!(
+            self.length <= MAX_ENTRY_BYTES,
+            "the entry exceeds MAX_ENTRY_BYTES"
+        );
+        // SAFETY: The destination is inside the mapping, to which no reference exists.
+        unsafe {
+            start
+                .add(length)
+                .copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
+        };
+    }
+}
+
+impl io::Write for EntryWriter<'_> {
+    #[inline(always)]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.append_bytes(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// The writing end of a queue.
 pub struct Producer {
     memory: QueueMemory,
@@ -138,36 +183,38 @@ impl Producer {
     /// If the entry is longer than [`MAX_ENTRY_BYTES`].
     #[inline(always)]
     pub fn push(&mut self, parts: [&[u8]; 2]) -> bool {
-        let length = parts[0].len() + parts[1].len();
-        assert!(
-            length <= MAX_ENTRY_BYTES,
-            "an entry of {length} bytes exceeds MAX_ENTRY_BYTES"
-        );
-        let end = self.position + get_entry_size(length);
+        self.push_with(|entry| parts.into_iter().for_each(|part| entry.append_bytes(part)))
+    }
+
+    /// Like [`push`](Self::push), for an entry that `write_entry` writes in place.
+    #[inline(always)]
+    pub fn push_with(&mut self, write_entry: impl FnOnce(&mut EntryWriter<'_>)) -> bool {
+        let end = self.position + get_entry_size(MAX_ENTRY_BYTES) + PREFETCH_BYTES;
         self.has_changed = true;
-        self.is_blocked = end + PREFETCH_BYTES > self.read_position + BUFFER_BYTES
+        self.is_blocked = end > self.read_position + BUFFER_BYTES
             && end > self.read_consumer_position() + BUFFER_BYTES;
         if self.is_blocked {
             return false;
         }
-        let offset = get_entry_offset(std::mem::replace(&mut self.position, end));
-        let prefetch_end = (end + PREFETCH_BYTES).min(self.read_position + BUFFER_BYTES);
         self.memory.prefetch_lines(
             &mut self.prefetched_position,
-            prefetch_end,
+            end,
             sys::prefetch_line_for_write,
         );
+        let offset = get_entry_offset(self.position);
+        let mut entry = EntryWriter {
+            start: self
+                .memory
+                .0
+                .get_pointer(offset + WORD_BYTES, MAX_ENTRY_BYTES),
+            length: 0,
+            memory: PhantomData,
+        };
+        write_entry(&mut entry);
         self.memory
             .get_word(offset)
-            .store(length as u64, Ordering::Relaxed);
-        let entry = self.memory.0.get_pointer(offset + WORD_BYTES, length);
-        // SAFETY: `entry` has `length` bytes of the mapping, to which no reference exists.
-        unsafe {
-            entry.copy_from_nonoverlapping(parts[0].as_ptr(), parts[0].len());
-            entry
-                .add(parts[0].len())
-                .copy_from_nonoverlapping(parts[1].as_ptr(), parts[1].len());
-        }
+            .store(entry.length as u64, Ordering::Relaxed);
+        self.position += get_entry_size(entry.length);
         true
     }
 

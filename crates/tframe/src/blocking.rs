@@ -53,6 +53,7 @@ pub(crate) fn block_until<F: Future>(future: F, deadline: Nanos) -> Option<F::Ou
     SIGNAL.with(|(signal, waker)| {
         loop {
             if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(waker)) {
+                SPIN_POLICY.with_borrow_mut(|policy| policy.record_messages(1));
                 return Some(output);
             }
             let mut now = read_clock();

@@ -56,6 +56,8 @@ pub struct Driver {
     /// Packets that the last pass read.
     packet_count: u64,
     input_time: Nanos,
+    /// Messages accepted and delivered before the last pass.
+    message_count: u64,
     /// Whether there has been work since `pass_time`.
     is_busy: bool,
     busy_ns: Nanos,
@@ -70,6 +72,7 @@ impl Driver {
             late_at: now,
             packet_count: 0,
             input_time: 0,
+            message_count: 0,
             is_busy: false,
             busy_ns: 0,
         }
@@ -132,6 +135,12 @@ impl Driver {
             .count()
             > 0;
         self.late_at = now + LATE_PASS_NS;
+        if let Some(policy) = &mut self.spin_policy {
+            let message_count = delivered_count + engine.get_counters().messages_accepted;
+            policy.record_messages(
+                message_count - std::mem::replace(&mut self.message_count, message_count),
+            );
+        }
         self.packet_count = engine.get_counters().packets_received - previous_packet_count;
         if has_input {
             // Isolated packets, such as keepalives, do not start a spin.

@@ -6,6 +6,8 @@ use tframe_proto::Nanos;
 const PERIOD_NS: Nanos = 100_000_000;
 /// A wait is short up to this fraction of the spin limit, and full credit is this many spin limits.
 const CREDIT_RATIO: Nanos = 5;
+/// Each message adds this to the credit, since a wait between large batches costs little per message.
+const MESSAGE_CREDIT_NS: Nanos = 4_000;
 /// The CPU is contended if the thread waited for it this long, and for an eighth of its run time.
 const MIN_RUN_DELAY_NS: Nanos = 1_000_000;
 const MAX_BACKOFF_NS: Nanos = 64 * PERIOD_NS;
@@ -97,6 +99,13 @@ impl SpinPolicy {
             .1
     }
 
+    /// Records that the thread has sent or received `count` messages.
+    #[inline(always)]
+    pub fn record_messages(&mut self, count: u64) {
+        self.credit_ns =
+            (self.credit_ns + count * MESSAGE_CREDIT_NS).min(self.limit_ns * CREDIT_RATIO);
+    }
+
     /// Records that the thread has work.
     #[inline(always)]
     pub fn end_wait(&mut self, now: Nanos) {
@@ -144,6 +153,7 @@ mod tests {
         policy: SpinPolicy,
         now: Nanos,
         times: ThreadTimes,
+        batch_length: u64,
     }
 
     impl Thread {
@@ -152,6 +162,7 @@ mod tests {
                 policy: SpinPolicy::new(200_000, 0),
                 now: SECOND,
                 times: ThreadTimes::default(),
+                batch_length: 2,
             }
         }
 
@@ -166,6 +177,7 @@ mod tests {
             let (end, mut total_ns) = (self.now + duration_ns, 0);
             while self.now < end {
                 self.policy.end_wait(self.now);
+                self.policy.record_messages(self.batch_length);
                 self.now += WORK_NS;
                 let spin_ns =
                     wait_ns.min(self.policy.begin_wait(self.now, || self.times) - self.now);
@@ -184,6 +196,15 @@ mod tests {
         assert!(thread.measure_spinning(SECOND, 95_000, 0) <= 1);
         assert!(thread.measure_spinning(SECOND, 20_000, 0) >= 79);
         assert_eq!(thread.measure_spinning(SECOND, 995_000, 0), 0);
+    }
+
+    #[test]
+    fn a_thread_spins_between_large_batches() {
+        let mut thread = Thread {
+            batch_length: 64,
+            ..Thread::new()
+        };
+        assert!(thread.measure_spinning(SECOND, 95_000, 0) >= 94);
     }
 
     #[test]

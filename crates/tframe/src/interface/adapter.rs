@@ -14,6 +14,9 @@ use super::{Body, Command, Completion, MessageHeader, Notice, Operation, Receive
 /// Once per batch and every this many sends, the adapter looks up which engine owns the destination.
 const OWNER_SAMPLE_INTERVAL: u64 = 13;
 
+/// Commands per pass. More would delay the input, and their records would leave the cache.
+const MAX_BATCH_LENGTH: usize = 256;
+
 pub(crate) struct Adapter {
     pub(crate) commands: Receiver<Command>,
     /// The engine's [`Handler`].
@@ -69,7 +72,7 @@ impl Adapter {
         Self { commands, reporter }
     }
 
-    /// Applies the commands that `self.commands.queue` has made available, and returns their number.
+    /// Applies a batch of the commands that `self.commands.queue` has made available, and returns their number.
     pub(crate) fn apply_commands(
         &mut self,
         now: Nanos,
@@ -78,7 +81,9 @@ impl Adapter {
         let reporter = &mut self.reporter;
         let message_count = reporter.window.get_message_count();
         let mut command_count = 0;
-        while let Some((command, body)) = self.commands.pop()? {
+        while command_count < MAX_BATCH_LENGTH
+            && let Some((command, body)) = self.commands.pop()?
+        {
             command_count += 1;
             reporter.apply_command(now, engine, command, body);
         }

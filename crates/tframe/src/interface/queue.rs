@@ -9,10 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use slab::Slab;
-use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory, Urgency};
+use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, QueueMemory, Urgency};
 use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
 
-const MAX_RECORD_BYTES: usize = MAX_ENTRY_BYTES - SHORT_MESSAGE_BYTES;
 /// The buffer handle of a payload that follows its record.
 const INLINE_HANDLE: u32 = u32::MAX;
 
@@ -42,7 +41,6 @@ pub(crate) fn create_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
         queue: Producer::new(memory.clone()),
         buffers: buffers.clone(),
         overflow: VecDeque::new(),
-        record_buffer: Box::new([0; MAX_RECORD_BYTES]),
         record_type: PhantomData,
     };
     Ok((
@@ -61,7 +59,6 @@ pub(crate) struct Sender<T> {
     buffers: BufferTable,
     /// Entries that found the queue full.
     overflow: VecDeque<Vec<u8>>,
-    record_buffer: Box<[u8; MAX_RECORD_BYTES]>,
     record_type: PhantomData<T>,
 }
 
@@ -80,15 +77,19 @@ impl<T: BorshSerialize> Sender<T> {
                 &[][..],
             ),
         };
-        let mut unused = &mut self.record_buffer[..];
-        (handle, record)
-            .serialize(&mut unused)
-            .expect("every record fits MAX_RECORD_BYTES");
-        let record_length = MAX_RECORD_BYTES - unused.len();
-        let parts = [&self.record_buffer[..record_length], inline_bytes];
-        if !self.overflow.is_empty() || !self.queue.push(parts) {
+        let header = (handle, record);
+        let write_entry = |entry: &mut EntryWriter<'_>| {
+            header
+                .serialize(entry)
+                .expect("an EntryWriter returns no error");
+            entry.append_bytes(inline_bytes);
+        };
+        if !self.overflow.is_empty() || !self.queue.push_with(write_entry) {
             std::hint::cold_path();
-            self.overflow.push_back(parts.concat());
+            let mut entry = borsh::to_vec(&header).expect("a Vec returns no error");
+            entry.extend_from_slice(inline_bytes);
+            entry.shrink_to_fit();
+            self.overflow.push_back(entry);
         }
     }
 
