@@ -29,6 +29,7 @@ pub fn find_source_ip(peer: SocketAddr) -> anyhow::Result<IpAddr> {
 pub fn anonymize_config(config: Config) -> Config {
     Config {
         name: None,
+        fencing_token: None,
         advertised_address: None,
         metrics_address: None,
         ..config

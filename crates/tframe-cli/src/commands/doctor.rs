@@ -1,5 +1,7 @@
 //! `tframe doctor`.
 
+mod advice;
+
 use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
@@ -192,6 +194,8 @@ impl Diagnosis {
                 format!("{} Gb/s", rate as f64 / 1e9)
             });
         self.pass("interface", format!("{name}, {ip}, {rate}"));
+        let (detail, commands) = advice::NicFacts::read(&interface).recommend_device(ip);
+        self.add_finding("best device", Verdict::Ok, detail, commands);
         if mtu >= 1280 {
             self.pass("mtu", format!("{mtu} bytes"));
         } else {
