@@ -13,9 +13,15 @@ from tframe_checker.identity_faults import HOST_COUNT, IDENTITY_FAULTS, Identity
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor, get_worst_overdue
-from tframe_checker.record import CONFIRMED_TCP
+from tframe_checker.network import HOST_INTERFACE
+from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
 
 FAULTS = PROCESS_FAULTS + PARTITIONS
+DPDK_CONFIG = f"""device = "dpdk"
+[dpdk]
+port = "net_af_packet0,iface={HOST_INTERFACE},framecnt=4096"
+eal_arguments = ["--no-pci", "--no-huge", "-m", "128"]
+"""
 
 
 @pytest.mark.parametrize("application", APPLICATIONS)
@@ -124,6 +130,18 @@ def test_promises_hold_while_names_and_addresses_move(lab: Lab, application: str
     schedule.inject_faults(kinds, 0.25, partial(schedule.has_injected, fault_count))
     lab.figures.update(faults=dict(schedule.fault_counts), messages=cluster.summarize())
     schedule.check_promises_and_liveness()
+
+
+@pytest.mark.full
+def test_promises_hold_under_faults_on_the_dpdk_device(lab: Lab) -> None:
+    network = lab.create_network(3)
+    for host in network.hosts:
+        network.move_address_to_tap(host)
+    schedule = FaultSchedule(lab.cluster, network, 6_000, DPDK_CONFIG)
+    schedule.inject_faults((*FAULTS, BLOCK_FRAMING), 0.5, partial(schedule.has_injected, 200))
+    lab.figures.update(faults=dict(schedule.fault_counts), messages=lab.cluster.summarize())
+    schedule.check_promises_and_liveness()
+    assert lab.cluster.record.outcome_counts[CONFIRMED_FRAMED] > lab.cluster.record.delivered_count / 2
 
 
 @pytest.mark.parametrize("corruption", [0.0, 0.002], ids=["intact", "corrupted"])

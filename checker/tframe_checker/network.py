@@ -143,6 +143,20 @@ class Network:
             namespace.run_ip(f"address add {each}/24 dev second", "link set second up")
         return address, gateway
 
+    def move_address_to_tap(self, host: Host) -> None:
+        """Leaves the interface of host to a DPDK port, which passes the kernel's packets through a TAP."""
+        host.namespace.set_sysctl(f"net.ipv4.conf.{HOST_INTERFACE}.rp_filter", 1)
+        host.set_offloads("gro off")
+        host.namespace.run_ip(
+            f"address flush dev {HOST_INTERFACE}",
+            f"link set {HOST_INTERFACE} arp off",
+            "tuntap add tap0 mode tap",
+            f"address add {host.address}/24 dev tap0",
+            "link set tap0 up",
+            f"route add default via {host.gateway}",
+        )
+        self.router.run_ip(f"neighbour flush dev {host.router_interface}")
+
     def detach_link(self, host: Host) -> None:
         """Ends the forwarding between hN and rN in the wire namespace, so that a middlebox can do it."""
         host.set_offloads("tx off tso off")
