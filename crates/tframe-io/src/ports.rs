@@ -14,8 +14,7 @@ use crate::ipsec::IpsecPolicies;
 use crate::{filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
-/// A killed process holds its port until the kernel has closed its packet sockets, which takes
-/// about 0.1 s per engine.
+/// A killed process holds its port until the kernel has released its memory.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_BACKLOG: i32 = 4096;
 

@@ -146,6 +146,8 @@ pub const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
 pub const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
 /// The shortest wait for the answer to a FIN or a last frame.
 pub const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
+/// A stream keeps its handshake's round trip, so a larger sample is taken for a loss or a pause.
+pub const MAX_STREAM_RTT_NS: Nanos = 25 * MILLISECOND;
 /// Linux retransmits a lost segment of a new connection within this time on a LAN.
 const KERNEL_RETRANSMISSION_NS: Nanos = 220 * MILLISECOND;
 const _: () = assert!(KERNEL_RETRANSMISSION_NS < LEASE_NS && LEASE_NS < OFFER_TIMEOUT_NS);

@@ -57,9 +57,12 @@ impl PortSelector {
                 is_free(port) && unanswered_ports.clone().all(|other| other != port)
             });
         self.index = next.map_or(self.index, |(index, _)| index);
+        // Probes repeat without end, so they leave the older half of the entries to expire.
+        let skipped_count = usize::from(is_probe) * unanswered_ports.len() / 2;
         let oldest = unanswered_ports
             .clone()
-            .find(|&port| !is_probe && is_free(port));
+            .skip(skipped_count)
+            .find(|&port| is_free(port));
         self.selected_port = next
             .map(|(_, port)| port)
             .or(oldest)

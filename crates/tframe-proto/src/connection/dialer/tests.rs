@@ -284,3 +284,16 @@ fn wait_for_the_flow_budget_is_bounded_once_per_path() {
         fixture.open_path(PathKind::Framed, true);
     }
 }
+
+#[test]
+fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
+    let mut selector = PortSelector::new(0);
+    let ports = [(); 40].map(|()| {
+        selector.handle_ephemeral_answer();
+        let port = selector.select_port(0, true, &PORTS, |_| true);
+        selector.handle_unanswered(0);
+        port.unwrap()
+    });
+    let count_distinct = |ports: &[u16]| std::collections::BTreeSet::from_iter(ports).len();
+    assert_eq!([&ports[..8], &ports[8..]].map(count_distinct), [8, 4]);
+}

@@ -24,7 +24,8 @@ use crate::path::{
 };
 use crate::stats::Counters;
 use crate::timeouts::{
-    LEASE_NS, OFFER_PROMPT_NS, OFFER_TIMEOUT_NS, RESPONDER_TIMEOUT_NS, VERIFICATION_TIMEOUT_NS,
+    LEASE_NS, MAX_STREAM_RTT_NS, OFFER_PROMPT_NS, OFFER_TIMEOUT_NS, RESPONDER_TIMEOUT_NS,
+    VERIFICATION_TIMEOUT_NS,
 };
 use crate::wire::frame::Frame;
 use crate::wire::hello::{Bind, Hello};
@@ -212,7 +213,7 @@ impl Handshake {
         let started_at = std::mem::replace(&mut self.step_started_at, now);
         self.rtt_ns = self.rtt_ns.min(now.saturating_sub(started_at));
         if let Some(stream) = self.path.get_stream_mut() {
-            stream.set_rtt(self.rtt_ns);
+            stream.set_rtt(self.rtt_ns.min(MAX_STREAM_RTT_NS));
         }
     }
 
@@ -304,7 +305,10 @@ impl Handshake {
                 self.deadline = self.deadline.min(now + timeout);
                 Some(Step::AdmitHello(hello))
             }
-            (State::AwaitingBind, Some(Frame::Bind(bind))) => Some(Step::Finish(Some(*bind))),
+            (State::AwaitingBind, Some(Frame::Bind(bind))) => {
+                self.finish_step(now);
+                Some(Step::Finish(Some(*bind)))
+            }
             (_, Some(Frame::Reject(rejection))) => return Err(PathLoss::Rejected(rejection).into()),
             (State::Verifying, Some(Frame::Padding)) => {
                 self.verified_record_count = self.verified_record_count.saturating_add(1);

@@ -333,3 +333,17 @@ fn a_slow_handshake_is_weak_evidence_of_a_block() {
     };
     assert_eq!(pair.run(|_, _| false), Err(DialFailure::SlowVerification));
 }
+
+#[test]
+fn a_delayed_handshake_does_not_lengthen_the_timeouts_of_its_stream() {
+    let mut pair = Pair {
+        step_ns: 100 * MILLISECOND,
+        ..Pair::new()
+    };
+    pair.sides[0].decline_framing();
+    assert_eq!(pair.run(|_, _| true), Ok(()));
+    assert_eq!(
+        pair.sides.map(|side| side.path.get_rtt()),
+        [MAX_STREAM_RTT_NS; 2]
+    );
+}
