@@ -116,6 +116,8 @@ const _: () = assert!(4 * MAX_QUERY_INTERVAL_NS < RESERVATION_TIMEOUT_NS);
 /// A queue whose oldest message has waited this long is standing, and its service rate is measured
 /// at this interval.
 pub const STANDING_QUEUE_NS: Nanos = 10 * MILLISECOND;
+/// A message on a link that takes nothing times out at most this late.
+pub const MAX_UNARMED_NS: Nanos = 5 * MILLISECOND;
 /// A message that has waited less than this may pass a backlog.
 pub const RECENT_MESSAGE_NS: Nanos = 100 * MILLISECOND;
 /// A queued message is refused at most this long before its deadline.

@@ -1,6 +1,6 @@
 //! What this endpoint states about itself in a handshake, and whom it refuses to talk to.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
@@ -134,23 +134,8 @@ impl HelloPair {
 enum Fence {
     Name(String),
     /// A peer with a default name has no successor of that name, only one with the same addresses.
-    Addresses([SocketAddr; 2], Route),
-}
-
-/// How a peer was seen. Two that state the same addresses through different translations may be clones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Route {
-    Direct,
-    Translated(IpAddr),
-    AnyTranslation,
-}
-
-impl Route {
-    fn new(location: Location) -> Self {
-        location
-            .get_dial_address()
-            .map_or(Self::Translated(location.observed_ip), |_| Self::Direct)
-    }
+    /// Behind an address translation those may belong to a clone, so they are not matched.
+    Addresses([SocketAddr; 2]),
 }
 
 #[derive(Debug)]
@@ -251,15 +236,10 @@ impl LocalIdentity {
         if is_default_name(&self.name, self.incarnation) {
             return false;
         }
-        if is_default_name(name, incarnation) {
-            let route = Route::new(location);
-            for route in std::iter::once(route)
-                .chain((route != Route::Direct).then_some(Route::AnyTranslation))
-            {
-                self.fences
-                    .entry(Fence::Addresses(location.addresses, route))
-                    .or_insert(running_at);
-            }
+        if is_default_name(name, incarnation) && location.get_dial_address().is_some() {
+            self.fences
+                .entry(Fence::Addresses(location.addresses))
+                .or_insert(running_at);
         }
         let is_new = self
             .fences
@@ -277,17 +257,9 @@ impl LocalIdentity {
 
     /// A clone that was already running beside the reporting peer is not its successor.
     pub fn is_successor_fenced(&self, name: &str, peer: &Incarnation) -> bool {
-        let route = Route::new(peer.location);
-        let other_route = if route == Route::Direct {
-            Route::AnyTranslation
-        } else {
-            Route::Direct
-        };
-        let mut times = [route, other_route].into_iter().filter_map(|route| {
-            self.fences
-                .get(&Fence::Addresses(peer.location.addresses, route))
-        });
+        let fence_time = self.fences.get(&Fence::Addresses(peer.location.addresses));
         is_default_name(name, peer.id)
-            && times.any(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
+            && peer.location.get_dial_address().is_some()
+            && fence_time.is_some_and(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
     }
 }

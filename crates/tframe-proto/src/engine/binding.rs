@@ -258,6 +258,7 @@ impl Engine {
         }
         subflow.peer = admission.peer;
         subflow.protects_name = hellos.protects_name();
+        subflow.has_verified_address = hellos.is_initiator;
         subflow
             .identity
             .get_or_insert_with(|| create_identity(&hellos.remote).into());

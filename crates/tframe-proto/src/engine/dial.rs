@@ -7,6 +7,7 @@ use crate::connection::{
 };
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
+use crate::timeouts::DEPARTURE_NS;
 use crate::{FailureReason, MILLISECOND, Nanos, PathKind};
 
 /// How long a dial waits when the flow budget is exhausted.
@@ -188,6 +189,17 @@ impl Engine {
             DialResult::Failed(failure) => failure,
             // The peer itself answered and kept another path, or a load balancer chose another backend.
             DialResult::Reached(answering) if answering == id || has_path => DialFailure::Redundant,
+            // The peer may have stated an address that is not its own, and be about to redial.
+            DialResult::Reached(_)
+                if peer.identity.is_some()
+                    && !peer.has_verified_address
+                    && peer.extra.is_none()
+                    && now < peer.disconnected_at + DEPARTURE_NS =>
+            {
+                peer.dialer
+                    .handle_failure(now, DialFailure::Redundant, false, &mut self.random);
+                return peer.dialer.delay_dial(peer.disconnected_at + DEPARTURE_NS);
+            }
             DialResult::Reached(_) => return self.abandon_address(now, id),
         };
         if matches!(

@@ -91,6 +91,7 @@ impl Engine {
         if address.is_some() || released.is_some() {
             subflow.released_address = released.map(Box::new);
         }
+        subflow.has_verified_address |= address.is_some();
         subflow.dialer.address = address.or(subflow.dialer.address);
         let has_connected = subflow.identity.is_some();
         if !has_path && preferred.is_some_and(|preferred| preferred != id) {

@@ -12,6 +12,8 @@ pub(super) struct Scheduler {
     senders: Vec<u32>,
     pub(super) short_resume_at: Nanos,
     pub(super) long_resume_at: Nanos,
+    /// When the timers of subflows that still wait for the link are next armed.
+    pub(super) arm_at: Option<Nanos>,
     /// When the pacer lets the data go that the last `transmit` held back.
     pub(super) due_at: Option<Nanos>,
 }

@@ -43,6 +43,8 @@ pub struct Subflow {
     pub address: Option<SocketAddr>,
     /// The address that sent messages are for, if the current connection does not hold it.
     pub released_address: Option<Box<SocketAddr>>,
+    /// Whether the last connection was dialled at the dialer's address, or had verified it.
+    pub has_verified_address: bool,
     /// Whether the path must stay open, because nothing else shows that the initiator's name is in use.
     pub protects_name: bool,
     /// When the last path ended, or else when the subflow was created.
@@ -66,6 +68,7 @@ impl Subflow {
             identity: None,
             address: None,
             released_address: None,
+            has_verified_address: false,
             protects_name: false,
             disconnected_at: now,
             dialer,
@@ -358,6 +361,10 @@ impl SubflowTable {
 
     pub fn iter(&self) -> impl Iterator<Item = &Subflow> {
         self.entries.iter().flatten().map(|subflow| &**subflow)
+    }
+
+    pub fn iter_ready(&self) -> impl Iterator<Item = &Subflow> {
+        self.ready.iter().filter_map(|&index| self.get(index))
     }
 
     pub fn list_indices(&self) -> Vec<u32> {

@@ -6,6 +6,7 @@ use super::group::Handoff;
 use crate::congestion::Pacer;
 use crate::path::{PacketWriter, Path, WriterSettings};
 use crate::session::BurstLimit;
+use crate::timeouts::MAX_UNARMED_NS;
 use crate::wire::packet;
 use crate::{Nanos, Output};
 
@@ -46,6 +47,7 @@ impl Engine {
             &mut self.receive_budget,
         );
         self.transmit_short(now, pacer, &mut writer);
+        self.arm_waiting_subflows(now);
         if self.scheduler.has_senders() {
             self.transmit_long(now, pacer, &mut writer);
         }
@@ -70,6 +72,26 @@ impl Engine {
                 .max(self.scheduler.long_resume_at),
         )
         .filter(|&time| time > now);
+    }
+
+    /// A subflow's timer is armed when it transmits. Its messages must time out even if the link
+    /// keeps it from that.
+    #[inline]
+    fn arm_waiting_subflows(&mut self, now: Nanos) {
+        let scheduler = &mut self.scheduler;
+        if !self.subflows.has_ready() {
+            scheduler.arm_at = None;
+            return;
+        }
+        let arm_at = scheduler.arm_at.get_or_insert(now + MAX_UNARMED_NS);
+        if now >= *arm_at {
+            *arm_at = now + MAX_UNARMED_NS;
+            for subflow in self.subflows.iter_ready() {
+                self.peer_timers
+                    .arm(subflow.id.index, subflow.session.get_expiry_time());
+            }
+        }
+        scheduler.short_resume_at = scheduler.short_resume_at.min(*arm_at);
     }
 
     /// Returns the most payload that the device takes in one packet; 0 without segmentation.

@@ -91,6 +91,11 @@ impl Session {
         self.start_long_message(now, number);
     }
 
+    /// Returns when `expire_messages` is due.
+    pub fn get_expiry_time(&self) -> Nanos {
+        self.outbox.get_expiry_time()
+    }
+
     /// Returns when `expire_messages` and `handle_timers` are due.
     #[inline(always)]
     pub fn get_deadline(&self) -> Nanos {

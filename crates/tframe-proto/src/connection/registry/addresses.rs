@@ -47,8 +47,13 @@ impl Registry {
         notices: &mut Notices,
     ) {
         if let Some(holder) = self.find_address(address) {
-            if holder == id || self.entries[holder.index as usize].connection.is_some() {
+            if holder == id {
                 return;
+            }
+            if self.entries[holder.index as usize].connection.is_some() {
+                // Its connections may all be dead, and would otherwise stall one after another.
+                self.retire_extras(holder);
+                return notices.push((holder, Notice::Probe));
             }
             self.release_address(holder);
             notices.push((holder, Notice::Reroute));

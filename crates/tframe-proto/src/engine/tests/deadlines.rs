@@ -106,3 +106,34 @@ fn reply_to_request(pair: &mut Pair, length: usize) {
         length <= pair.engines[1].config.limits.max_message_bytes
     );
 }
+
+#[test]
+fn message_times_out_while_the_device_takes_nothing() {
+    struct FullDevice;
+    impl crate::Output for FullDevice {
+        fn has_capacity(&mut self) -> bool {
+            false
+        }
+
+        fn send_packet(&mut self, _: crate::Packet<'_>) {
+            panic!("the device has no capacity");
+        }
+
+        fn write_stream(&mut self, _: crate::StreamId, _: &[u8]) -> usize {
+            0
+        }
+    }
+    let mut pair = create_connected_pair([1000; 2]);
+    pair.run(SECOND);
+    start_call(&mut pair, 10, MILLISECOND);
+    let engine = &mut pair.engines[0];
+    for now in (0..10).map(|step| pair.now + step * MILLISECOND) {
+        engine.handle_timers(now);
+        engine.transmit(now, &mut FullDevice);
+    }
+    let events = Vec::from_iter(engine.poll_event(pair.now + 10 * MILLISECOND));
+    assert_eq!(
+        list_failures(&events),
+        [(FailureReason::Timeout, Delivery::No)]
+    );
+}

@@ -75,7 +75,7 @@ impl Checker<'_> {
                 Promise::LiveName,
                 "the receiver knows a running process of the name",
             )
-        } else if self.is_fence_reported(sent.incarnation, delivered.incarnation) {
+        } else if self.must_avoid_receiver(sent.incarnation, delivered) {
             (
                 Promise::Fence,
                 "the sender knows that it is superseded at this endpoint",
@@ -187,6 +187,27 @@ impl Checker<'_> {
                     detail,
                 });
             }
+        }
+    }
+
+    /// Returns whether `sender` was fenced by the process of `delivered`, or by a predecessor that it
+    /// can recognize. With a default name, a successor at a translated address looks like a clone,
+    /// which must not be taken for it.
+    fn must_avoid_receiver(&self, sender: u64, delivered: &Record) -> bool {
+        use FaultKind::*;
+        let receiver = delivered.incarnation;
+        let is_recognizable = self.plan.names[&receiver].is_some()
+            || !self
+                .plan
+                .kinds
+                .iter()
+                .any(|kind| matches!(kind, Containers | FalseAddress | LoadBalancer));
+        match is_recognizable {
+            true => self.is_fence_reported(sender, receiver),
+            false => self
+                .fences
+                .iter()
+                .any(|fence| (fence.sender, fence.receiver) == (sender, receiver)),
         }
     }
 
