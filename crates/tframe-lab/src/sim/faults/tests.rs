@@ -13,7 +13,8 @@ fn seeded_schedules_keep_every_promise() {
     // 41100: a new peer answers at an address that dead connections still hold.
     // 78530: a peer states an address at which another answers.
     // 88034: a clone states the addresses of a default-named peer that has fenced the sender.
-    for seed in (0..300).chain([1112, 5208, 18_315, 29_215, 41_100, 78_530, 88_034]) {
+    // 94086: a successor completes the handshake of an extra subflow first.
+    for seed in (0..300).chain([1112, 5208, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(
             result.violations.is_empty(),

@@ -189,6 +189,14 @@ impl Registry {
             });
         }
         let peer = self.peers.get_mut(admission.peer).ok_or(Rejection::Retry)?;
+        // The application does not hear of extra subflows, so none may introduce an incarnation.
+        let incumbent_id = peer
+            .succession
+            .get_incumbent()
+            .map(|incumbent| incumbent.id);
+        if hellos.select_subflow().is_extra() && incumbent_id != Some(candidate.id) {
+            return Err(Rejection::Retry);
+        }
         match peer
             .succession
             .judge_candidate(now, candidate, reachability)
