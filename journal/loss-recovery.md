@@ -80,6 +80,8 @@ With extra subflows the kept version gave 1,858 to 27,256. These cases remain wo
 detector's best seed: the first losses of a flow cost two timeouts each, and the session refuses a
 backlog of 10 ms, which it did not do then.
 
+Disabling 24 rules one at a time showed that 6 had no failing unit test. Each now has one.
+
 ## Queues that lose nothing
 
 200 senders of short messages at twice a 1 Gb/s link filled 64 ms of switch buffer, and with a 50 ms

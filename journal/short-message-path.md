@@ -85,3 +85,26 @@ The four-core runs shared their CPUs with other work.
   stay in the cache. The first prefetch of a peer and of a record buffer take 19% of the samples, the
   harness's own slot 8%, and the timer heap 7%. We took the first for TLB misses, but huge pages did
   not remove the cost.
+
+## After the second wire version
+
+- **A late pass made itself permanent.** A pass that starts 100 µs late reads all input. Answering 800
+  replies takes longer than that, so every later pass was late too, left the cache, and sent most
+  replies through the event queue. On a busy machine the rate was 0.86 and 0.55, against 1.24 and 1.27 for
+  the first release. Allowing 8 µs for each packet of the previous pass gave 1.16 and 1.13.
+- **Small changes, measured together:** the pacer's limit once per pass, an integer drain rate, control
+  records out of line, the subflow prefetched in two steps, and one store per encoded integer.
+
+| Idle machine without AVX-512, `ring`, nine runs | Median | Range |
+|---|---|---|
+| First release | 1.69 | 1.17–2.02 |
+| Before the small changes | 1.58 | 1.12–1.92 |
+| After | 1.94 | 1.25–1.97 |
+
+The runs are bimodal and their fast modes are equal, so no gain is established. A call takes 515 ns, and
+3 million a second would need 333. The shares are: packet input 21%, transmission 19%, checksums 16%,
+submission and the harness 13%, records 12%, copies and comparison 9%, and the device 10%.
+
+A record is still copied into the device's buffer, because it must outlive that buffer for
+retransmission. All copies together take 5%, which bounds the gain of writing it once. A header template
+per flow was not built: writing the headers takes 1 to 2%, and a template adds a cache line to a subflow's 21.
