@@ -67,7 +67,7 @@ pub const EXTRA_LINGER_NS: Nanos = 10 * SECOND;
 /// costs it nothing more, and the rest of a second remains for fallback.
 pub const STALL_NS: Nanos = 400 * MILLISECOND;
 /// A path that stays silent for this long after an urgent token is dead.
-pub const ECHO_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
+pub const ECHO_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
 /// The silence after which a path's initiator sends an urgent token.
 pub const KEEPALIVE_NS: Nanos = 10 * SECOND;
 /// The responder waits longer, so that only one side sends.

@@ -390,6 +390,7 @@ impl Dialer {
         let is_newly_reachable =
             failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
         match failure {
+            DialFailure::Lost(PathLoss::Stalled) => self.ports.handle_stall(),
             DialFailure::Unanswered => self.ports.handle_unanswered(now),
             DialFailure::EphemeralPort => {
                 self.ports.handle_ephemeral_answer();

@@ -10,9 +10,14 @@ use crate::timeouts::HALF_OPEN_ENTRY_NS;
 /// Dial ports to try once the peer is known to be reachable, before settling for a stream.
 const MAX_UNANSWERED_PORTS: u8 = 3;
 
+/// Bounds the firewall entries that the dials to a paused peer take.
+const STALL_PORT_COUNT: usize = 4;
+
 pub struct PortSelector {
     index: usize,
     selected_port: Option<u16>,
+    /// The index before the first stalled handshake of a series.
+    stall_start: Option<usize>,
     /// The dial ports that may have a half-open entry, and until when, oldest first.
     unanswered_ports: Vec<(u16, Nanos)>,
     /// Dial ports in a row that got no answer.
@@ -26,6 +31,7 @@ impl PortSelector {
         Self {
             index,
             selected_port: None,
+            stall_start: None,
             unanswered_ports: Vec::new(),
             unanswered_count: 0,
             is_reachable: false,
@@ -75,6 +81,16 @@ impl PortSelector {
         self.index += 1;
     }
 
+    /// Handles a connection on which the peer's process was silent. A SYN proxy may hold a stale entry for it.
+    pub fn handle_stall(&mut self) {
+        let start = *self.stall_start.get_or_insert(self.index);
+        self.index = if self.index + 1 < start + STALL_PORT_COUNT {
+            self.index + 1
+        } else {
+            start
+        };
+    }
+
     pub fn handle_unanswered(&mut self, now: Nanos) {
         let Some(port) = self.selected_port else {
             self.is_reachable = false;
@@ -93,6 +109,7 @@ impl PortSelector {
 
     /// Ends a series of dials.
     pub fn finish_series(&mut self) {
+        self.stall_start = None;
         (self.unanswered_count, self.is_reachable) = (0, false);
     }
 }

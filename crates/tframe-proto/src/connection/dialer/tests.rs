@@ -297,3 +297,10 @@ fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
     let count_distinct = |ports: &[u16]| std::collections::BTreeSet::from_iter(ports).len();
     assert_eq!([&ports[..8], &ports[8..]].map(count_distinct), [8, 4]);
 }
+
+#[test]
+fn stalled_handshakes_cycle_through_four_ports() {
+    let mut fixture = Fixture::new();
+    let ports = [(); 20].map(|()| fixture.plan_after(PathLoss::Stalled.into()).local_port);
+    assert_eq!(std::collections::BTreeSet::from_iter(ports).len(), 4);
+}

@@ -266,6 +266,17 @@ impl Handshake {
                 return Ok(None);
             }
             let Some(mut reader) = self.path.read_record(now, cursor, counters)? else {
+                // Part of a record shows that the peer runs, so only retransmissions are awaited.
+                if self.state == State::Verifying
+                    && self
+                        .path
+                        .get_flow()
+                        .is_some_and(Flow::has_received_bad_record)
+                {
+                    self.deadline = self
+                        .deadline
+                        .min(now + VERIFICATION_TIMEOUT_NS / 4 + 8 * self.rtt_ns);
+                }
                 return Ok(None);
             };
             let frame = reader.read_frame();

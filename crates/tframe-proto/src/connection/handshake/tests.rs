@@ -347,3 +347,16 @@ fn a_delayed_handshake_does_not_lengthen_the_timeouts_of_its_stream() {
         [MAX_STREAM_RTT_NS; 2]
     );
 }
+
+#[test]
+fn a_split_record_ends_the_verification_early() {
+    let mut pair = Pair::new();
+    let result = pair.run(|_, packet| {
+        packet.truncate(300);
+        let length = packet.len() as u16;
+        packet[2..4].copy_from_slice(&length.to_be_bytes());
+        true
+    });
+    assert_eq!(result, Err(DialFailure::SegmentTooLarge));
+    assert!(pair.now < VERIFICATION_TIMEOUT_NS / 2);
+}
