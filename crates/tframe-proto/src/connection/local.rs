@@ -44,7 +44,7 @@ impl HelloPair {
                 let is_initiator_lower = initiator.incarnation < responder.incarnation;
                 SubflowNumber::new_primary(
                     [is_initiator_lower, !is_initiator_lower]
-                        .map(|side| self.uses_bound_address(side)),
+                        .map(|side| self.bypasses_advertised_address(side)),
                 )
             }
             _ => {
@@ -52,6 +52,19 @@ impl HelloPair {
                     Secret(initiator.incarnation.into()).derive(&[&self.encode_dialled_address()]);
                 SubflowNumber::new_indirect(hash.0 as u64)
             }
+        }
+    }
+
+    /// Returns whether one side has an advertised address and is seen at another. Such a connection
+    /// can outlive that address, so it has a subflow of its own and never carries messages for it.
+    fn bypasses_advertised_address(&self, is_initiator: bool) -> bool {
+        let (initiator, responder) = self.order_by_role();
+        match is_initiator {
+            true => {
+                initiator.address != initiator.bound_address
+                    && initiator.address.ip() != responder.recipient_address.ip()
+            }
+            false => self.uses_bound_address(false),
         }
     }
 

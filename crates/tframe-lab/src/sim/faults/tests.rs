@@ -14,7 +14,11 @@ fn seeded_schedules_keep_every_promise() {
     // 78530: a peer states an address at which another answers.
     // 88034: a clone states the addresses of a default-named peer that has fenced the sender.
     // 94086: a successor completes the handshake of an extra subflow first.
-    for seed in (0..300).chain([1112, 5208, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086]) {
+    // 134290: TCP is forced for a peer that has two addresses.
+    // 136890: a backend in a container advertises the load balancer, and connects directly.
+    for seed in (0..300).chain([
+        1112, 5208, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
+    ]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(
             result.violations.is_empty(),

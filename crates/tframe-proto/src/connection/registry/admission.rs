@@ -197,7 +197,7 @@ impl Registry {
             && let Some(peer) = self.peers.get_mut(peer)
         {
             peer.is_forced_tcp = true;
-            peer.forced_address = entry.address;
+            peer.forced_addresses.extend(entry.address);
         }
         Ok(Admission {
             hellos,

@@ -213,7 +213,9 @@ impl Registry {
             let address = entry.address;
             if let Some(peer) = entry.key.and_then(|key| self.peers.get_mut(key.peer)) {
                 peer.is_forced_tcp = is_forced;
-                peer.forced_address = address.or(peer.forced_address).filter(|_| is_forced);
+                peer.forced_addresses
+                    .retain(|&other| is_forced && Some(other) != address);
+                peer.forced_addresses.extend(address.filter(|_| is_forced));
             }
         }
     }
@@ -223,11 +225,8 @@ impl Registry {
         let address = self.get_address(id);
         let mut subflows = Vec::new();
         for peer in self.peers.iter_mut() {
-            if peer
-                .forced_address
-                .take_if(|forced| Some(*forced) == address)
-                .is_some()
-            {
+            if address.is_some_and(|address| peer.forced_addresses.contains(&address)) {
+                peer.forced_addresses.clear();
                 peer.is_forced_tcp = false;
                 subflows.extend(&peer.subflows);
             }

@@ -27,8 +27,8 @@ pub struct Peer {
     /// Those of the incumbent, and those of candidates that have not been accepted.
     pub subflows: SmallVec<[SubflowId; 2]>,
     pub is_forced_tcp: bool,
-    /// The address by which the operator named the peer for that.
-    pub forced_address: Option<std::net::SocketAddr>,
+    /// The addresses by which the operator named the peer for that.
+    pub forced_addresses: Vec<std::net::SocketAddr>,
     /// No extra subflow is dialled before this time.
     pub next_extra_at: Nanos,
 }
@@ -80,7 +80,7 @@ impl PeerTable {
             is_restart_unreported: false,
             subflows: SmallVec::new(),
             is_forced_tcp: false,
-            forced_address: None,
+            forced_addresses: Vec::new(),
             next_extra_at: 0,
         });
         let id = PeerId {

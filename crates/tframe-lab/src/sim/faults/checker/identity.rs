@@ -157,7 +157,16 @@ impl Checker<'_> {
     fn list_superseding_receivers(&self, process: &Lifetime) -> impl Iterator<Item = u64> {
         (self.acceptances.iter())
             .filter(|acceptance| self.get_lifetime(acceptance.sender).supersedes(process))
-            .map(|acceptance| acceptance.receiver)
+            .chain(self.fences.iter().filter(|fence| {
+                // An application that is not reading may exit before it sees the acceptance.
+                let host = self.get_lifetime(fence.receiver).endpoint;
+                fence.sender == process.incarnation
+                    && self
+                        .absences
+                        .iter()
+                        .any(|(other, span)| *other == host && span.contains(&fence.time))
+            }))
+            .map(|contact| contact.receiver)
     }
 
     /// Returns whether the last process of either host has been superseded at the other's endpoint.
