@@ -165,7 +165,8 @@ impl CapacityEstimator {
             return;
         }
         self.plateau.add_sample(sample);
-        let required_count = if self.plateau.rate < LARGE_DECREASE_FRACTION * limit {
+        let is_coarse = self.measured_rate > self.peak_rate;
+        let required_count = if is_coarse || self.plateau.rate < LARGE_DECREASE_FRACTION * limit {
             LARGE_DECREASE_SAMPLES
         } else {
             SMALL_DECREASE_SAMPLES

@@ -56,27 +56,55 @@ impl HoldingTimeReporter {
 pub struct InterruptDelay {
     samples: [u32; INTERRUPT_SAMPLE_COUNT],
     next_index: usize,
-    lower_quartile_ns: Nanos,
+    /// Slow round trips less the others, saturating.
+    slow_round_trip_count: i8,
+    tolerance_ns: Nanos,
 }
 
 impl InterruptDelay {
-    /// Adds the excess latency of a grant to a peer that had nothing outstanding.
-    pub fn add_sample(&mut self, delay: Nanos) {
+    /// Adds the excess latency of a grant to a peer that had nothing outstanding. Grants themselves can
+    /// cause `threshold_ns`.
+    pub fn add_sample(&mut self, delay: Nanos, threshold_ns: Nanos) {
         self.samples[self.next_index] = delay.try_into().unwrap_or(u32::MAX);
         self.next_index = (self.next_index + 1) % INTERRUPT_SAMPLE_COUNT;
         let mut sorted = self.samples;
-        self.lower_quartile_ns =
-            (*sorted.select_nth_unstable(INTERRUPT_SAMPLE_COUNT / 4 - 1).1).into();
+        let lower_quartile =
+            Nanos::from(*sorted.select_nth_unstable(INTERRUPT_SAMPLE_COUNT / 4 - 1).1);
+        // On a slow link, the slack covers the interrupts.
+        let is_detected = self.is_slow(lower_quartile, threshold_ns)
+            && threshold_ns <= MAX_INTERRUPT_DELAY_NS / 2;
+        // The lower quartile waits for one interrupt, and a whole window for two or three.
+        self.tolerance_ns = if is_detected {
+            (4 * lower_quartile).min(MAX_INTERRUPT_DELAY_NS)
+        } else {
+            0
+        };
     }
 
-    /// Returns the delay that windows cover. Grants themselves can cause `threshold_ns`.
-    pub fn get_tolerance(&self, threshold_ns: Nanos) -> Nanos {
-        // On a slow link, the slack covers the interrupts.
-        if self.lower_quartile_ns <= threshold_ns || threshold_ns > MAX_INTERRUPT_DELAY_NS / 2 {
-            return 0;
-        }
-        // The lower quartile waits for one interrupt, and a whole window for two or three.
-        (4 * self.lower_quartile_ns).min(MAX_INTERRUPT_DELAY_NS)
+    #[inline(always)]
+    fn is_slow(&self, delay: Nanos, threshold_ns: Nanos) -> bool {
+        delay > threshold_ns >> u32::from(self.tolerance_ns > 0)
+    }
+
+    /// Adds the excess of any round trip over its path's minimum.
+    #[inline(always)]
+    pub fn add_round_trip(&mut self, delay: Nanos, threshold_ns: Nanos) {
+        let step = if self.is_slow(delay, threshold_ns) {
+            1
+        } else {
+            -1
+        };
+        self.slow_round_trip_count = self.slow_round_trip_count.saturating_add(step);
+    }
+
+    pub fn has_slow_round_trips(&self) -> bool {
+        self.slow_round_trip_count > 0
+    }
+
+    /// Returns the delay that windows cover.
+    #[inline(always)]
+    pub fn get_tolerance(&self) -> Nanos {
+        self.tolerance_ns
     }
 }
 
@@ -112,8 +140,8 @@ mod tests {
             samples
                 .repeat(20)
                 .into_iter()
-                .for_each(|sample| delay.add_sample(sample));
-            assert_eq!(delay.get_tolerance(16_000), expected);
+                .for_each(|sample| delay.add_sample(sample, 16_000));
+            assert_eq!(delay.get_tolerance(), expected);
         }
     }
 }

@@ -92,8 +92,6 @@ pub struct LinkState {
     interrupt_delay: InterruptDelay,
     /// The minimum round trip of the path that was measured last.
     min_rtt_ns: Nanos,
-    /// Round trips above the drain threshold less those below it, saturating.
-    slow_round_trip_count: i8,
     short_traffic_until: Nanos,
     /// The downlink's, over the last round trip and over a longer time.
     utilization: [f64; 2],
@@ -115,7 +113,6 @@ impl LinkState {
             pending_host_delay: None,
             interrupt_delay: InterruptDelay::default(),
             min_rtt_ns: 0,
-            slow_round_trip_count: 0,
             short_traffic_until: 0,
             utilization: [0.0; 2],
             waiting_peer_count: 0,
@@ -238,12 +235,9 @@ impl LinkState {
     pub fn add_round_trip(&mut self, rtt_ns: Nanos, min_rtt_ns: Nanos) {
         self.min_rtt_ns = min_rtt_ns;
         let queue_delay = rtt_ns.saturating_sub(min_rtt_ns + self.arrival.delay_ns);
-        let step = if queue_delay > self.get_drain_threshold() {
-            1
-        } else {
-            -1
-        };
-        self.slow_round_trip_count = self.slow_round_trip_count.saturating_add(step);
+        self.interrupt_delay
+            .add_round_trip(queue_delay, self.get_drain_threshold());
+        let queue_delay = queue_delay.saturating_sub(self.interrupt_delay.get_tolerance() / 2);
         for traffic in [&mut self.uplink.traffic, &mut self.downlink.traffic] {
             traffic.min_queue_delay_ns = traffic.min_queue_delay_ns.min(queue_delay);
         }
@@ -287,7 +281,8 @@ impl LinkState {
     fn update_meter(&self, now: Nanos, meter: &Meter, traffic: Traffic) -> Direction {
         let (host_delay_ns, stated_rate) =
             (self.host_delay.get_mean(), self.link.get_stated_rate());
-        meter.add_traffic(now, traffic, self.min_rtt_ns + host_delay_ns, stated_rate);
+        let round_trip_ns = self.min_rtt_ns + host_delay_ns + self.interrupt_delay.get_tolerance();
+        meter.add_traffic(now, traffic, round_trip_ns, stated_rate);
         Direction::read(meter, stated_rate, &self.tuning, host_delay_ns)
     }
 
@@ -337,17 +332,13 @@ impl LinkState {
         DRAIN_THRESHOLD_BURSTS * self.downlink.burst.duration_ns
     }
 
-    /// Returns whether most recent round trips exceeded their minimum by the drain threshold.
-    pub(super) fn has_slow_round_trips(&self) -> bool {
-        self.slow_round_trip_count > 0
-    }
-
     pub(super) fn get_interrupt_delay(&self) -> &InterruptDelay {
         &self.interrupt_delay
     }
 
     pub(super) fn add_interrupt_sample(&mut self, delay: Nanos) {
-        self.interrupt_delay.add_sample(delay);
+        self.interrupt_delay
+            .add_sample(delay, self.get_drain_threshold());
     }
 }
 

@@ -229,7 +229,7 @@ impl GrantWindow {
                 (0..SOLE_DRAIN_WEIGHT).for_each(|_| link.add_interrupt_sample(delay));
             } else {
                 // Busy senders delay grants too, but not the link's other round trips.
-                link.add_interrupt_sample(if link.has_slow_round_trips() {
+                link.add_interrupt_sample(if link.get_interrupt_delay().has_slow_round_trips() {
                     delay
                 } else {
                     0
@@ -279,7 +279,7 @@ impl GrantWindow {
     fn compute_queue_thresholds(&self, link: &LinkState) -> QueueThresholds {
         let mut drain_ns = link.get_drain_threshold();
         if !link.is_saturated() {
-            drain_ns += link.get_interrupt_delay().get_tolerance(drain_ns);
+            drain_ns += link.get_interrupt_delay().get_tolerance();
         }
         let (burst_count, duration_ns) = match self.mark_limit.get_bytes() {
             Some(_) => (MARKED_FOREIGN_QUEUE_BURSTS, 0),
@@ -306,9 +306,7 @@ impl GrantWindow {
         let burst_ns = link.get_receive_burst().duration_ns;
         let max_host_bytes = MAX_HOST_QUEUE_BYTES * link.get_bulk_factor(now) as f64;
         let max_host_ns = max_host_bytes * self.target_ns as f64 / self.transit_bytes.max(1.0);
-        let interrupt_ns = link
-            .get_interrupt_delay()
-            .get_tolerance(link.get_drain_threshold());
+        let interrupt_ns = link.get_interrupt_delay().get_tolerance();
         self.path.min_rtt_ns
             + self.get_jitter_tolerance()
             + self.foreign_queue.get_tolerance().max(interrupt_ns)
