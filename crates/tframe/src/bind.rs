@@ -85,6 +85,10 @@ impl From<tframe_io::Error> for BindError {
     }
 }
 
+/// A packet through the kernel and a virtual NIC costs several microseconds, so shorter bursts would
+/// make the CPU the bottleneck.
+const VIRTUAL_LINK_BURST_NS: u64 = 50_000;
+
 /// What the pollers of an endpoint share. It is released with the last of them.
 pub(crate) struct Resources {
     pub(crate) config: Config,
@@ -100,6 +104,7 @@ pub(crate) struct Attachment {
     pub(crate) has_separate_link: bool,
     pub(crate) mtu: usize,
     pub(crate) max_burst_bytes: usize,
+    pub(crate) min_burst_ns: u64,
     pub(crate) link: Arc<Link>,
     pub(crate) device_name: String,
     pub(crate) device_description: String,
@@ -243,6 +248,7 @@ fn attach_to_host(
         has_separate_link: false,
         mtu: 1500,
         max_burst_bytes: 0,
+        min_burst_ns: 0,
         link: Arc::new(Link::new(config.get_link_rate())),
         min_engine_count: config.engines,
         device_name: "tcp".into(),
@@ -254,14 +260,15 @@ fn attach_to_host(
         return Ok(tcp_only);
     }
     let (devices, info) = open_devices(&ports)?;
+    let link_rate = config.get_link_rate().or(info.link_bits_per_second);
     Ok(Attachment {
         mtu: info.mtu,
         max_burst_bytes: info.max_burst_bytes,
-        link: get_shared_link(
-            &info,
-            tcp_only.address.ip(),
-            config.get_link_rate().or(info.link_bits_per_second),
-        ),
+        min_burst_ns: match (info.kind, link_rate) {
+            (DeviceKind::Packet | DeviceKind::Xdp, None) => VIRTUAL_LINK_BURST_NS,
+            _ => 0,
+        },
+        link: get_shared_link(&info, tcp_only.address.ip(), link_rate),
         device_name: info.kind.to_string(),
         device_description: info.description,
         devices: devices.into_iter().map(PacketDevice::Real).collect(),
@@ -349,7 +356,10 @@ pub(crate) fn create_pollers(
         tags: config.tags,
         allowed_subnets: config.allowed_subnets.clone(),
         limits: config.limits.clone(),
-        tuning: config.tuning.clone(),
+        tuning: tframe_proto::Tuning {
+            burst_ns: config.tuning.burst_ns.max(attachment.min_burst_ns),
+            ..config.tuning
+        },
         ..tframe_proto::Config::new(
             info.name.clone(),
             address,

@@ -145,6 +145,7 @@ impl MemoryNetwork {
             dial_ports: vec![dial_address.port()],
             has_separate_link: true,
             mtu: MTU,
+            min_burst_ns: 0,
             max_burst_bytes: MTU,
             link: Arc::new(Link::new(config.get_link_rate())),
             min_engine_count: config.engines,

@@ -12,7 +12,7 @@ use zerocopy::{FromBytes, FromZeros};
 
 use super::meter::Meter;
 use crate::Nanos;
-use crate::timeouts::LINK_MEMBER_TIMEOUT_NS;
+use crate::timeouts::{LINK_MEMBER_TIMEOUT_NS, SHORT_TRAFFIC_TIMEOUT_NS};
 
 /// If more engines than this have grants at once, the budget does not count the others.
 const MEMBER_SLOTS: usize = 60;
@@ -56,13 +56,14 @@ pub struct LinkMemory {
     pub(super) downlink: Meter,
     /// When the NIC will have sent everything that it was given.
     idle_at: AtomicU64,
+    short_traffic_until: AtomicU64,
     used_slot_count: AtomicU64,
     members: [MemberSlot; MEMBER_SLOTS],
 }
 
 impl LinkMemory {
     /// Changes with the layout or the meaning of the fields. Only equal versions may share memory.
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 
     pub(super) fn get_idle_time(&self) -> Nanos {
         self.idle_at.load(Relaxed)
@@ -72,6 +73,16 @@ impl LinkMemory {
     pub(super) fn add_backlog(&self, now: Nanos, duration: Nanos) {
         self.idle_at.fetch_max(now, Relaxed);
         self.idle_at.fetch_add(duration, Relaxed);
+    }
+
+    /// Records that short messages use the link until `time`, and returns the latest such time.
+    pub(super) fn extend_short_traffic(&self, time: Nanos) -> Nanos {
+        let until = self.short_traffic_until.load(Relaxed);
+        // Rare writes keep the cache line shared.
+        if time > until + SHORT_TRAFFIC_TIMEOUT_NS / 2 {
+            self.short_traffic_until.store(time, Relaxed);
+        }
+        until.max(time)
     }
 
     pub(super) fn read_other_grants(&self, now: Nanos, claim: Option<SlotClaim>) -> GrantSummary {

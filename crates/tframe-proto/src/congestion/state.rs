@@ -12,7 +12,7 @@ use crate::{MICROSECOND, Nanos};
 
 /// A burst has at least four segments. With fewer, grants would take over 2% of the link.
 const MIN_BURST_BYTES: f64 = 6000.0;
-/// A burst that takes longer than this is sent as two packets, between which short messages pass.
+/// Such a burst that takes longer than this is sent as two packets, between which short messages pass.
 const MAX_PACKET_NS: Nanos = 24 * MICROSECOND;
 const MAX_BURST_BYTES: f64 = 65_535.0;
 /// Above this rate, 25 Gb/s, bursts follow the capacity only as far as traffic has approached it.
@@ -21,6 +21,9 @@ const TRUSTED_RATE: f64 = 3.125;
 const HOST_DELAY_DIVISOR: u64 = 4;
 /// Bursts are this much longer while no short messages use the link.
 const BULK_FACTOR: usize = 4;
+/// Above this rate, 4 Gb/s, a link without a stated rate is usually limited by the cost per packet.
+const FAST_LINK_RATE: f64 = 0.5;
+const HOST_LIMITED_BULK_BYTES: usize = 128 << 10;
 /// A waiting long message gains one byte of priority per this many bytes sent and received.
 const AGING_DIVISOR: u64 = 160;
 const SATURATED_FRACTION: f64 = 0.875;
@@ -157,7 +160,8 @@ impl LinkState {
     /// Returns the largest packet of long data at `now`.
     pub fn get_long_packet_bytes(&self, now: Nanos) -> usize {
         let burst = self.uplink.burst;
-        let is_split = burst.duration_ns > MAX_PACKET_NS.max(self.host_delay.get_mean());
+        let is_split = burst.bytes as f64 <= MIN_BURST_BYTES
+            && burst.duration_ns > MAX_PACKET_NS.max(self.host_delay.get_mean());
         (burst.bytes * self.get_bulk_factor(now)) >> u32::from(is_split)
     }
 
@@ -179,8 +183,11 @@ impl LinkState {
 
     /// Returns the factor by which bursts and queues of long data may be longer at `now`.
     pub(super) fn get_bulk_factor(&self, now: Nanos) -> usize {
+        let is_fast = self.uplink.rates.capacity.min(self.downlink.rates.capacity) > FAST_LINK_RATE;
         if now < self.short_traffic_until {
             1
+        } else if is_fast && self.link.get_rate().is_none() {
+            HOST_LIMITED_BULK_BYTES / self.uplink.burst.bytes.max(self.downlink.burst.bytes)
         } else {
             BULK_FACTOR
         }
@@ -248,10 +255,15 @@ impl LinkState {
         if let Some(delay) = self.pending_host_delay.take() {
             self.host_delay.add_sample(delay);
         }
+        let mut rates = self.uplink.rates;
+        // A measured capacity may be too low, and only short messages gain from pacing.
+        if now >= self.short_traffic_until {
+            rates.pacing_rate = self.link.get_stated_rate();
+        }
         Pacer::new(
             now,
             self.link.get_memory(),
-            &self.uplink.rates,
+            &rates,
             self.uplink.burst.duration_ns,
             self.host_delay.get_mean(),
         )
@@ -264,6 +276,7 @@ impl LinkState {
             self.uplink.traffic.wire_bytes += sent_bytes;
         }
         if self.uplink.traffic.wire_bytes >= METER_STEP_BYTES {
+            self.share_short_traffic();
             self.uplink =
                 self.update_meter(now, &self.link.get_memory().uplink, self.uplink.traffic);
         }
@@ -272,7 +285,15 @@ impl LinkState {
         }
     }
 
+    fn share_short_traffic(&mut self) {
+        self.short_traffic_until = self
+            .link
+            .get_memory()
+            .extend_short_traffic(self.short_traffic_until);
+    }
+
     fn update_downlink(&mut self, now: Nanos) {
+        self.share_short_traffic();
         self.downlink =
             self.update_meter(now, &self.link.get_memory().downlink, self.downlink.traffic);
     }
@@ -373,6 +394,19 @@ mod tests {
             state.end_transmit(now, pacer, 2000);
         }
         assert_eq!(state.get_send_burst().bytes, 65_535);
+    }
+
+    #[test]
+    fn short_messages_of_another_engine_shorten_packets() {
+        let link = Link::new(None);
+        let [mut short, mut long] = [(); 2].map(|()| LinkState::new(&link, &Tuning::default()));
+        assert_eq!(long.get_long_packet_bytes(1), 126_000);
+        short.record_short_message(1);
+        for state in [&mut short, &mut long] {
+            let pacer = state.begin_transmit(1);
+            state.end_transmit(1, pacer, METER_STEP_BYTES);
+        }
+        assert_eq!(long.get_long_packet_bytes(1), 6000);
     }
 
     #[test]

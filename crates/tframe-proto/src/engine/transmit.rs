@@ -164,7 +164,7 @@ impl Engine {
         let max_bytes = burst_bytes.min(self.get_max_burst_payload());
 
         self.scheduler.long_resume_at = 0;
-        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(burst_bytes) {
+        for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(burst_bytes.min(65_535)) {
             let Some((position, remaining_bytes)) = self.scheduler.select_sender(
                 now,
                 FAIR_SHARE_BURSTS * burst.duration_ns,

@@ -303,7 +303,7 @@ impl GrantWindow {
     }
 
     fn compute_target_latency(&self, now: Nanos, link: &LinkState) -> Nanos {
-        let burst_ns = link.get_receive_burst().duration_ns;
+        let burst_ns = link.get_receive_burst().duration_ns * link.get_bulk_factor(now) as u64;
         let max_host_bytes = MAX_HOST_QUEUE_BYTES * link.get_bulk_factor(now) as f64;
         let max_host_ns = max_host_bytes * self.target_ns as f64 / self.transit_bytes.max(1.0);
         let interrupt_ns = link.get_interrupt_delay().get_tolerance();
@@ -328,7 +328,8 @@ impl GrantWindow {
             return BEST_MESSAGE_WEIGHT;
         }
         let rates = link.get_receive_rates();
-        let burst_bytes = link.get_receive_burst().bytes as f64;
+        let burst_bytes =
+            (link.get_receive_burst().bytes * link.get_bulk_factor(self.active_at)) as f64;
         let link_bytes = (rates.proven_capacity * self.path.min_rtt_ns as f64 + burst_bytes)
             .min(16.0 * burst_bytes);
         let rate = self.transit_bytes / (FULL_SLACK_SHARE * link_bytes);
