@@ -139,7 +139,13 @@ impl CapacityEstimator {
         // One sample can be too high: a token bucket was full, or a host was catching up.
         let previous_rate = std::mem::replace(&mut self.previous_rate, sample.rate);
         let rate = sample.rate.min(previous_rate).min(stated_rate);
-        let sample = RateSample { rate, ..sample };
+        // A much lower previous sample includes time before the queue formed.
+        let has_standing_queue = sample.has_standing_queue && 2.0 * previous_rate > sample.rate;
+        let sample = RateSample {
+            rate,
+            has_standing_queue,
+            ..sample
+        };
         self.peak_rate = self.peak_rate.max(rate);
         if self.measured_rate > 0.0 {
             self.refine_measurement(sample);
@@ -294,6 +300,22 @@ mod tests {
             },
             3.0,
         );
+        assert_eq!(estimator.get_rates(3.0).capacity, 3.0);
+    }
+
+    #[test]
+    fn isolated_messages_do_not_lower_the_estimate_to_their_mean_rate() {
+        let mut estimator = CapacityEstimator::default();
+        for (rate, has_standing_queue) in [(0.001, false), (2.0, true)].repeat(50) {
+            estimator.add_sample(
+                RateSample {
+                    rate,
+                    duration_ns: SECOND / 10,
+                    has_standing_queue,
+                },
+                3.0,
+            );
+        }
         assert_eq!(estimator.get_rates(3.0).capacity, 3.0);
     }
 

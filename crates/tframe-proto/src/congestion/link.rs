@@ -54,8 +54,8 @@ pub struct GrantSummary {
 pub struct LinkMemory {
     pub(super) uplink: Meter,
     pub(super) downlink: Meter,
-    /// When the NIC will have sent everything that it was given.
-    idle_at: AtomicU64,
+    /// When the NIC will have sent everything, at the stated rate and at the measured one.
+    pub(super) idle_times: [AtomicU64; 2],
     short_traffic_until: AtomicU64,
     used_slot_count: AtomicU64,
     members: [MemberSlot; MEMBER_SLOTS],
@@ -64,16 +64,6 @@ pub struct LinkMemory {
 impl LinkMemory {
     /// Changes with the layout or the meaning of the fields. Only equal versions may share memory.
     pub const VERSION: u32 = 3;
-
-    pub(super) fn get_idle_time(&self) -> Nanos {
-        self.idle_at.load(Relaxed)
-    }
-
-    /// Occupies the uplink for `duration` from `now` or later.
-    pub(super) fn add_backlog(&self, now: Nanos, duration: Nanos) {
-        self.idle_at.fetch_max(now, Relaxed);
-        self.idle_at.fetch_add(duration, Relaxed);
-    }
 
     /// Records that short messages use the link until `time`, and returns the latest such time.
     pub(super) fn extend_short_traffic(&self, time: Nanos) -> Nanos {

@@ -7,6 +7,7 @@ use zerocopy::{FromBytes, transmute};
 
 use super::capacity::{CapacityEstimator, RateSample};
 use crate::Nanos;
+use crate::timeouts::MAX_TRAFFIC_GAP_NS;
 
 /// A sample covers at least this many bytes, so that one burst changes it by about 2%.
 const SAMPLE_BYTES: u64 = 256 << 10;
@@ -109,12 +110,13 @@ impl Meter {
             / duration as f64;
         let queue_delay = self.min_queue_delay_ns.swap(Nanos::MAX, Relaxed);
         let rate = (total - start_bytes) as f64 / duration as f64;
-        let idle_ns = self.max_gap_ns.swap(0, Relaxed) as f64
-            - 2.0 * (round_trip_ns as f64 + queue_delay as f64);
+        let max_gap_ns = self.max_gap_ns.swap(0, Relaxed);
+        let idle_ns = max_gap_ns as f64 - 2.0 * (round_trip_ns as f64 + queue_delay as f64);
         let sample = RateSample {
             rate,
             duration_ns: duration,
             has_standing_queue: queue_delay != Nanos::MAX
+                && max_gap_ns < MAX_TRAFFIC_GAP_NS
                 && idle_ns * rate < MAX_GAP_BYTES
                 && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
         };
@@ -145,6 +147,20 @@ mod tests {
             meter.add_traffic(step * 10_000, traffic, 20_000, 3.0);
         }
         meter.load_estimator().get_rates(3.0).capacity
+    }
+
+    #[test]
+    fn an_outage_is_not_a_queue() {
+        let meter = Meter::new_zeroed();
+        for step in 1..100 {
+            let traffic = Traffic {
+                wire_bytes: 300_000,
+                long_bytes: 300_000,
+                min_queue_delay_ns: crate::SECOND,
+            };
+            meter.add_traffic(step * crate::SECOND, traffic, 20_000, 3.0);
+        }
+        assert_eq!(meter.load_estimator().get_rates(3.0).capacity, 3.0);
     }
 
     #[test]

@@ -1,48 +1,61 @@
 //! Pacing, which keeps the queue in and behind the NIC short. Rates are in bytes per nanosecond.
 
-use super::capacity::Rates;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::link::LinkMemory;
 use crate::Nanos;
 
 /// Short messages wait, and so share segments, above a backlog of this many bursts.
 const SHORT_BACKLOG_BURSTS: u64 = 16;
 
-/// The backlog of the uplink during one call of `transmit`. Each `sent_bytes` is the number of wire
-/// bytes that the call has sent so far.
+/// The uplink's backlog at one rate.
+#[derive(Clone, Copy)]
+struct Backlog {
+    /// When the NIC will have sent what it was given before this call.
+    idle_at: Nanos,
+    /// 0 without a limit.
+    ns_per_byte: f64,
+}
+
+impl Backlog {
+    #[inline]
+    fn get_idle_time(&self, sent_bytes: u64) -> Nanos {
+        self.idle_at + (sent_bytes as f64 * self.ns_per_byte + 0.5) as Nanos
+    }
+}
+
+/// Paces one call of `transmit`. Each `sent_bytes` is the number of wire bytes that the call has sent
+/// so far. A measured rate may be too low, so it delays only long data.
 #[derive(Clone, Copy)]
 pub struct Pacer {
     now: Nanos,
-    /// When the NIC will have sent what it was given before this call.
-    idle_at: Nanos,
-    /// 0 while no limit is known.
-    ns_per_byte: f64,
-    is_measured: bool,
+    stated: Backlog,
+    measured: Backlog,
     burst_ns: Nanos,
     host_delay_ns: Nanos,
 }
 
 impl Pacer {
+    /// `rates` are the stated and the measured one, each infinite if it does not apply.
     #[inline]
     pub(super) fn new(
         now: Nanos,
         memory: &LinkMemory,
-        rates: &Rates,
+        rates: [f64; 2],
         burst_ns: Nanos,
         host_delay_ns: Nanos,
     ) -> Self {
+        let [stated, measured] = [0, 1].map(|index| Backlog {
+            idle_at: now.max(memory.idle_times[index].load(Relaxed)),
+            ns_per_byte: rates[index].recip(),
+        });
         Self {
             now,
-            idle_at: now.max(memory.get_idle_time()),
-            ns_per_byte: rates.pacing_rate.recip(),
-            is_measured: rates.is_measured,
+            stated,
+            measured,
             burst_ns,
             host_delay_ns,
         }
-    }
-
-    #[inline]
-    fn get_idle_time(&self, sent_bytes: u64) -> Nanos {
-        self.idle_at + (sent_bytes as f64 * self.ns_per_byte + 0.5) as Nanos
     }
 
     #[inline]
@@ -50,21 +63,17 @@ impl Pacer {
         SHORT_BACKLOG_BURSTS * self.burst_ns + 4 * self.host_delay_ns
     }
 
-    /// Returns the sent bytes above which short messages must wait, or `None` if they must already. A
-    /// measured capacity may be too low, so it never delays them.
+    /// Returns the sent bytes above which short messages must wait, or `None` if they must already.
     #[inline]
     pub fn compute_short_limit(&self) -> Option<u64> {
-        if self.is_measured {
-            return Some(u64::MAX);
-        }
-        let room_ns = (self.now + self.get_short_backlog()).checked_sub(self.idle_at)?;
-        Some(((room_ns as f64 + 0.5) / self.ns_per_byte) as u64)
+        let room_ns = (self.now + self.get_short_backlog()).checked_sub(self.stated.idle_at)?;
+        Some(((room_ns as f64 + 0.5) / self.stated.ns_per_byte) as u64)
     }
 
     /// Returns until when short messages wait once `sent_bytes` exceeds their limit.
     pub fn compute_short_resume_time(&self, sent_bytes: u64) -> Nanos {
         // Waiting for a quarter of the backlog to drain lets the next call send a batch.
-        self.get_idle_time(sent_bytes) - self.get_short_backlog() * 3 / 4
+        self.stated.get_idle_time(sent_bytes) - self.get_short_backlog() * 3 / 4
     }
 
     /// Returns until when a long message with `remaining_bytes` must wait, if it must.
@@ -74,20 +83,27 @@ impl Pacer {
         let advantage = u64::from(24_u32.saturating_sub((remaining_bytes | 1).ilog2())).min(12);
         // The backlog must last until this engine runs again.
         let backlog_ns = self.burst_ns * (16 + advantage) / 32 + 2 * self.host_delay_ns;
-        let idle_at = self.get_idle_time(sent_bytes);
+        let idle_at = self
+            .stated
+            .get_idle_time(sent_bytes)
+            .max(self.measured.get_idle_time(sent_bytes));
         (idle_at > self.now + backlog_ns).then(|| idle_at - backlog_ns)
     }
 
     /// Adds the call's bytes to the link's backlog.
     #[inline]
     pub(super) fn commit_bytes(self, sent_bytes: u64, memory: &LinkMemory) {
-        let mut idle_at = self.get_idle_time(sent_bytes);
-        if self.is_measured {
-            // Short messages above the measured capacity must not delay long ones without limit.
-            idle_at = idle_at.min(self.now + self.get_short_backlog());
-        }
-        if idle_at > self.idle_at {
-            memory.add_backlog(self.now, idle_at - self.idle_at);
+        // Short messages above the measured rate must not delay long ones without limit.
+        let limits = [
+            (self.stated, Nanos::MAX),
+            (self.measured, self.now + self.get_short_backlog()),
+        ];
+        for ((backlog, limit), shared) in limits.into_iter().zip(&memory.idle_times) {
+            let idle_at = backlog.get_idle_time(sent_bytes).min(limit);
+            if idle_at > backlog.idle_at {
+                shared.fetch_max(self.now, Relaxed);
+                shared.fetch_add(idle_at - backlog.idle_at, Relaxed);
+            }
         }
     }
 }
@@ -100,14 +116,12 @@ mod tests {
 
     /// Returns a pacer of 1 byte per nanosecond with bursts of 2,000 bytes.
     fn create_pacer(memory: &LinkMemory, is_measured: bool, host_delay_ns: Nanos) -> Pacer {
-        let rates = Rates {
-            capacity: 1.0,
-            proven_capacity: 1.0,
-            probed_capacity: 1.0,
-            pacing_rate: 1.0,
-            is_measured,
+        let rates = if is_measured {
+            [f64::INFINITY, 1.0]
+        } else {
+            [1.0, f64::INFINITY]
         };
-        Pacer::new(0, memory, &rates, 2000, host_delay_ns)
+        Pacer::new(0, memory, rates, 2000, host_delay_ns)
     }
 
     #[test]
@@ -133,6 +147,6 @@ mod tests {
         let pacer = create_pacer(&memory, true, 0);
         assert!(pacer.compute_short_limit() >= Some(1 << 20));
         pacer.commit_bytes(1 << 20, &memory);
-        assert_eq!(memory.get_idle_time(), 32_000);
+        assert_eq!(memory.idle_times[1].load(Relaxed), 32_000);
     }
 }

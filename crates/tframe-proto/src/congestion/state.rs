@@ -255,15 +255,20 @@ impl LinkState {
         if let Some(delay) = self.pending_host_delay.take() {
             self.host_delay.add_sample(delay);
         }
-        let mut rates = self.uplink.rates;
-        // A measured capacity may be too low, and only short messages gain from pacing.
-        if now >= self.short_traffic_until {
-            rates.pacing_rate = self.link.get_stated_rate();
-        }
+        // Only short messages gain from pacing below the stated rate.
+        let is_limited = self.uplink.rates.is_measured && now < self.short_traffic_until;
+        let rates = [
+            self.link.get_stated_rate(),
+            if is_limited {
+                self.uplink.rates.pacing_rate
+            } else {
+                f64::INFINITY
+            },
+        ];
         Pacer::new(
             now,
             self.link.get_memory(),
-            &rates,
+            rates,
             self.uplink.burst.duration_ns,
             self.host_delay.get_mean(),
         )
