@@ -89,7 +89,7 @@ const _: () = assert!(STALL_NS < ECHO_TIMEOUT_NS);
 pub const CAPACITY_TIMEOUT_NS: Nanos = 30 * SECOND;
 /// A link that was silent for this long was idle or cut off, so its rate is not its capacity.
 pub const MAX_TRAFFIC_GAP_NS: Nanos = 20 * MILLISECOND;
-/// Bursts stay short for this long after the last short message.
+/// Bursts stay short for at most this long after the last short message.
 pub const SHORT_TRAFFIC_TIMEOUT_NS: Nanos = SECOND;
 /// A window below one segment pauses for at most this long between grants.
 pub const MAX_GRANT_PAUSE_NS: Nanos = MILLISECOND / 2;

@@ -2,6 +2,8 @@
 //!
 //! A run is a function of its options. `docs/simulator.md` describes the model.
 
+#[cfg(test)]
+mod capacity_tests;
 mod core;
 mod cost;
 mod endpoint;

@@ -12,7 +12,7 @@ use zerocopy::{FromBytes, FromZeros};
 
 use super::meter::Meter;
 use crate::Nanos;
-use crate::timeouts::{LINK_MEMBER_TIMEOUT_NS, SHORT_TRAFFIC_TIMEOUT_NS};
+use crate::timeouts::LINK_MEMBER_TIMEOUT_NS;
 
 /// If more engines than this have grants at once, the budget does not count the others.
 const MEMBER_SLOTS: usize = 60;
@@ -66,10 +66,10 @@ impl LinkMemory {
     pub const VERSION: u32 = 3;
 
     /// Records that short messages use the link until `time`, and returns the latest such time.
-    pub(super) fn extend_short_traffic(&self, time: Nanos) -> Nanos {
+    pub(super) fn extend_short_traffic(&self, time: Nanos, resolution_ns: Nanos) -> Nanos {
         let until = self.short_traffic_until.load(Relaxed);
         // Rare writes keep the cache line shared.
-        if time > until + SHORT_TRAFFIC_TIMEOUT_NS / 2 {
+        if time > until + resolution_ns {
             self.short_traffic_until.store(time, Relaxed);
         }
         until.max(time)

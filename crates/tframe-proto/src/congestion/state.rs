@@ -18,9 +18,11 @@ const MAX_BURST_BYTES: f64 = 65_535.0;
 /// Above this rate, 25 Gb/s, bursts follow the capacity only as far as traffic has approached it.
 const TRUSTED_RATE: f64 = 3.125;
 /// A burst lasts at least this fraction of the host delay, so an engine that falls behind batches.
-const HOST_DELAY_DIVISOR: u64 = 4;
+const HOST_DELAY_DIVISOR: u64 = 2;
 /// Bursts are this much longer while no short messages use the link.
 const BULK_FACTOR: usize = 4;
+/// On a fast link, short traffic has ended once the link could have carried this many bytes.
+const SHORT_TRAFFIC_TIMEOUT_BYTES: f64 = 100e6;
 /// Above this rate, 4 Gb/s, a link without a stated rate is usually limited by the cost per packet.
 const FAST_LINK_RATE: f64 = 0.5;
 const HOST_LIMITED_BULK_BYTES: usize = 128 << 10;
@@ -73,6 +75,10 @@ impl Direction {
     }
 }
 
+fn compute_short_traffic_timeout(rates: &Rates) -> Nanos {
+    SHORT_TRAFFIC_TIMEOUT_NS.min((SHORT_TRAFFIC_TIMEOUT_BYTES / rates.capacity) as Nanos)
+}
+
 /// How the packet that is being processed reached the engine.
 #[derive(Clone, Copy, Default)]
 pub struct PacketArrival {
@@ -96,6 +102,7 @@ pub struct LinkState {
     /// The minimum round trip of the path that was measured last.
     min_rtt_ns: Nanos,
     short_traffic_until: Nanos,
+    short_traffic_timeout_ns: Nanos,
     /// The downlink's, over the last round trip and over a longer time.
     utilization: [f64; 2],
     /// Peers of all engines on the link that have bytes to grant.
@@ -105,11 +112,11 @@ pub struct LinkState {
 impl LinkState {
     pub fn new(link: &Link, tuning: &Tuning) -> Self {
         let (memory, stated_rate) = (link.get_memory(), link.get_stated_rate());
+        let uplink = Direction::read(&memory.uplink, stated_rate, tuning, 0);
         Self {
             link: link.clone(),
             claim: None,
             tuning: tuning.clone(),
-            uplink: Direction::read(&memory.uplink, stated_rate, tuning, 0),
             downlink: Direction::read(&memory.downlink, stated_rate, tuning, 0),
             arrival: PacketArrival::default(),
             host_delay: HostDelay::default(),
@@ -117,8 +124,10 @@ impl LinkState {
             interrupt_delay: InterruptDelay::default(),
             min_rtt_ns: 0,
             short_traffic_until: 0,
+            short_traffic_timeout_ns: compute_short_traffic_timeout(&uplink.rates),
             utilization: [0.0; 2],
             waiting_peer_count: 0,
+            uplink,
         }
     }
 
@@ -225,7 +234,7 @@ impl LinkState {
 
     #[inline(always)]
     pub fn record_short_message(&mut self, now: Nanos) {
-        self.short_traffic_until = now + SHORT_TRAFFIC_TIMEOUT_NS;
+        self.short_traffic_until = now + self.short_traffic_timeout_ns;
     }
 
     #[inline(always)]
@@ -291,10 +300,11 @@ impl LinkState {
     }
 
     fn share_short_traffic(&mut self) {
+        self.short_traffic_timeout_ns = compute_short_traffic_timeout(&self.uplink.rates);
         self.short_traffic_until = self
             .link
             .get_memory()
-            .extend_short_traffic(self.short_traffic_until);
+            .extend_short_traffic(self.short_traffic_until, self.short_traffic_timeout_ns / 2);
     }
 
     fn update_downlink(&mut self, now: Nanos) {
