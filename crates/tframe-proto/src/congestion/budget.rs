@@ -7,13 +7,14 @@
 use super::state::LinkState;
 use super::tuning::CongestionControl;
 use crate::Nanos;
+use crate::timeouts::LINK_MEMBER_TIMEOUT_NS;
 
-const SLACK_BURSTS: f64 = 2.0;
-/// Unused capacity is granted several times, because senders may be busy with other receivers. Many
-/// waiting peers mean that most senders are.
-const OVERCOMMITMENT_PER_PEER: f64 = 0.5;
-const MIN_OVERCOMMITMENT: f64 = 2.0;
-const MAX_OVERCOMMITMENT: f64 = 8.0;
+/// The slack, and how many times unused capacity is granted, since senders may be busy with other
+/// receivers. Each pair is for a short backlog and for a lasting one, which needs throughput most.
+const SLACK_BURSTS: [f64; 2] = [2.0, 2.5];
+const OVERCOMMITMENT: [f64; 2] = [2.0, 6.0];
+/// A backlog is lasting once the link has received this many bytes since it was last empty.
+const LASTING_BACKLOG_BYTES: f64 = 64e6;
 /// The utilization is also averaged over this many bursts. A receiver that sleeps
 /// sees gaps of a round trip between batches, and must not take them for an empty queue.
 const SATURATION_BURSTS: u64 = 128;
@@ -48,6 +49,8 @@ pub struct GrantBudget {
     /// Like `wire_rate`, over `SATURATION_BURSTS`.
     sustained_rate: MeanRate,
     long_rate: MeanRate,
+    /// Bytes received since no peer was waiting.
+    backlog_bytes: f64,
     rate: f64,
     slack_bytes: f64,
 }
@@ -73,13 +76,19 @@ impl GrantBudget {
             SATURATION_BURSTS * burst.duration_ns,
         );
         link.set_utilization([rate, sustained_rate].map(|rate| rate / capacity));
-        let overcommitment = (OVERCOMMITMENT_PER_PEER * link.get_waiting_peer_count() as f64)
-            .clamp(MIN_OVERCOMMITMENT, MAX_OVERCOMMITMENT);
-        let slack_bytes = SLACK_BURSTS * (burst.bytes * link.get_bulk_factor(now)) as f64;
+        let has_backlog = link.has_waiting_peers() && elapsed_ns < LINK_MEMBER_TIMEOUT_NS;
+        self.backlog_bytes = if has_backlog {
+            self.backlog_bytes + wire_bytes
+        } else {
+            0.0
+        };
+        let index = usize::from(self.backlog_bytes > LASTING_BACKLOG_BYTES);
+        let slack_bytes = SLACK_BURSTS[index] * (burst.bytes * link.get_bulk_factor(now)) as f64;
         (self.rate, self.slack_bytes) = match link.get_congestion_control() {
             CongestionControl::DelayWindow => (
                 long_rate
-                    + overcommitment * (link.get_receive_rates().probed_capacity - rate).max(0.0),
+                    + OVERCOMMITMENT[index]
+                        * (link.get_receive_rates().probed_capacity - rate).max(0.0),
                 slack_bytes,
             ),
             CongestionControl::GrantsOnly => (capacity, slack_bytes),
@@ -122,6 +131,21 @@ mod tests {
         let mut link = LinkState::new(&Link::new(None), &Tuning::default());
         link.add_received_long_bytes(1000);
         assert_eq!(link.read_arrival_totals(1), [0, 1000]);
+    }
+
+    #[test]
+    fn a_lasting_backlog_raises_the_budget() {
+        let mut link = LinkState::new(&Link::new(Some(8_000_000_000)), &Tuning::default());
+        link.read_other_grants(0, 3);
+        let mut budget = GrantBudget::default();
+        let rooms: Vec<usize> = (1..200)
+            .map(|step| {
+                link.add_received_bytes(800_000);
+                budget.update_rates(step * 1_000_000, 20_000, &mut link);
+                budget.compute_room(0.0, 20_000)
+            })
+            .collect();
+        assert!(rooms[150] > rooms[50] + 16_000);
     }
 
     #[test]

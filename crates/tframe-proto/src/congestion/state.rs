@@ -359,6 +359,10 @@ impl LinkState {
         &self.downlink.rates
     }
 
+    pub(super) fn has_waiting_peers(&self) -> bool {
+        self.waiting_peer_count > 0
+    }
+
     /// Returns at least 1.
     pub(super) fn get_waiting_peer_count(&self) -> usize {
         self.waiting_peer_count.max(1)
