@@ -53,6 +53,7 @@ const HOMA_WINDOW_BYTES: f64 = 200_000.0;
 const JITTER_SCALE_NS: f64 = MILLISECOND as f64;
 /// The target covers the delay in hosts until they hold this many of the peer's bytes.
 const MAX_HOST_QUEUE_BYTES: f64 = (256 << 10) as f64;
+const MAX_BULK_HOST_QUEUE_BYTES: f64 = (4 << 20) as f64;
 /// A drain of the link's only peer counts as this many samples of that delay.
 const SOLE_DRAIN_WEIGHT: usize = 6;
 /// A lasting queue may be foreign from this length, or from the shorter one on a path that marks.
@@ -309,7 +310,10 @@ impl GrantWindow {
 
     fn compute_target_latency(&self, now: Nanos, link: &LinkState) -> Nanos {
         let burst_ns = link.get_receive_burst().duration_ns * link.get_bulk_factor(now) as u64;
-        let max_host_bytes = MAX_HOST_QUEUE_BYTES * link.get_bulk_factor(now) as f64;
+        let max_host_bytes = match link.get_bulk_factor(now) {
+            1 => MAX_HOST_QUEUE_BYTES,
+            _ => MAX_BULK_HOST_QUEUE_BYTES,
+        };
         let max_host_ns = max_host_bytes * self.target_ns as f64 / self.transit_bytes.max(1.0);
         let interrupt_ns = link.get_interrupt_delay().get_tolerance();
         self.path.min_rtt_ns
