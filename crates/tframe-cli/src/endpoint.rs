@@ -21,6 +21,9 @@ pub struct ConfigOptions {
     /// Use kernel TCP alone, which needs no privileges
     #[arg(long)]
     tcp_only: bool,
+    /// Attach to the `tframe daemon` at this socket, which needs no privileges
+    #[arg(long, value_name = "SOCKET")]
+    daemon: Option<PathBuf>,
 }
 
 impl ConfigOptions {
@@ -32,6 +35,7 @@ impl ConfigOptions {
         };
         config.engines = 1;
         config.cores.clear();
+        config.daemon = self.daemon.clone().or(config.daemon);
         if self.tcp_only {
             config.tcp_only = true;
             config.device = tframe::DeviceChoice::Auto;

@@ -30,7 +30,21 @@ pub fn open_devices(
     eal_arguments: &[String],
     engine_count: usize,
 ) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
-    let tap = Tap::attach(ports)?;
+    open_tap_devices(
+        Tap::attach(ports)?,
+        port_arguments,
+        eal_arguments,
+        engine_count,
+    )
+}
+
+/// Like [`open_devices`], for the address and ports of `tap`.
+pub fn open_tap_devices(
+    tap: Tap,
+    port_arguments: &str,
+    eal_arguments: &[String],
+    engine_count: usize,
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
     let interface = tap.get_interface().clone();
     eal::initialize_eal(eal_arguments)?;
     let mut port = Port::probe(port_arguments)?;

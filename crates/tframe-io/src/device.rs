@@ -160,6 +160,20 @@ pub fn open_devices(
     Ok((devices, info))
 }
 
+/// Opens `count` packet devices that receive the framed packets of every port of `address`.
+pub fn open_shared_devices(
+    address: SocketAddr,
+    count: usize,
+) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
+    open_group(
+        address,
+        address.ip().into(),
+        Vec::new(),
+        &DeviceChoice::Packet,
+        count,
+    )
+}
+
 /// Opens `count` devices for a load generator that plays all hosts of `subnet`, which is routed to
 /// `interface_address` and is not local. They receive all TCP to the subnet, divided as by
 /// [`ring::select_queue`], and send from any address.

@@ -30,14 +30,14 @@ mod xdp;
 
 pub use device::{
     Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, LentPacket, PacketBatch,
-    PacketHead, open_devices, open_subnet_devices,
+    PacketHead, open_devices, open_shared_devices, open_subnet_devices,
 };
 pub use error::{Context, Error};
 pub use ethtool::{Offloads, set_offloads};
 pub use headers::complete_checksum;
 pub use interface::Interface;
 pub use ipsec::IpsecPolicies;
-pub use ports::Ports;
+pub use ports::{PortSet, Ports, get_peer_credentials};
 pub use shared_link::open_shared_link;
 pub use stream::close_stream;
 pub use sys::{

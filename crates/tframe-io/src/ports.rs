@@ -1,5 +1,7 @@
 //! The kernel sockets that hold an endpoint's ports, and connections to and from them.
 
+mod adopted;
+
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
@@ -9,6 +11,7 @@ use std::time::Duration;
 use socket2::{Domain, Socket};
 use tframe_proto::TcpParameters;
 
+pub use self::adopted::{PortSet, get_peer_credentials};
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
 use crate::{filter, stream, sys};
@@ -118,7 +121,7 @@ impl Ports {
     }
 
     /// Returns the bound port and the dial ports.
-    pub(crate) fn list_ports(&self) -> Vec<u16> {
+    pub fn list_ports(&self) -> Vec<u16> {
         [vec![self.address.port()], self.get_dial_ports()].concat()
     }
 

@@ -17,6 +17,9 @@ pub struct Config {
     pub incarnation: u64,
     /// Orders the incarnations of `name` ahead of their start times. `None` counts as 0.
     pub fencing_token: Option<u64>,
+    /// Where the generations of peer and message identifiers start. An application that outlives its
+    /// engine gives the next one a distant value, so that old identifiers match nothing.
+    pub first_generation: u32,
     /// Seed for jitter, and with `entropy` for keys and secrets.
     pub seed: u64,
     /// Random bytes from the operating system. Only a simulation may leave them zero.
@@ -71,6 +74,7 @@ impl Config {
             name,
             incarnation,
             fencing_token: None,
+            first_generation: 0,
             seed,
             entropy: [0; 24],
             address,

@@ -24,6 +24,12 @@ impl PeerId {
         index: u32::MAX,
         generation: 0,
     };
+
+    /// Returns a small number that no other current peer has, for use as a table index.
+    #[doc(hidden)]
+    pub fn get_index(&self) -> u32 {
+        self.index
+    }
 }
 
 /// One session with a peer. Valid on all engines until the subflow is forgotten.
@@ -320,6 +326,12 @@ impl MessageId {
     #[inline(always)]
     pub fn get_session_key(&self) -> u64 {
         u64::from(self.subflow.generation) << 32 | u64::from(self.session)
+    }
+
+    /// Returns when the call that this reply answers times out.
+    #[doc(hidden)]
+    pub fn get_call_deadline(&self) -> Nanos {
+        self.deadline
     }
 
     /// Returns whether the message is a reply.

@@ -10,10 +10,12 @@ use tframe_io::ring::Side;
 use tframe_io::{DeviceInfo, DeviceKind, Ports};
 use tframe_proto::{BufferPool, Engine, Link};
 
+use crate::attached::AttachedPoller;
 use crate::metrics::MetricsServer;
 use crate::poller::backend::{Backend, PacketDevice};
 use crate::poller::signal::Signal;
 use crate::poller::streams::{Mailbox, Streams};
+use crate::poller::{EmbeddedPoller, PollerKind};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
 pub(crate) const DIAL_PORT_COUNT: usize = 8;
@@ -39,7 +41,8 @@ pub enum BindError {
     /// Framing needs a capability that the process lacks.
     #[error(
         "framing needs CAP_NET_RAW and CAP_NET_ADMIN; grant them with \
-         `sudo setcap cap_net_raw,cap_net_admin+ep PROGRAM`, or set tcp_only = true to use kernel TCP without privileges"
+         `sudo setcap cap_net_raw,cap_net_admin+ep PROGRAM`, set daemon to the socket of a `tframe daemon`, \
+         or set tcp_only = true to use kernel TCP without privileges"
     )]
     MissingCapability,
     /// Another socket or endpoint holds the address.
@@ -48,6 +51,14 @@ pub enum BindError {
     /// The address or the device could not be opened.
     #[error(transparent)]
     Device(tframe_io::Error),
+    /// The daemon did not answer, or refused the endpoint.
+    #[error("cannot attach to the daemon at {}: {error}", path.display())]
+    Daemon {
+        /// The configured socket.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
     /// The metrics listener could not be bound.
     #[error(
         "cannot listen on metrics_address = {address}: {error}; choose a free port on a local address"
@@ -158,6 +169,10 @@ impl Poller {
         engine_count: usize,
     ) -> Result<Vec<Self>, BindError> {
         config.validate()?;
+        if let Some(path) = &config.daemon {
+            let poller = AttachedPoller::attach(check_arguments(address, config)?, config, path)?;
+            return Ok(vec![Self(PollerKind::Attached(poller.into()))]);
+        }
         let min_engine_count = config.engines;
         let config = &Config {
             engines: engine_count,
@@ -242,38 +257,53 @@ fn attach_to_host(
         check_arguments(address, config)?,
         dial_port_count,
     )?);
-    let tcp_only = Attachment {
-        address: ports.get_address(),
-        dial_ports: ports.get_dial_ports(),
-        has_separate_link: false,
-        mtu: 1500,
-        max_burst_bytes: 0,
-        min_burst_ns: 0,
-        link: Arc::new(Link::new(config.get_link_rate())),
-        min_engine_count: config.engines,
-        device_name: "tcp".into(),
-        device_description: "kernel TCP only".into(),
-        devices: (0..config.engines).map(|_| PacketDevice::Absent).collect(),
-        ports: Some(ports.clone()),
-    };
+    let tcp_only = Attachment::new_tcp_only(ports.clone(), config);
     if config.tcp_only {
         return Ok(tcp_only);
     }
     let (devices, info) = open_devices(&ports)?;
-    let link_rate = config.get_link_rate().or(info.link_bits_per_second);
-    Ok(Attachment {
-        mtu: info.mtu,
-        max_burst_bytes: info.max_burst_bytes,
-        min_burst_ns: match (info.kind, link_rate) {
-            (DeviceKind::Packet | DeviceKind::Xdp, None) => VIRTUAL_LINK_BURST_NS,
-            _ => 0,
-        },
-        link: get_shared_link(&info, tcp_only.address.ip(), link_rate),
-        device_name: info.kind.to_string(),
-        device_description: info.description,
-        devices: devices.into_iter().map(PacketDevice::Real).collect(),
-        ..tcp_only
-    })
+    Ok(tcp_only.add_devices(devices, info, config))
+}
+
+impl Attachment {
+    pub(crate) fn new_tcp_only(ports: Arc<Ports>, config: &Config) -> Self {
+        Self {
+            address: ports.get_address(),
+            dial_ports: ports.get_dial_ports(),
+            has_separate_link: false,
+            mtu: 1500,
+            max_burst_bytes: 0,
+            min_burst_ns: 0,
+            link: Arc::new(Link::new(config.get_link_rate())),
+            min_engine_count: config.engines,
+            device_name: "tcp".into(),
+            device_description: "kernel TCP only".into(),
+            devices: (0..config.engines).map(|_| PacketDevice::Absent).collect(),
+            ports: Some(ports),
+        }
+    }
+
+    pub(crate) fn add_devices(
+        self,
+        devices: Vec<Box<dyn tframe_io::Device>>,
+        info: DeviceInfo,
+        config: &Config,
+    ) -> Self {
+        let link_rate = config.get_link_rate().or(info.link_bits_per_second);
+        Self {
+            mtu: info.mtu,
+            max_burst_bytes: info.max_burst_bytes,
+            min_burst_ns: match (info.kind, link_rate) {
+                (DeviceKind::Packet | DeviceKind::Xdp, None) => VIRTUAL_LINK_BURST_NS,
+                _ => 0,
+            },
+            link: get_shared_link(&info, self.address.ip(), link_rate),
+            device_name: info.kind.to_string(),
+            device_description: info.description,
+            devices: devices.into_iter().map(PacketDevice::Real).collect(),
+            ..self
+        }
+    }
 }
 
 /// Returns the link that this user's endpoints on the interface share. A ring serves one
@@ -316,6 +346,15 @@ pub(crate) fn create_pollers(
     attachment: Attachment,
     config: &Config,
 ) -> Result<Vec<Poller>, BindError> {
+    let pollers = create_embedded_pollers(attachment, config, 0)?.into_iter();
+    Ok(pollers.map(PollerKind::Embedded).map(Poller).collect())
+}
+
+pub(crate) fn create_embedded_pollers(
+    attachment: Attachment,
+    config: &Config,
+    first_generation: u32,
+) -> Result<Vec<EmbeddedPoller>, BindError> {
     let address = attachment.address;
     let metrics_listener = config
         .metrics_address
@@ -340,6 +379,7 @@ pub(crate) fn create_pollers(
     };
     let engine_config = tframe_proto::Config {
         fencing_token: config.fencing_token,
+        first_generation,
         entropy: draw_random()?,
         advertised_address: config.advertised_address,
         trust_address_claims: config.trust_address_claims,
@@ -372,7 +412,7 @@ pub(crate) fn create_pollers(
         .collect::<io::Result<Vec<_>>>()
         .map_err(BindError::System)?;
     let mailboxes: Arc<[Mailbox]> = signals.iter().cloned().map(Mailbox::new).collect();
-    let monitor = Monitor::new(info, signals.clone());
+    let monitor = Monitor::new(info, signals.clone(), None);
     let metrics_server =
         metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
     let resources = Arc::new(Resources {
@@ -388,7 +428,7 @@ pub(crate) fn create_pollers(
             .clone()
             .map(|ports| Streams::new(ports, mailboxes.clone(), index));
         let backend = Backend::new(device, streams.transpose()?)?;
-        Ok(Poller::new(
+        Ok(EmbeddedPoller::new(
             engine,
             backend,
             Arc::clone(&signals[index]),

@@ -76,6 +76,9 @@ pub struct Config {
     /// software on that IP address, and costs each pair a second firewall entry for about 10 s.
     /// See `journal/address-claims.md`.
     pub trust_address_claims: bool,
+    /// The socket of a `tframe daemon`, which then runs the engine on its own device. The endpoint
+    /// needs no privileges. By default the engines run in this process. See `docs/daemon.md`.
+    pub daemon: Option<PathBuf>,
     /// The device that carries framed packets.
     pub device: DeviceChoice,
     /// Settings for `device = "dpdk"`.
@@ -157,6 +160,7 @@ impl Default for Config {
             fencing_token: None,
             advertised_address: None,
             trust_address_claims: true,
+            daemon: None,
             device: DeviceChoice::Auto,
             dpdk: DpdkConfig::default(),
             tcp_only: false,
@@ -269,6 +273,12 @@ impl Config {
             self.max_engines.unwrap_or(1),
             1..=MAX_ENGINES,
         )?;
+        if self.daemon.is_some() && self.engines > 1 {
+            return Err(ConfigError::Value(format!(
+                "engines is {}, and an endpoint has one engine in the daemon; remove engines, or bind several endpoints",
+                self.engines
+            )));
+        }
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;
         check_range("short_dscp", self.short_dscp, 0..=63)?;
         if let Some(link_gbps) = self.link_gbps {

@@ -28,6 +28,8 @@
 //! [`MemoryNetwork`] connects endpoints inside one process, for tests.
 #![forbid(unsafe_code)]
 
+#[doc(hidden)]
+pub mod attached;
 mod bind;
 mod blocking;
 mod clock;
@@ -42,6 +44,7 @@ mod monitor;
 mod poller;
 mod status;
 
+pub use attached::{ClientStatus, DaemonStatus};
 pub use bind::{BindError, resolve};
 pub use blocking::block_on;
 pub use bytes::Bytes;

@@ -1,20 +1,23 @@
 //! Collects snapshots from the engines for other threads.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tframe_io::DeviceCounters;
 use tframe_proto::{Engine, Nanos};
 
+use crate::attached::fetch_client_status;
+use crate::clock::get_deadline;
 use crate::poller::signal::{self, Signal};
 use crate::status::format_incarnation;
 use crate::{EndpointStatus, EngineStatus, PeerStatus, SlowMessage, read_clock};
 
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// What is fixed when an endpoint is bound.
+/// What is fixed when an endpoint is bound, or attaches to a restarted daemon.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct EndpointInfo {
@@ -74,8 +77,30 @@ impl Snapshot {
     }
 }
 
-struct Shared {
+/// An attached endpoint has one entry per incarnation. Earlier ones stay, because they may be borrowed.
+struct InfoList {
     info: EndpointInfo,
+    next: OnceLock<Box<InfoList>>,
+}
+
+impl InfoList {
+    fn new(info: EndpointInfo) -> Self {
+        Self {
+            info,
+            next: OnceLock::new(),
+        }
+    }
+
+    fn get_last(&self) -> &Self {
+        let entries = std::iter::successors(Some(self), |entry| Some(entry.next.get()?));
+        entries.last().unwrap_or(self)
+    }
+}
+
+struct Shared {
+    infos: InfoList,
+    /// The socket of the daemon that has the engine.
+    daemon: Option<PathBuf>,
     start_time: Nanos,
     signals: Vec<Arc<Signal>>,
     snapshots: Mutex<Vec<Arc<Snapshot>>>,
@@ -87,14 +112,27 @@ struct Shared {
 pub struct Monitor(Arc<Shared>);
 
 impl Monitor {
-    pub(crate) fn new(info: EndpointInfo, signals: Vec<Arc<Signal>>) -> Self {
+    pub(crate) fn new(
+        info: EndpointInfo,
+        signals: Vec<Arc<Signal>>,
+        daemon: Option<PathBuf>,
+    ) -> Self {
         Self(Arc::new(Shared {
-            info,
+            infos: InfoList::new(info),
+            daemon,
             start_time: read_clock(),
             snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
             signals,
             published: Condvar::new(),
         }))
+    }
+
+    pub(crate) fn replace_info(&self, info: EndpointInfo) {
+        self.0
+            .infos
+            .get_last()
+            .next
+            .get_or_init(|| InfoList::new(info).into());
     }
 
     pub(crate) fn publish(&self, engine_index: usize, snapshot: Snapshot, is_final: bool) {
@@ -108,12 +146,22 @@ impl Monitor {
 
     /// Returns the endpoint's name, incarnation, address and device.
     pub fn get_info(&self) -> &EndpointInfo {
-        &self.0.info
+        &self.0.infos.get_last().info
     }
 
     /// Asks each engine for a snapshot. One that is not polled within 500 ms contributes its
-    /// previous snapshot, as [`EngineStatus::age_ns`] shows.
+    /// previous snapshot, as [`EngineStatus::age_ns`] shows. If an attached endpoint's daemon does not
+    /// answer within that time, the result has no engine.
     pub fn get_status(&self) -> EndpointStatus {
+        if let Some(path) = &self.0.daemon
+            && let Some(status) = fetch_client_status(
+                path,
+                self.get_info().incarnation,
+                get_deadline(SNAPSHOT_TIMEOUT),
+            )
+        {
+            return status;
+        }
         let request_time = read_clock();
         for signal in &self.0.signals {
             signal.raise(signal::STATUS);

@@ -72,7 +72,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (None, None) => list_interface_addresses()?,
     };
     let mut diagnosis = Diagnosis::default();
-    for &address in &addresses {
+    if let Some(path) = &config.daemon {
+        diagnosis.check_daemon(path);
+    }
+    // Without its daemon, an attached endpoint has nothing else to check.
+    let has_failed = diagnosis
+        .findings
+        .iter()
+        .any(|finding| finding.verdict == Verdict::Failure);
+    for &address in addresses.iter().filter(|_| !has_failed) {
         let can_frame = diagnosis.check_endpoint(address, &config);
         if let Err(error) = diagnosis.check_interface(address.ip()) {
             diagnosis.fail(
@@ -151,6 +159,28 @@ impl Diagnosis {
         self.add_finding(check, Verdict::Failure, detail.into(), Some(fix.into()));
     }
 
+    fn check_daemon(&mut self, path: &std::path::Path) {
+        match tframe::DaemonStatus::fetch(path) {
+            Ok(status) => self.pass(
+                "daemon",
+                format!(
+                    "{} workers, {} clients visible to this user, {} rejections",
+                    status.worker_busy_ns.len(),
+                    status.clients.len(),
+                    status.rejection_count
+                ),
+            ),
+            Err(error) => self.fail(
+                "daemon",
+                error.to_string(),
+                format!(
+                    "sudo tframe daemon --socket {}",
+                    quote_word(&path.to_string_lossy())
+                ),
+            ),
+        }
+    }
+
     /// Binds `address` as a service would, and returns whether framing is available.
     fn check_endpoint(&mut self, address: SocketAddr, config: &Config) -> bool {
         match Poller::bind(address, config) {
@@ -170,7 +200,7 @@ impl Diagnosis {
                 let program = std::env::current_exe().unwrap_or_else(|_| "tframe".into());
                 self.fail(
                     "capability",
-                    "CAP_NET_RAW or CAP_NET_ADMIN is missing, so only tcp_only endpoints can start",
+                    "CAP_NET_RAW or CAP_NET_ADMIN is missing, so endpoints need a daemon or tcp_only",
                     format!(
                         "sudo setcap cap_net_raw,cap_net_admin+ep {}",
                         quote_word(&program.to_string_lossy())

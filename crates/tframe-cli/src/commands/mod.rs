@@ -3,6 +3,7 @@
 
 mod bench;
 mod bench_host;
+mod daemon;
 mod demo;
 mod doctor;
 mod faults;
@@ -41,6 +42,7 @@ declare_commands! {
     #[command(hide = true)]
     BenchHost => bench_host,
     Pipe => pipe,
+    Daemon => daemon,
     Ping => ping,
     Doctor => doctor,
     Stat => stat,

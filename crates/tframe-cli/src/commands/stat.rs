@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tframe::{EndpointStatus, EngineStatus, Histogram, Nanos};
+use tframe::{DaemonStatus, EndpointStatus, EngineStatus, Histogram, Nanos};
 
 use crate::endpoint::resolve_peer;
 use crate::text::{escape_text, format_duration, format_table};
@@ -18,7 +19,11 @@ const MAX_RESPONSE_BYTES: u64 = 256 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// The endpoint's metrics_address, as IP:PORT or HOST:PORT
-    address: String,
+    #[arg(required_unless_present = "daemon")]
+    address: Option<String>,
+    /// List the clients of the daemon at this socket; ADDRESS then selects one by its name or bound address
+    #[arg(long, value_name = "SOCKET")]
+    daemon: Option<PathBuf>,
     /// Time between the two samples that give rates and load
     #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     interval_ms: u32,
@@ -35,11 +40,18 @@ pub struct Args {
 
 /// Prints the status.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let address = resolve_peer(&args.address, None)?;
-    let fetch = || {
-        fetch_status(address).with_context(|| {
-            format!("no status at {address}; set metrics_address in the endpoint's configuration and give that address")
-        })
+    let fetch: Box<dyn Fn() -> anyhow::Result<EndpointStatus>> = match (&args.address, &args.daemon)
+    {
+        (None, Some(path)) => return print_daemon(path, &args),
+        (Some(client), Some(path)) => Box::new(|| fetch_client(path, client)),
+        (address, None) => {
+            let address = resolve_peer(address.as_deref().unwrap_or_default(), None)?;
+            Box::new(move || {
+                fetch_status(address).with_context(|| {
+                    format!("no status at {address}; set metrics_address in the endpoint's configuration and give that address")
+                })
+            })
+        }
     };
     let mut output = io::stdout().lock();
     let earlier = fetch()?;
@@ -71,6 +83,95 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(tables
         .iter()
         .try_for_each(|table| write!(output, "\n{table}"))?)
+}
+
+fn fetch_daemon(path: &Path) -> anyhow::Result<DaemonStatus> {
+    DaemonStatus::fetch(path)
+        .with_context(|| format!("no status from the daemon at {}", path.display()))
+}
+
+/// `client` is a name or a bound address.
+fn fetch_client(path: &Path, client: &str) -> anyhow::Result<EndpointStatus> {
+    (fetch_daemon(path)?.clients.into_iter())
+        .map(|status| status.endpoint)
+        .find(|endpoint| endpoint.name == client || client.parse() == Ok(endpoint.address))
+        .with_context(|| {
+            format!("the daemon shows this user no client {client:?}; omit it to list the clients")
+        })
+}
+
+fn print_daemon(path: &Path, args: &Args) -> anyhow::Result<()> {
+    let mut output = io::stdout().lock();
+    let earlier = fetch_daemon(path)?;
+    if args.json {
+        return Ok(writeln!(output, "{}", serde_json::to_string(&earlier)?)?);
+    }
+    std::thread::sleep(Duration::from_millis(args.interval_ms.into()));
+    let status = fetch_daemon(path)?;
+    ensure!(
+        status.uptime_ns > earlier.uptime_ns,
+        "the daemon restarted between two samples; try again"
+    );
+    let elapsed_ns = (status.uptime_ns - earlier.uptime_ns) as f64;
+    let format_load = |(before, after): (&u64, &u64)| {
+        format!(
+            "{:.0}%",
+            after.saturating_sub(*before) as f64 * 100.0 / elapsed_ns
+        )
+    };
+    let loads = Vec::from_iter(
+        earlier
+            .worker_busy_ns
+            .iter()
+            .zip(&status.worker_busy_ns)
+            .map(format_load),
+    );
+    writeln!(
+        output,
+        "daemon up {}, worker load {}, {} attaches, {} rejections",
+        format_nanos(status.uptime_ns),
+        loads.join(" "),
+        status.attach_count,
+        status.rejection_count
+    )?;
+    for device in &status.devices {
+        writeln!(output, "device {}", escape_text(device))?;
+    }
+    let rows = status.clients.iter().map(|client| {
+        let endpoint = &client.endpoint;
+        let before = earlier
+            .clients
+            .iter()
+            .find(|other| other.endpoint.incarnation == endpoint.incarnation);
+        let format_rate = |name| {
+            let count = endpoint.sum_counter(name)
+                - before.map_or(0, |before| before.endpoint.sum_counter(name));
+            format!("{:.0}", count as f64 * 1e9 / elapsed_ns)
+        };
+        [
+            escape_text(&endpoint.name),
+            endpoint.address.to_string(),
+            client.process_id.to_string(),
+            client.user_id.to_string(),
+            client.worker.to_string(),
+            escape_text(&endpoint.device),
+            endpoint.peers.len().to_string(),
+            format_rate("messages_accepted"),
+            format_rate("messages_delivered"),
+        ]
+    });
+    let header = [
+        "CLIENT",
+        "ADDRESS",
+        "PID",
+        "UID",
+        "WORKER",
+        "DEVICE",
+        "PEERS",
+        "SENT/S",
+        "RECEIVED/S",
+    ];
+    Ok(write!(output, "\n{}", format_table(header, rows))?)
 }
 
 fn fetch_status(address: SocketAddr) -> anyhow::Result<EndpointStatus> {

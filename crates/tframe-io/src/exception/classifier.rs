@@ -6,6 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use rustc_hash::FxHashSet;
 use tframe_proto::wire::starts_with_offer;
 
+use crate::PortSet;
 use crate::headers::{self, ETHERNET_HEADER_BYTES, IpLayout, tcp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,13 +20,13 @@ pub(super) enum Recipient {
 #[derive(Clone)]
 pub(super) struct Classifier {
     address: IpAddr,
-    ports: Vec<u16>,
+    ports: PortSet,
     /// The remote address and local port of each framed flow. Only packets without timestamps need it.
     framed_flows: Arc<RwLock<FxHashSet<(SocketAddr, u16)>>>,
 }
 
 impl Classifier {
-    pub(super) fn new(address: IpAddr, ports: Vec<u16>) -> Self {
+    pub(super) fn new(address: IpAddr, ports: PortSet) -> Self {
         Self {
             address,
             ports,
@@ -65,7 +66,7 @@ impl Classifier {
         let port = headers::read_u16(header, tcp::DESTINATION_PORT);
         let Some((options, payload)) = rest
             .split_at_checked(option_bytes)
-            .filter(|_| self.ports.contains(&port))
+            .filter(|_| self.ports.contains(port))
         else {
             return Recipient::Kernel;
         };
@@ -136,7 +137,7 @@ mod tests {
 
     #[test]
     fn only_framed_packets_are_kept_from_the_kernel() {
-        let classifier = Classifier::new([10, 0, 0, 1].into(), vec![7000]);
+        let classifier = Classifier::new([10, 0, 0, 1].into(), PortSet::from_iter([7000]));
         let framed = build_frame(1, 7000, false, FRAMED_OPTIONS, b"");
         let without_timestamps = build_frame(1, 7000, false, &[], b"data");
         for (frame, expected) in [

@@ -18,7 +18,7 @@ use crate::headers::{ETHERNET_HEADER_BYTES, MAX_PACKET_BYTES};
 use crate::interface::LinkLayer;
 use crate::netlink::Netlink;
 use crate::route::RouteCache;
-use crate::{Interface, Ports, TunQueue};
+use crate::{Interface, PortSet, Ports, TunQueue};
 
 /// Frames moved in one direction before the other has its turn.
 const BATCH_FRAMES: usize = 64;
@@ -55,7 +55,11 @@ impl Tap {
         if !ports.is_filtered {
             return Err(Error::MissingCapability);
         }
-        let address = ports.get_address();
+        Self::attach_shared(ports.get_address(), PortSet::from_iter(ports.list_ports()))
+    }
+
+    /// Like [`attach`](Self::attach), for a changing set of `ports`.
+    pub fn attach_shared(address: SocketAddr, ports: PortSet) -> Result<Self, Error> {
         let interface = Interface::find_by_address(address.ip())?;
         let queue =
             TunQueue::attach_tap(&interface.name).map_err(|cause| Error::TapUnavailable {
@@ -66,7 +70,7 @@ impl Tap {
             queue,
             interface,
             address,
-            classifier: Classifier::new(address.ip(), ports.list_ports()),
+            classifier: Classifier::new(address.ip(), ports),
         })
     }
 

@@ -28,6 +28,8 @@ const MAX_STEERED_FLOWS: u32 = 65_536;
 struct Setup {
     interface: Interface,
     selector: Selector,
+    /// Whether the devices serve every port of a local address.
+    is_shared: bool,
     attachments: Attachments,
     /// The parts of [`DeviceInfo::description`].
     features: Vec<String>,
@@ -52,19 +54,24 @@ pub(crate) fn open_group(
         ignored_interfaces: Interface::list_port_indices()?,
     };
     let mut setup = Setup {
+        is_shared: selector.ports.is_empty() && subnet == address.ip().into(),
         interface,
         selector,
         attachments: Attachments::default(),
         features: vec!["AF_PACKET".into()],
     };
     let receivers = setup.open_receivers(engine_count)?;
-    setup.bypass_stack();
+    // The bypass would drop the packets of other programs.
+    if !setup.is_shared {
+        setup.bypass_stack();
+    }
     let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
     let Setup {
         interface,
         selector,
         attachments,
         features,
+        ..
     } = setup;
     let attachments = Arc::new(attachments);
     let devices = receivers
@@ -137,7 +144,7 @@ impl Setup {
 
     fn spread_flows(&mut self, receivers: &[Receiver]) -> io::Result<()> {
         let address = self.selector.subnet.addr();
-        if self.selector.ports.is_empty() {
+        if self.selector.ports.is_empty() && !self.is_shared {
             Receiver::join_fanout(receivers, libc::PACKET_FANOUT_CBPF)?;
             return receivers[0].set_fanout_filter(&filter::build_address_sum(address));
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tframe::{Endpoint, Monitor, Nanos, read_clock};
+use tframe_daemon::Daemon;
 use tframe_io::TunQueue;
 use tframe_io::ring::RingLink;
 
@@ -140,8 +141,9 @@ pub(super) fn plan_interval(trial: &Trial) -> Range<Nanos> {
 struct Host<'a> {
     trial: &'a Trial,
     callers: Vec<Box<dyn Caller>>,
-    /// Present for the framed transport.
-    monitor: Option<Monitor>,
+    /// One per endpoint of the framed transport.
+    monitors: Vec<Monitor>,
+    _daemon: Option<(Daemon, tempfile::TempDir)>,
 }
 
 impl<'a> Host<'a> {
@@ -165,12 +167,50 @@ impl<'a> Host<'a> {
             return Ok(Self {
                 trial,
                 callers,
-                monitor: None,
+                monitors: Vec::new(),
+                _daemon: None,
             });
         }
-        let pollers = bind_pollers(&config)?;
-        let monitor = Some(pollers[0].get_monitor());
-        let callers = if trial.options.interface.is_polled() {
+        let mut host = Self {
+            trial,
+            callers: Vec::new(),
+            monitors: Vec::new(),
+            _daemon: None,
+        };
+        match trial.options.daemon_clients {
+            Some(client_count) => host.attach_endpoints(config, client_count as usize)?,
+            None => host.add_endpoint(&config)?,
+        }
+        Ok(host)
+    }
+
+    /// The daemon's threads are in this process, and share only its socket and queues with the clients.
+    fn attach_endpoints(&mut self, mut config: TransportConfig, client_count: usize) -> Result<()> {
+        let cpus = &self.trial.host_cpus[client_count..];
+        let (client_cpus, daemon_cpus) = cpus.split_at(cpus.len() - config.core_count);
+        let directory = tempfile::tempdir()?;
+        let socket_path = directory.path().join("daemon.sock");
+        let daemon_config = tframe::Config {
+            engines: config.core_count,
+            cores: daemon_cpus.into(),
+            ..config.framed.clone()
+        };
+        self._daemon = Some((Daemon::start(&socket_path, &daemon_config)?, directory));
+        (config.core_count, config.framed.daemon) = (1, Some(socket_path));
+        for index in 0..client_count {
+            config.framed.cores = Vec::from_iter(client_cpus.get(index).copied());
+            self.add_endpoint(&config)?;
+            config.host_index += 1;
+            config.address.set_port(config.address.port() + 1);
+        }
+        Ok(())
+    }
+
+    fn add_endpoint(&mut self, config: &TransportConfig) -> Result<()> {
+        let (trial, shares_cpus) = (self.trial, self.trial.shares_cpus);
+        let pollers = bind_pollers(config)?;
+        self.monitors.push(pollers[0].get_monitor());
+        let callers: Vec<Box<dyn Caller>> = if trial.options.interface.is_polled() {
             // The concrete type lets the compiler inline the poll API, as it would in an application.
             let wrap = |poller| {
                 let mut transport = Box::new(FramedTransport::new(poller, config.timeout));
@@ -191,13 +231,10 @@ impl<'a> Host<'a> {
                 Interface::Blocking => Box::new(BlockingCaller(endpoint.clone())) as _,
                 _ => Box::new(TokioCaller(endpoint.clone())) as _,
             };
-            (0..cores).map(wrap).collect()
+            (0..config.core_count).map(wrap).collect()
         };
-        Ok(Self {
-            trial,
-            callers,
-            monitor,
-        })
+        self.callers.extend(callers);
+        Ok(())
     }
 
     /// Returns the measurement and the number of calls made in all.
@@ -226,18 +263,18 @@ impl<'a> Host<'a> {
             max_outstanding: (outstanding_bytes / options.size.max.max(1) as usize).max(1),
             interval: Some(interval.clone()),
         };
-        let monitor = self.monitor.clone().filter(|_| trial.uses_device());
+        let monitors = trial.uses_device().then(|| self.monitors.clone());
         let (totals, packet_count) = self.run_calls(&plan, || {
             sleep_until(interval.start);
-            let start_count = count_packets(monitor.as_ref())?;
+            let start_count = count_packets(monitors.as_deref())?;
             sleep_until(interval.end);
-            Ok(count_packets(monitor.as_ref())? - start_count)
+            Ok(count_packets(monitors.as_deref())? - start_count)
         })?;
         ensure!(
             totals.measured_calls > 0,
             "no call completed in the measured interval; raise --duration-ms"
         );
-        let device = match &self.monitor {
+        let device = match self.monitors.first() {
             Some(monitor) if trial.uses_device() => &monitor.get_info().device,
             _ => "socket",
         };
@@ -312,9 +349,14 @@ fn sleep_until(time: Nanos) {
 }
 
 /// Returns the packets that the host has sent and received. A burst counts once.
-fn count_packets(monitor: Option<&Monitor>) -> Result<u64> {
-    if let Some(status) = monitor.map(Monitor::get_status) {
-        return Ok(status.sum_counter("packets_sent") + status.sum_counter("packets_received"));
+fn count_packets(monitors: Option<&[Monitor]>) -> Result<u64> {
+    if let Some(monitors) = monitors {
+        let statuses = monitors.iter().map(Monitor::get_status);
+        return Ok(statuses
+            .map(|status| {
+                status.sum_counter("packets_sent") + status.sum_counter("packets_received")
+            })
+            .sum());
     }
     let devices = procfs::net::dev_status()?;
     let device = devices

@@ -141,6 +141,9 @@ pub struct RateOptions {
     /// Force the framed transport onto its kernel TCP fallback
     #[arg(long, conflicts_with = "device")]
     pub fallback: bool,
+    /// Divide the peers among this many endpoints, attached to a daemon that has --cores threads
+    #[arg(long, value_name = "N", conflicts_with = "fallback", value_parser = value_parser!(u32).range(1..=64))]
+    pub daemon_clients: Option<u32>,
     /// Number of peers
     #[arg(long, value_name = "N", default_value_t = 800, value_parser = value_parser!(u32).range(1..=16_000))]
     pub peers: u32,
@@ -172,8 +175,12 @@ impl RateOptions {
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(
             self.transport == TransportKind::Framed || !self.has_library_options(),
-            "--interface and --fallback apply to the framed transport; remove them or --transport {}",
+            "--interface, --daemon-clients and --fallback apply to the framed transport; remove them or --transport {}",
             self.transport.as_str()
+        );
+        ensure!(
+            self.daemon_clients.is_none() || !matches!(self.device, Device::Ring | Device::Xdp),
+            "--daemon-clients needs --device packet or dpdk"
         );
         if self.device == Device::Dpdk {
             tframe::DpdkConfig::check_support()?;
@@ -188,7 +195,7 @@ impl RateOptions {
     }
 
     fn has_library_options(&self) -> bool {
-        self.fallback || self.interface != Interface::Poll
+        self.fallback || self.daemon_clients.is_some() || self.interface != Interface::Poll
     }
 
     /// Lists the baselines that differ from the main trial.
@@ -203,6 +210,7 @@ impl RateOptions {
         Self {
             interface: Interface::Poll,
             fallback: false,
+            daemon_clients: None,
             ..self.clone()
         }
     }

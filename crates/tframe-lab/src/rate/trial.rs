@@ -36,7 +36,7 @@ pub(super) enum Role {
 pub(super) struct Trial {
     pub options: RateOptions,
     pub subject: Subject,
-    /// The CPU of each application thread, followed by that of each background engine thread.
+    /// The CPU of each application thread, followed by those of the endpoints' and the daemon's threads.
     pub host_cpus: Vec<usize>,
     /// The CPU of each peer thread.
     pub peer_cpus: Vec<usize>,
@@ -53,10 +53,10 @@ impl Trial {
     pub(super) fn new(options: &RateOptions, subject: Subject) -> Result<Self> {
         let cpus = tframe_io::list_allowed_cpus()?;
         let cores = options.cores as usize;
-        let host_threads = if options.interface.is_polled() {
-            cores
-        } else {
-            2 * cores
+        let threads_per_caller = if options.interface.is_polled() { 1 } else { 2 };
+        let host_threads = match options.daemon_clients {
+            Some(client_count) => client_count as usize * threads_per_caller + cores,
+            None => cores * threads_per_caller,
         };
         let has_nic =
             options.device == Device::Dpdk && matches!(subject, Subject::Framed | Subject::Raw);

@@ -46,7 +46,7 @@ impl Engine {
                     data: &message.data,
                     valid_until: message.valid_until,
                     queued: Some(&message),
-                    engine: self,
+                    origin: super::handler::Origin::Engine(self),
                     now,
                 })
             }
@@ -202,6 +202,21 @@ impl Engine {
             Target::Subflow(message.id.subflow),
             Command::Requeue(Box::new(HeldMessage::new(now, message, ticket))),
         );
+    }
+
+    /// Returns whether `message` names a current session that has never accepted it.
+    #[inline(always)]
+    pub fn is_forged(&mut self, message: MessageId) -> bool {
+        self.subflows.find(message.subflow).is_some_and(|subflow| {
+            subflow.session.get_serial() == message.session
+                && !subflow.session.has_accepted(message.number)
+        })
+    }
+
+    /// Returns the short messages and the long bytes that count against the receive limits.
+    pub fn get_receive_usage(&self) -> (usize, usize) {
+        let usage = self.receive_budget.get_usage();
+        (usage.short_messages, usage.long_bytes)
     }
 
     /// Returns whether messages are waiting for a lease renewal, which takes one round trip.

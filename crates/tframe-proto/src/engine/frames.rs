@@ -143,7 +143,7 @@ impl Engine {
                 kind,
                 data,
                 queued: None,
-                engine: self,
+                origin: super::handler::Origin::Engine(self),
                 now,
             });
         } else {

@@ -54,6 +54,24 @@ impl Handler for Infallible {
     }
 }
 
+/// Takes the replies to messages whose engine is in another process.
+#[doc(hidden)]
+pub trait Replier {
+    /// See [`Engine::reply`].
+    fn reply(
+        &mut self,
+        now: Nanos,
+        request: MessageId,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError>;
+}
+
+pub(super) enum Origin<'a> {
+    Engine(&'a mut Engine),
+    Remote(&'a mut (dyn Replier + Send)),
+}
+
 /// A complete, checked message that a [`Handler`] borrows.
 pub struct MessageView<'a> {
     pub(crate) id: MessageId,
@@ -65,11 +83,30 @@ pub struct MessageView<'a> {
     pub valid_until: Nanos,
     /// `None` if `data` is lent from a packet.
     pub(super) queued: Option<&'a Message>,
-    pub(super) engine: &'a mut Engine,
+    pub(super) origin: Origin<'a>,
     pub(super) now: Nanos,
 }
 
 impl<'a> MessageView<'a> {
+    /// Lends a message that an engine in another process has received.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn from_message(
+        now: Nanos,
+        message: &'a Message,
+        replier: &'a mut (dyn Replier + Send),
+    ) -> Self {
+        Self {
+            id: message.id,
+            kind: message.kind,
+            data: &message.data,
+            valid_until: message.valid_until,
+            queued: Some(message),
+            origin: Origin::Remote(replier),
+            now,
+        }
+    }
+
     /// Returns the identifier for a reply after the handler has returned.
     pub fn get_id(&self) -> MessageId {
         self.id
@@ -77,13 +114,12 @@ impl<'a> MessageView<'a> {
 
     /// Returns the sender's name and incarnation.
     pub fn get_sender(&self) -> &PeerIdentity {
-        let identity = match self.queued {
-            Some(message) => Some(&message.from),
-            None => self
-                .engine
+        let identity = match (self.queued, &self.origin) {
+            (None, Origin::Engine(engine)) => engine
                 .subflows
                 .get(self.id.subflow.index)
                 .and_then(|subflow| subflow.identity.as_ref()),
+            (message, _) => message.map(|message| &message.from),
         };
         identity.expect("a subflow with a path has an identity")
     }
@@ -106,7 +142,10 @@ impl<'a> MessageView<'a> {
     #[doc(hidden)]
     #[inline(always)]
     pub fn get_engine(&mut self) -> &mut Engine {
-        self.engine
+        match &mut self.origin {
+            Origin::Engine(engine) => engine,
+            Origin::Remote(_) => panic!("the message's engine is in another process"),
+        }
     }
 
     /// Returns `data` as an owned buffer.
@@ -121,8 +160,10 @@ impl<'a> MessageView<'a> {
         payload: impl Into<Payload<'payload>>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        self.engine
-            .reply(self.now, self.id, payload.into(), options)
+        match &mut self.origin {
+            Origin::Engine(engine) => engine.reply(self.now, self.id, payload.into(), options),
+            Origin::Remote(replier) => replier.reply(self.now, self.id, payload.into(), options),
+        }
     }
 }
 

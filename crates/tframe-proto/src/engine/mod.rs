@@ -39,7 +39,7 @@ use rustc_hash::FxHashMap;
 
 use self::flow_table::Route;
 use self::group::{Group, Handoff};
-pub use self::handler::{Handler, MessageView};
+pub use self::handler::{Handler, MessageView, Replier};
 use crate::collections::{Arena, RecordStore, TimerHeap};
 use crate::congestion::LinkState;
 use crate::connection::{Registry, SecretGenerator};

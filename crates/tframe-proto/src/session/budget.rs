@@ -142,7 +142,6 @@ impl ReceiveBudget {
         }
     }
 
-    #[cfg(test)]
     pub fn get_usage(&self) -> Usage {
         self.usage
     }

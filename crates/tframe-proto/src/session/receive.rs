@@ -131,6 +131,11 @@ impl Session {
         self.inbox.confirm_number(number, policy, deadline);
     }
 
+    #[inline(always)]
+    pub fn has_accepted(&self, number: u64) -> bool {
+        self.inbox.is_duplicate(number)
+    }
+
     /// Records that an accepted reply was confirmed or refused.
     #[inline(always)]
     pub fn release_reply(&mut self) {

@@ -15,8 +15,6 @@ const LATE_PASS_NS: Nanos = 100_000;
 const PACKET_ALLOWANCE_NS: Nanos = 8_000;
 /// Bounds such a pass if input arrives as fast as it is read.
 const MAX_BATCHES_PER_PASS: usize = 256;
-/// The kernel's timers are too coarse for shorter sleeps, such as those of pacing.
-const MIN_SLEEP_NS: Nanos = 20_000;
 
 /// One engine's clock, packet device and TCP streams. No method blocks.
 pub trait Platform {
@@ -179,11 +177,11 @@ impl Driver {
     /// Follows a pass that found no work, and returns from when the thread sleeps instead of polling.
     /// It must run again at `wake_time`.
     pub fn compute_sleep_time<P: Platform>(&mut self, wake_time: Nanos) -> Option<Nanos> {
-        let policy = self.spin_policy.as_mut()?;
-        let spin_end = policy
-            .begin_wait(self.pass_time, P::read_thread_times)
-            .max(self.pass_time);
-        (wake_time >= spin_end + policy.get_limit().min(MIN_SLEEP_NS)).then_some(spin_end)
+        self.spin_policy.as_mut()?.compute_sleep_time(
+            self.pass_time,
+            wake_time,
+            P::read_thread_times,
+        )
     }
 
     /// Records the end of a sleep that should have lasted until `wake_time` at most.

@@ -10,6 +10,8 @@ const CREDIT_RATIO: Nanos = 5;
 const MESSAGE_CREDIT_NS: Nanos = 4_000;
 /// The CPU is contended if the thread waited for it this long, and for an eighth of its run time.
 const MIN_RUN_DELAY_NS: Nanos = 1_000_000;
+/// The kernel's timers are too coarse for shorter sleeps, such as those of pacing.
+const MIN_SLEEP_NS: Nanos = 20_000;
 const MAX_BACKOFF_NS: Nanos = 64 * PERIOD_NS;
 
 /// The scheduler's totals for a thread.
@@ -23,7 +25,7 @@ pub struct ThreadTimes {
 
 impl ThreadTimes {
     /// Returns the calling thread's, or zeros if the kernel does not report them.
-    pub(crate) fn read() -> Self {
+    pub fn read() -> Self {
         use std::io::Read;
         let mut buffer = [0; 64];
         _ = std::fs::File::open("/proc/thread-self/schedstat")
@@ -76,6 +78,24 @@ impl SpinPolicy {
             backoff_ns: 0,
             wait: Some((0, 0)),
         }
+    }
+
+    /// Returns the policy that `config` asks for, or `None` for a thread that never sleeps.
+    pub fn from_config(config: &crate::Config) -> Option<Self> {
+        (!config.busy_poll)
+            .then(|| Self::new(config.spin_us * 1000, crate::clock::read_real_time_offset()))
+    }
+
+    /// Returns from when a thread without work sleeps instead of polling. It must run again at `wake_time`.
+    #[inline]
+    pub fn compute_sleep_time(
+        &mut self,
+        now: Nanos,
+        wake_time: Nanos,
+        read_times: impl FnOnce() -> ThreadTimes,
+    ) -> Option<Nanos> {
+        let spin_end = self.begin_wait(now, read_times).max(now);
+        (wake_time >= spin_end + self.limit_ns.min(MIN_SLEEP_NS)).then_some(spin_end)
     }
 
     /// Returns the longest spin.

@@ -9,10 +9,10 @@ use crate::interface::Target;
 
 /// What one send takes from the budget.
 #[derive(Clone, Copy)]
-pub(super) struct Charge {
-    pub(super) length: usize,
+pub(crate) struct Charge {
+    pub(crate) length: usize,
     /// As in the engine, a reply has twice the limits.
-    pub(super) is_reply: bool,
+    pub(crate) is_reply: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -37,7 +37,7 @@ impl Usage {
 /// Counts the messages without an outcome, per target and in total.
 ///
 /// Each `list_charges` argument returns the target and the charge of every such message.
-pub(super) struct Budget {
+pub(crate) struct Budget {
     limits: Limits,
     /// Absent while the total would be within the share of a single target.
     targets: Option<FxHashMap<Target, Usage>>,
@@ -45,7 +45,7 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub(super) fn new(limits: &Limits) -> Self {
+    pub(crate) fn new(limits: &Limits) -> Self {
         Self {
             limits: limits.clone(),
             targets: None,
@@ -55,7 +55,7 @@ impl Budget {
 
     /// Returns the refusal that a message to `target` would get.
     #[inline(always)]
-    pub(super) fn check_capacity<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+    pub(crate) fn check_capacity<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
         &mut self,
         target: &Target,
         charge: Charge,
@@ -76,7 +76,7 @@ impl Budget {
 
     /// Returns whether `target` has so many unconfirmed replies that another could be refused.
     #[inline(always)]
-    pub(super) fn is_full_of_replies<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+    pub(crate) fn is_full_of_replies<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
         &mut self,
         target: &Target,
         list_charges: impl FnOnce() -> Charges,
@@ -143,7 +143,7 @@ impl Budget {
     }
 
     #[inline(always)]
-    pub(super) fn add_charge(&mut self, target: &Target, charge: Charge) {
+    pub(crate) fn add_charge(&mut self, target: &Target, charge: Charge) {
         self.total.apply_charge(charge, usize::wrapping_add);
         if let Some(targets) = &mut self.targets {
             add_target_charge(targets, target, charge);
@@ -151,7 +151,7 @@ impl Budget {
     }
 
     #[inline(always)]
-    pub(super) fn release_charge(&mut self, target: &Target, charge: Charge) {
+    pub(crate) fn release_charge(&mut self, target: &Target, charge: Charge) {
         self.total.apply_charge(charge, usize::wrapping_sub);
         let Some(targets) = &mut self.targets else {
             return;

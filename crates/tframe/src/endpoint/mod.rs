@@ -1,6 +1,6 @@
 //! The cloneable handle, for blocking and asynchronous code, over background engine threads.
 
-mod budget;
+pub(crate) mod budget;
 mod cancellation;
 mod channel;
 mod inbox;
@@ -30,7 +30,7 @@ use self::worker::Worker;
 use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
-use crate::poller::RENEWAL_TIMEOUT_NS;
+use crate::poller::{PollerKind, RENEWAL_TIMEOUT_NS};
 use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
 
 /// How often `try_recv` checks whether the message that it waits for is still expected.
@@ -117,7 +117,16 @@ impl Endpoint {
             handles: Vec::new(),
         };
         for (index, (poller, adapter)) in pollers.into_iter().zip(adapters).enumerate() {
-            let worker = Worker::new(poller, adapter, shared.clone());
+            let worker: Box<dyn FnOnce() + Send> = match poller.0 {
+                PollerKind::Embedded(poller) => {
+                    let worker = Worker::new(poller, index, adapter, shared.clone());
+                    Box::new(|| worker.run())
+                }
+                PollerKind::Attached(poller) => {
+                    let worker = Worker::new(poller, index, adapter, shared.clone());
+                    Box::new(|| worker.run())
+                }
+            };
             threads.handles.push(spawn_worker(
                 worker,
                 index,
@@ -453,13 +462,13 @@ async fn retry_on_event<T>(
 
 /// Starts a worker's thread, which inherits `core` as its affinity from the calling thread.
 fn spawn_worker(
-    worker: Worker,
+    worker: Box<dyn FnOnce() + Send>,
     index: usize,
     core: Option<usize>,
 ) -> Result<JoinHandle<()>, BindError> {
     let spawn = || {
         let builder = thread::Builder::new().name(format!("tframe-{index}"));
-        builder.spawn(|| worker.run()).map_err(BindError::System)
+        builder.spawn(worker).map_err(BindError::System)
     };
     let Some(core) = core else { return spawn() };
     let convert_error = |error: rustix::io::Errno| BindError::Core {

@@ -104,7 +104,7 @@ impl Shared {
             arrival: Event::new(),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
-            ready_time: pollers[0].engine.get_ready_time(),
+            ready_time: pollers[0].get_ready_time(),
             phase_change: Event::new(),
         };
         Ok((shared, adapters))

@@ -1,5 +1,7 @@
 //! The thread that runs one engine for an [`Endpoint`](crate::Endpoint).
 
+mod relay;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,7 +13,8 @@ use super::channel::Channel;
 use super::pacer::Pacer;
 use super::shared::Shared;
 use crate::interface::Adapter;
-use crate::{Poller, read_clock};
+use crate::poller::EmbeddedPoller;
+use crate::read_clock;
 
 /// An application with at most this many pending messages may be asleep. The worker reads as many
 /// completions for it, and the first future that they wake reads the rest.
@@ -21,8 +24,9 @@ const READ_TIMEOUT_NS: Nanos = 4_000;
 /// A channel without commands for this long frees the memory that a past load needed.
 const IDLE_TIMEOUT_NS: Nanos = 5_000_000_000;
 
-pub(super) struct Worker {
-    poller: Poller,
+pub(super) struct Worker<P> {
+    poller: P,
+    index: usize,
     /// Dropped after `poller`, so that a completed shutdown has released the address.
     application: Application,
     pacer: Pacer,
@@ -31,13 +35,13 @@ pub(super) struct Worker {
     release_memory_at: Nanos,
 }
 
-impl Worker {
-    pub(super) fn new(poller: Poller, adapter: Adapter, shared: Arc<Shared>) -> Self {
+impl<P> Worker<P> {
+    pub(super) fn new(poller: P, index: usize, adapter: Adapter, shared: Arc<Shared>) -> Self {
         Self {
             ready_at: shared.ready_time,
             application: Application {
                 adapter,
-                channel: shared.channels[poller.get_index()].clone(),
+                channel: shared.channels[index].clone(),
                 shared,
                 notified_count: 0,
                 read_position: 0,
@@ -45,12 +49,63 @@ impl Worker {
                 read_limit: PROMPT_COMPLETION_COUNT,
             },
             poller,
+            index,
             pacer: Pacer::default(),
             exchange_at: 0,
             release_memory_at: Nanos::MAX,
         }
     }
 
+    /// Serves the application's side of the queues, and plans the next exchange.
+    #[inline]
+    fn finish_exchange(&mut self, pass_time: Nanos, command_count: usize) {
+        let application = &mut self.application;
+        if application.adapter.commands.queue.is_producer_blocked() {
+            application.channel.update_queues();
+        }
+        let backlog = application.adapter.reporter.measure_backlog();
+        self.exchange_at = pass_time
+            + self
+                .pacer
+                .compute_interval(pass_time, command_count, backlog);
+        application.read_completions_if_idle(pass_time, backlog);
+        if command_count > 0 {
+            self.release_memory_at = pass_time + IDLE_TIMEOUT_NS;
+        }
+    }
+
+    fn get_next_deadline(&self) -> Nanos {
+        let deadline = self.ready_at.min(self.release_memory_at);
+        match self.index {
+            0 => deadline.min(
+                self.application
+                    .shared
+                    .notifications
+                    .cancellations
+                    .get_next_deadline(),
+            ),
+            _ => deadline,
+        }
+    }
+
+    #[cold]
+    fn handle_timers(&mut self, now: Nanos) {
+        let Application {
+            shared, channel, ..
+        } = &self.application;
+        if now >= self.ready_at {
+            self.ready_at = Nanos::MAX;
+            shared.phase_change.notify(usize::MAX);
+        }
+        if now >= self.release_memory_at {
+            self.release_memory_at = Nanos::MAX;
+            channel.release_idle_memory();
+        }
+        shared.notifications.cancellations.update(&mut Vec::new());
+    }
+}
+
+impl Worker<EmbeddedPoller> {
     pub(super) fn run(mut self) {
         while !self.poller.is_closed() {
             let reporter = &mut self.application.adapter.reporter;
@@ -94,50 +149,11 @@ impl Worker {
                 .apply_commands(now, &mut self.poller.engine)
                 .expect("the handles write valid records");
         }
-        if application.adapter.commands.queue.is_producer_blocked() {
-            application.channel.update_queues();
-        }
-        let backlog = application.adapter.reporter.measure_backlog();
-        self.exchange_at = pass_time
-            + self
-                .pacer
-                .compute_interval(pass_time, command_count, backlog);
-        application.read_completions_if_idle(pass_time, backlog);
+        self.finish_exchange(pass_time, command_count);
         if command_count > 0 {
-            self.release_memory_at = pass_time + IDLE_TIMEOUT_NS;
             self.report_events(read_clock());
         }
         command_count > 0
-    }
-
-    fn get_next_deadline(&self) -> Nanos {
-        let deadline = self.ready_at.min(self.release_memory_at);
-        match self.poller.get_index() {
-            0 => deadline.min(
-                self.application
-                    .shared
-                    .notifications
-                    .cancellations
-                    .get_next_deadline(),
-            ),
-            _ => deadline,
-        }
-    }
-
-    #[cold]
-    fn handle_timers(&mut self, now: Nanos) {
-        let Application {
-            shared, channel, ..
-        } = &self.application;
-        if now >= self.ready_at {
-            self.ready_at = Nanos::MAX;
-            shared.phase_change.notify(usize::MAX);
-        }
-        if now >= self.release_memory_at {
-            self.release_memory_at = Nanos::MAX;
-            channel.release_idle_memory();
-        }
-        shared.notifications.cancellations.update(&mut Vec::new());
     }
 
     fn sleep(&mut self) {

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use tframe_io::queue::CorruptQueue;
 use tframe_proto::{
-    Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos,
+    Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos, Payload,
     PeerIdentity, SendError, SendOptions,
 };
 
 use super::window::Window;
-use super::{Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender};
+use super::{
+    Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target,
+};
 
 /// Once per batch and every this many sends, the adapter looks up which engine owns the destination.
 const OWNER_SAMPLE_INTERVAL: u64 = 13;
@@ -36,6 +38,8 @@ struct SenderState {
 
 pub(crate) struct Reporter {
     pub(crate) completions: Sender<Completion>,
+    /// Whether a [`Notice::Sender`] precedes replies too.
+    pub(crate) announces_repliers: bool,
     window: Window,
     /// By sender index.
     senders: Vec<SenderState>,
@@ -52,12 +56,15 @@ pub(crate) struct Reporter {
     new_count: usize,
     /// The last [`Notice::Backlog`].
     has_backlog: bool,
+    /// Whether the current batch of commands has taken messages from the window.
+    has_dequeues: bool,
 }
 
 impl Adapter {
     pub(crate) fn new(commands: Receiver<Command>, completions: Sender<Completion>) -> Self {
         let reporter = Reporter {
             completions,
+            announces_repliers: false,
             window: Window::new(),
             senders: Vec::new(),
             paused_senders: Vec::new(),
@@ -68,6 +75,7 @@ impl Adapter {
             sampled_at: 0,
             new_count: 0,
             has_backlog: false,
+            has_dequeues: false,
         };
         Self { commands, reporter }
     }
@@ -79,7 +87,6 @@ impl Adapter {
         engine: &mut Engine,
     ) -> Result<usize, CorruptQueue> {
         let reporter = &mut self.reporter;
-        let message_count = reporter.window.get_message_count();
         let mut command_count = 0;
         while command_count < MAX_BATCH_LENGTH
             && let Some((command, body)) = self.commands.pop()?
@@ -88,10 +95,7 @@ impl Adapter {
             reporter.apply_command(now, engine, command, body);
         }
         self.commands.queue.release_entries();
-        if reporter.window.get_message_count() < message_count {
-            reporter.window.adjust_limit(now, reporter.has_backlog);
-        }
-        reporter.resume_delivery(engine);
+        reporter.finish_commands(now, engine);
         Ok(command_count)
     }
 
@@ -132,14 +136,92 @@ impl Reporter {
             > blocked_senders
                 .map(|&index| engine.count_sender_messages(index))
                 .sum();
-        if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
-            self.report_notice(Notice::Backlog(has_backlog));
-        }
+        self.report_backlog(has_backlog);
         has_events
     }
 
+    #[inline]
+    pub(crate) fn report_backlog(&mut self, has_backlog: bool) {
+        if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
+            self.report_notice(Notice::Backlog(has_backlog));
+        }
+    }
+
+    /// Follows a batch of [`apply_command`](Self::apply_command).
+    #[inline]
+    pub(crate) fn finish_commands(&mut self, now: Nanos, engine: &mut Engine) {
+        if std::mem::take(&mut self.has_dequeues) {
+            self.window.adjust_limit(now, self.has_backlog);
+        }
+        self.resume_delivery(engine);
+    }
+
+    /// Reports an event of an engine in the daemon, which has applied the window.
+    #[inline]
+    pub(crate) fn forward_event(&mut self, event: Event, is_first: bool) {
+        let Event::Message(Message {
+            id,
+            from,
+            kind,
+            data,
+            valid_until,
+        }) = event
+        else {
+            return self.handle_event(event);
+        };
+        self.new_count += 1;
+        if id.is_reply() {
+            self.reply_count += 1;
+        } else {
+            self.announce_sender(id, || from);
+            self.reported_count += 1;
+            self.window.add_message(0);
+        }
+        let header = MessageHeader {
+            id,
+            kind,
+            valid_until,
+        };
+        self.completions.push_with_payload(
+            Completion::Message { header, is_first },
+            Payload::Shared(&data),
+        );
+    }
+
+    /// Accounts for a command that goes to an engine in the daemon.
+    #[inline]
+    pub(crate) fn record_forwarded_command(&mut self, command: &Command) {
+        if let Command::Dequeue { id, .. }
+        | Command::DiscardReply(id)
+        | Command::Requeue(MessageHeader { id, .. }, _) = command
+        {
+            self.release_message(*id, 0);
+        }
+    }
+
+    /// Reports the sender of `id`, unless the application has it.
     #[inline(always)]
-    fn apply_command(&mut self, now: Nanos, engine: &mut Engine, command: Command, body: Body<'_>) {
+    fn announce_sender(&mut self, id: MessageId, get_identity: impl FnOnce() -> Arc<PeerIdentity>) {
+        let (index, session) = (id.get_sender_index(), Some(id.get_session_key()));
+        if self.senders.len() <= index as usize {
+            self.senders
+                .resize(index as usize + 1, SenderState::default());
+        }
+        if std::mem::replace(&mut self.senders[index as usize].announced_session, session)
+            != session
+        {
+            self.report_notice(Notice::Sender(index, get_identity()));
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn apply_command(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        command: Command,
+        body: Body<'_>,
+    ) {
         match command {
             Command::Submit {
                 operation,
@@ -154,6 +236,7 @@ impl Reporter {
                 let result = match operation {
                     Operation::Send => engine.send(now, target.as_destination(), payload, options),
                     Operation::Call => engine.call(now, target.as_destination(), payload, options),
+                    Operation::Probe => submit_probe(now, engine, &target, payload, options),
                     Operation::Reply(request) => engine.reply(now, request, payload, options),
                 };
                 if let Err(error) = result {
@@ -247,6 +330,7 @@ impl Reporter {
         } else if let Some(sender) = self.senders.get_mut(id.get_sender_index() as usize) {
             sender.message_count = sender.message_count.saturating_sub(1);
             self.window.remove_message(length);
+            self.has_dequeues = true;
         }
     }
 
@@ -271,23 +355,11 @@ impl Reporter {
     /// Adds a one-way message or a request to the window, and returns whether it is its sender's first.
     #[inline(always)]
     fn admit_message(&mut self, message: &mut MessageView<'_>) -> bool {
-        let (index, session) = (
-            message.get_id().get_sender_index(),
-            Some(message.get_id().get_session_key()),
-        );
-        if self.senders.len() <= index as usize {
-            self.senders
-                .resize(index as usize + 1, SenderState::default());
-        }
+        let index = message.get_id().get_sender_index();
+        self.announce_sender(message.get_id(), || Arc::new(message.get_sender().clone()));
         let sender = &mut self.senders[index as usize];
         sender.message_count += 1;
         let message_count = sender.message_count;
-        if std::mem::replace(&mut sender.announced_session, session) != session {
-            self.report_notice(Notice::Sender(
-                index,
-                Arc::new(PeerIdentity::clone(message.get_sender())),
-            ));
-        }
         self.reported_count += 1;
         self.window.add_message(message.data.len());
         if message_count >= self.window.get_sender_limit() {
@@ -298,6 +370,17 @@ impl Reporter {
         }
         message_count == 1
     }
+}
+
+#[cold]
+fn submit_probe(
+    now: Nanos,
+    engine: &mut Engine,
+    target: &Target,
+    payload: Payload<'_>,
+    options: SendOptions,
+) -> Result<(), SendError> {
+    engine.probe(now, target.as_destination(), payload, options)
 }
 
 impl Handler for Reporter {
@@ -312,6 +395,9 @@ impl Handler for Reporter {
         let is_first = if matches!(message.kind, MessageKind::Reply { .. }) {
             self.reply_count += 1;
             self.reply_time = message.get_delivery_time();
+            if self.announces_repliers {
+                self.announce_sender(message.get_id(), || Arc::new(message.get_sender().clone()));
+            }
             false
         } else {
             self.admit_message(&mut message)

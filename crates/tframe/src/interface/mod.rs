@@ -3,13 +3,16 @@
 //!
 //! [`Adapter`] is the engine's side. It shares no pointer with the application's side, so the queues
 //! work between processes as they do between threads. A short payload follows its record in the
-//! queue, and a record names a long one by its handle in a buffer table.
+//! queue, and long ones travel beside it, in the order of their records.
 
 mod adapter;
 mod queue;
 mod records;
 mod window;
 
-pub(crate) use self::adapter::Adapter;
-pub(crate) use self::queue::{Body, Receiver, Sender, create_queue};
-pub(crate) use self::records::{Command, Completion, MessageHeader, Notice, Operation, Target};
+pub(crate) use self::adapter::{Adapter, Reporter};
+pub(crate) use self::queue::{Body, Content, Receiver, Sender, create_queue, read_record};
+pub(crate) use self::records::{
+    Command, Completion, MAX_NAME_BYTES, MessageHeader, Notice, Operation, Target, read_address,
+    write_address,
+};

@@ -8,15 +8,37 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use slab::Slab;
 use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, QueueMemory, Urgency};
 use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
 
-/// The buffer handle of a payload that follows its record.
-const INLINE_HANDLE: u32 = u32::MAX;
+/// What a record states in place of a long payload's length if its payload follows it.
+const INLINE_MARKER: u32 = u32::MAX;
 
-/// The long payloads of the records in a queue, by handle.
-type BufferTable = Arc<Mutex<Slab<Bytes>>>;
+/// The long payloads of the records in a queue, in order.
+type BufferTable = Arc<Mutex<VecDeque<Bytes>>>;
+
+/// What a queue holds of a record's payload.
+pub(crate) enum Content<'a> {
+    Inline(&'a [u8]),
+    /// The length.
+    Long(usize),
+}
+
+/// Returns the next record that `queue` has made available.
+#[inline(always)]
+pub(crate) fn read_record<T: BorshDeserialize>(
+    queue: &mut Consumer,
+) -> Result<Option<(T, Content<'_>)>, CorruptQueue> {
+    let Some(mut entry) = queue.pop()? else {
+        return Ok(None);
+    };
+    let (length, record) = <(u32, T)>::deserialize(&mut entry).map_err(|_| CorruptQueue)?;
+    let content = match length {
+        INLINE_MARKER => Content::Inline(entry),
+        _ => Content::Long(length as usize),
+    };
+    Ok(Some((record, content)))
+}
 
 /// The payload of a received record.
 pub(crate) enum Body<'a> {
@@ -36,21 +58,10 @@ impl Body<'_> {
 
 /// Returns the ends of a queue between two threads.
 pub(crate) fn create_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
-    let (memory, buffers) = (QueueMemory::allocate()?, BufferTable::default());
-    let sender = Sender {
-        queue: Producer::new(memory.clone()),
-        buffers: buffers.clone(),
-        overflow: VecDeque::new(),
-        record_type: PhantomData,
-    };
-    Ok((
-        sender,
-        Receiver {
-            queue: Consumer::new(memory),
-            buffers,
-            record_type: PhantomData,
-        },
-    ))
+    let memory = QueueMemory::allocate()?;
+    let (sender, mut receiver) = (Sender::new(memory.clone()), Receiver::new(memory));
+    receiver.buffers = sender.buffers.clone();
+    Ok((sender, receiver))
 }
 
 /// The writing end, which never waits or refuses. The send and receive limits bound what it holds.
@@ -62,6 +73,29 @@ pub(crate) struct Sender<T> {
     record_type: PhantomData<T>,
 }
 
+impl<T> Sender<T> {
+    pub(crate) fn new(memory: QueueMemory) -> Self {
+        Self {
+            queue: Producer::new(memory),
+            buffers: BufferTable::default(),
+            overflow: VecDeque::new(),
+            record_type: PhantomData,
+        }
+    }
+
+    /// Takes the next long payload, for a receiver in another process.
+    #[inline]
+    pub(crate) fn take_buffer(&mut self) -> Option<Bytes> {
+        self.buffers.lock().pop_front()
+    }
+
+    /// Returns whether records wait for room in the queue.
+    #[inline]
+    pub(crate) fn has_overflow(&self) -> bool {
+        !self.overflow.is_empty()
+    }
+}
+
 impl<T: BorshSerialize> Sender<T> {
     #[inline(always)]
     pub(crate) fn push(&mut self, record: T) {
@@ -70,14 +104,14 @@ impl<T: BorshSerialize> Sender<T> {
 
     #[inline(always)]
     pub(crate) fn push_with_payload(&mut self, record: T, payload: Payload<'_>) {
-        let (handle, inline_bytes) = match payload.as_slice() {
-            bytes if bytes.len() <= SHORT_MESSAGE_BYTES => (INLINE_HANDLE, bytes),
-            _ => (
-                self.buffers.lock().insert(payload.to_bytes()) as u32,
-                &[][..],
-            ),
+        let (length, inline_bytes) = match payload.as_slice() {
+            bytes if bytes.len() <= SHORT_MESSAGE_BYTES => (INLINE_MARKER, bytes),
+            bytes => {
+                self.buffers.lock().push_back(payload.to_bytes());
+                (bytes.len() as u32, &[][..])
+            }
         };
-        let header = (handle, record);
+        let header = (length, record);
         let write_entry = |entry: &mut EntryWriter<'_>| {
             header
                 .serialize(entry)
@@ -128,22 +162,26 @@ pub(crate) struct Receiver<T> {
     record_type: PhantomData<T>,
 }
 
+impl<T> Receiver<T> {
+    pub(crate) fn new(memory: QueueMemory) -> Self {
+        Self {
+            queue: Consumer::new(memory),
+            buffers: BufferTable::default(),
+            record_type: PhantomData,
+        }
+    }
+}
+
 impl<T: BorshDeserialize> Receiver<T> {
     /// Returns the next record that `queue` has made available.
     #[inline(always)]
     pub(crate) fn pop(&mut self) -> Result<Option<(T, Body<'_>)>, CorruptQueue> {
-        let Some(mut entry) = self.queue.pop()? else {
+        let Some((record, content)) = read_record(&mut self.queue)? else {
             return Ok(None);
         };
-        let (handle, record) = <(u32, T)>::deserialize(&mut entry).map_err(|_| CorruptQueue)?;
-        let body = match handle {
-            INLINE_HANDLE => Body::Inline(entry),
-            _ => Body::Buffer(
-                self.buffers
-                    .lock()
-                    .try_remove(handle as usize)
-                    .ok_or(CorruptQueue)?,
-            ),
+        let body = match content {
+            Content::Inline(bytes) => Body::Inline(bytes),
+            Content::Long(_) => Body::Buffer(self.buffers.lock().pop_front().ok_or(CorruptQueue)?),
         };
         Ok(Some((record, body)))
     }

@@ -10,7 +10,7 @@ use tframe_proto::{
     PeerId, PeerIdentity,
 };
 
-const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_BYTES: usize = 255;
 
 /// An owned [`Destination`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,7 @@ pub(crate) enum Target {
 
 /// Borsh's own encoding omits the scope of a link-local address.
 #[inline(always)]
-fn write_address(address: &SocketAddr, writer: &mut impl Write) -> io::Result<()> {
+pub(crate) fn write_address(address: &SocketAddr, writer: &mut impl Write) -> io::Result<()> {
     address.serialize(writer)?;
     match address {
         SocketAddr::V4(_) => Ok(()),
@@ -33,7 +33,7 @@ fn write_address(address: &SocketAddr, writer: &mut impl Write) -> io::Result<()
 }
 
 #[inline(always)]
-fn read_address(reader: &mut impl Read) -> io::Result<SocketAddr> {
+pub(crate) fn read_address(reader: &mut impl Read) -> io::Result<SocketAddr> {
     let mut address = SocketAddr::deserialize_reader(reader)?;
     if let SocketAddr::V6(address) = &mut address {
         address.set_scope_id(u32::deserialize_reader(reader)?);
@@ -70,6 +70,7 @@ pub(crate) enum Operation {
     Send,
     Call,
     Reply(MessageId),
+    Probe,
 }
 
 /// The fields of a [`tframe_proto::Message`] that are plain data.
@@ -89,6 +90,7 @@ pub(crate) enum Command {
         operation: Operation,
         target: Target,
         tag: u64,
+        /// Between processes it is the deadline.
         timeout_ns: Nanos,
         is_fail_fast: bool,
     },

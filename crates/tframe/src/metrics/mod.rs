@@ -10,24 +10,51 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 
-use crate::{BindError, Monitor};
+use crate::{BindError, DaemonStatus, Monitor};
 
 const MAX_REQUEST_BYTES: usize = 8192;
 /// Limits the time to read a request, and the time to write a response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
+/// What a [`MetricsServer`] reports on.
+pub trait StatusSource: Send + 'static {
+    /// Returns the body of `GET /metrics`.
+    fn format_metrics(&self) -> String;
+
+    /// Returns the body of `GET /status`.
+    fn format_status(&self) -> io::Result<String>;
+}
+
+impl StatusSource for Monitor {
+    fn format_metrics(&self) -> String {
+        self.get_status().format_prometheus()
+    }
+
+    fn format_status(&self) -> io::Result<String> {
+        Ok(serde_json::to_string(&self.get_status())?)
+    }
+}
+
+impl<F: Fn() -> DaemonStatus + Send + 'static> StatusSource for F {
+    fn format_metrics(&self) -> String {
+        self().format_prometheus()
+    }
+
+    fn format_status(&self) -> io::Result<String> {
+        Ok(serde_json::to_string(&self())?)
+    }
+}
+
 /// Dropping it closes the listener and joins the thread.
-pub(crate) struct MetricsServer {
+pub struct MetricsServer {
     listener: Arc<TcpListener>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl MetricsServer {
     /// Returns the listener and its address, with the chosen port if port 0 was given.
-    pub(crate) fn bind_listener(
-        address: SocketAddr,
-    ) -> Result<(TcpListener, SocketAddr), BindError> {
+    pub fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr), BindError> {
         let bind = || {
             let listener = TcpListener::bind(address)?;
             let bound_address = listener.local_addr()?;
@@ -36,7 +63,8 @@ impl MetricsServer {
         bind().map_err(|error| BindError::Metrics { address, error })
     }
 
-    pub(crate) fn start(listener: TcpListener, monitor: Monitor) -> io::Result<Self> {
+    /// Serves `source` from a new thread.
+    pub fn start(listener: TcpListener, source: impl StatusSource) -> io::Result<Self> {
         let listener = Arc::new(listener);
         let accepting = listener.clone();
         let thread = thread::Builder::new()
@@ -45,7 +73,7 @@ impl MetricsServer {
                 for connection in accepting.incoming() {
                     match connection {
                         // An error concerns that client alone.
-                        Ok(connection) => _ = serve_connection(connection, &monitor),
+                        Ok(connection) => _ = serve_connection(connection, &source),
                         // The listener has been shut down.
                         Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => return,
                         Err(_) => thread::sleep(ACCEPT_BACKOFF),
@@ -67,20 +95,16 @@ impl Drop for MetricsServer {
     }
 }
 
-fn serve_connection(mut connection: TcpStream, monitor: &Monitor) -> io::Result<()> {
+fn serve_connection(mut connection: TcpStream, source: &impl StatusSource) -> io::Result<()> {
     let request = read_request(&mut connection)?;
     let (status, content_type, body) =
         match request.as_ref().map(|(method, path)| (&**method, &**path)) {
             Some(("GET", "/metrics")) => (
                 "200 OK",
                 "text/plain; version=0.0.4; charset=utf-8",
-                monitor.get_status().format_prometheus(),
+                source.format_metrics(),
             ),
-            Some(("GET", "/status")) => (
-                "200 OK",
-                "application/json",
-                serde_json::to_string(&monitor.get_status())?,
-            ),
+            Some(("GET", "/status")) => ("200 OK", "application/json", source.format_status()?),
             Some(_) => (
                 "404 Not Found",
                 "text/plain",

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use tframe_proto::Counters;
 
-use crate::{EndpointStatus, EngineStatus, Histogram};
+use crate::{DaemonStatus, EndpointStatus, EngineStatus, Histogram};
 
 type Gauge = (&'static str, &'static str, fn(&EngineStatus) -> usize);
 
@@ -127,6 +127,85 @@ impl EndpointStatus {
             }
         }
         Ok(())
+    }
+}
+
+impl DaemonStatus {
+    /// Returns the body of the daemon's `GET /metrics`. Series are labelled by worker or by client.
+    pub fn format_prometheus(&self) -> String {
+        let mut text = String::new();
+        self.write_metrics(&mut text)
+            .expect("writing to a String cannot fail");
+        text
+    }
+
+    fn write_metrics(&self, text: &mut String) -> fmt::Result {
+        for (name, kind, help, value) in [
+            (
+                "daemon_clients",
+                "gauge",
+                "Attached endpoints.",
+                self.clients.len() as u64,
+            ),
+            (
+                "daemon_attaches_total",
+                "counter",
+                "Endpoints that have attached.",
+                self.attach_count,
+            ),
+            (
+                "daemon_rejections_total",
+                "counter",
+                "Connections refused, or ended for invalid input.",
+                self.rejection_count,
+            ),
+        ] {
+            write_header(text, name, kind, help)?;
+            writeln!(text, "tframe_{name} {value}")?;
+        }
+        write_header(
+            text,
+            "daemon_busy_seconds_total",
+            "counter",
+            "Time that the worker spent on work.",
+        )?;
+        for (index, busy_ns) in self.worker_busy_ns.iter().enumerate() {
+            writeln!(
+                text,
+                r#"tframe_daemon_busy_seconds_total{{worker="{index}"}} {}"#,
+                *busy_ns as f64 / 1e9
+            )?;
+        }
+        let mut write_family =
+            |name: &str, kind, help, get_value: &dyn Fn(&EngineStatus) -> f64| {
+                write_header(text, &format!("client_{name}"), kind, help)?;
+                self.clients
+                    .iter()
+                    .map(|client| &client.endpoint)
+                    .try_for_each(|endpoint| {
+                        writeln!(
+                            text,
+                            r#"tframe_client_{name}{{name="{}",address="{}"}} {}"#,
+                            escape_label(&endpoint.name),
+                            endpoint.address,
+                            endpoint.engines.iter().map(get_value).sum::<f64>()
+                        )
+                    })
+            };
+        for (name, help, _) in Counters::default().iter() {
+            write_family(&format!("{name}_total"), "counter", help, &|engine| {
+                engine.counters.get(name).map_or(0.0, |&count| count as f64)
+            })?;
+        }
+        for (name, help, get_value) in GAUGES {
+            write_family(name, "gauge", help, &|engine| get_value(engine) as f64)?;
+        }
+        write_family(
+            "busy_seconds_total",
+            "counter",
+            "Time that the engine spent on work.",
+            &|engine| engine.busy_ns as f64 / 1e9,
+        )
     }
 }
 

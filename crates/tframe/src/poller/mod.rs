@@ -1,6 +1,7 @@
 //! The poll API: the application's thread runs an engine.
 
 pub(crate) mod backend;
+mod handle;
 mod send_batch;
 pub(crate) mod signal;
 pub(crate) mod streams;
@@ -17,10 +18,12 @@ use tframe_proto::{
 };
 
 use self::backend::Backend;
+pub use self::handle::Poller;
+pub(crate) use self::handle::PollerKind;
 pub use self::send_batch::SendBatch;
 use self::signal::Signal;
 use crate::bind::Resources;
-use crate::clock::{CachedClock, convert_to_nanos, get_deadline, read_real_time_offset};
+use crate::clock::{CachedClock, convert_to_nanos, get_deadline};
 use crate::driver::{Driver, SpinPolicy};
 use crate::monitor::Snapshot;
 use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
@@ -28,45 +31,14 @@ use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock}
 /// How long an application that polls rarely waits for a lease renewal.
 pub(crate) const RENEWAL_TIMEOUT_NS: Nanos = 50_000_000;
 /// A longer interval between polls means that the application polls rarely.
-const RARE_POLL_NS: Nanos = LEASE_NS / 6;
+pub(crate) const RARE_POLL_NS: Nanos = LEASE_NS / 6;
 /// Passes between events take at most this fraction of the time, so that refusing an excess leaves
 /// the rest to the application.
 const EXTRA_PASS_RATIO: Nanos = 8;
 const MAX_EXTRA_PASS_INTERVAL_NS: Nanos = 2_000_000;
 
-/// One engine of an endpoint, run by the thread that owns it.
-///
-/// Nothing happens between calls: poll every poller of the endpoint continually. The loop is
-/// [`wait`](Self::wait) or [`poll`](Self::poll), then [`poll_event`](Self::poll_event) until it
-/// returns `None`. Sends, replies and receipts leave at the next `wait`, `poll` or
-/// [`flush`](Self::flush). Short messages cause no allocation.
-///
-/// ```
-/// use tframe::{Config, Event, MemoryNetwork, MessageKind, SendOptions};
-///
-/// let network = MemoryNetwork::new();
-/// let mut server = network.bind("192.0.2.1:7000", &Config::default())?.remove(0);
-/// let mut client = network.bind("192.0.2.2:7000", &Config::default())?.remove(0);
-/// client.call(server.get_info().address, b"ping", SendOptions { tag: 7, ..Default::default() })?;
-/// let reply = loop {
-///     server.poll();
-///     while let Some(event) = server.poll_event() {
-///         if let Event::Message(request) = event {
-///             server.reply(request.id, b"pong", SendOptions::default())?;
-///         }
-///     }
-///     client.poll();
-///     match client.poll_event() {
-///         Some(Event::Message(reply)) => break reply,
-///         Some(Event::Failed { reason, .. }) => panic!("call failed: {reason:?}"),
-///         _ => {}
-///     }
-/// };
-/// assert_eq!(reply.kind, MessageKind::Reply { tag: 7 });
-/// assert_eq!(reply.data, "pong");
-/// # Ok::<(), Box<dyn std::error::Error>>(())
-/// ```
-pub struct Poller {
+/// A [`Poller`] whose engine is in this process. The methods are documented there.
+pub(crate) struct EmbeddedPoller {
     pub(crate) engine: Engine,
     pub(crate) driver: Driver,
     backend: Backend,
@@ -86,17 +58,7 @@ pub struct Poller {
     trim_at: Nanos,
 }
 
-impl std::fmt::Debug for Poller {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter
-            .debug_tuple("Poller")
-            .field(self.get_info())
-            .field(&self.index)
-            .finish()
-    }
-}
-
-impl Poller {
+impl EmbeddedPoller {
     pub(crate) fn new(
         mut engine: Engine,
         backend: Backend,
@@ -105,9 +67,7 @@ impl Poller {
         index: usize,
     ) -> Self {
         engine.set_waker(signal.clone().into());
-        let config = &resources.config;
-        let spin_policy = (!config.busy_poll)
-            .then(|| SpinPolicy::new(config.spin_us * 1000, read_real_time_offset()));
+        let spin_policy = SpinPolicy::from_config(&resources.config);
         let mut poller = Self {
             engine,
             backend,
@@ -126,24 +86,21 @@ impl Poller {
         poller
     }
 
-    /// Transmits what is queued, reads a bounded batch of input and runs timers, without blocking.
-    /// Returns whether there may be new events.
-    pub fn poll(&mut self) -> bool {
+    pub(crate) fn poll(&mut self) -> bool {
         self.run_pass(&mut None::<Infallible>)
     }
 
-    /// Like [`poll`](Self::poll), and passes every event to `handler`. This is the fastest way to
-    /// receive: a short message is lent from its packet, with no copy and no queue.
-    ///
-    /// After 50 ms without a poll, it can block for up to 50 ms while senders renew their leases.
-    pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
+    pub(crate) fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
         let is_busy = self.run_pass(&mut Some(&mut *handler));
         self.dispatch_events(handler);
         is_busy
     }
 
-    /// Like [`wait`](Self::wait), and passes every event to `handler`.
-    pub fn wait_with(&mut self, timeout: Option<Duration>, handler: &mut impl Handler) -> bool {
+    pub(crate) fn wait_with(
+        &mut self,
+        timeout: Option<Duration>,
+        handler: &mut impl Handler,
+    ) -> bool {
         let deadline = timeout.map_or(Nanos::MAX, get_deadline);
         let is_busy = self.run_until(deadline, &mut Some(&mut *handler));
         self.dispatch_events(handler);
@@ -203,18 +160,13 @@ impl Poller {
         self.signal.raise(signal::WORK);
     }
 
-    /// Transmits queued sends, replies and receipts now. Under overload some wait for the next call.
-    pub fn flush(&mut self) {
+    pub(crate) fn flush(&mut self) {
         self.clock.discard_reading();
         self.driver
             .flush_output(&mut self.engine, &mut self.backend);
     }
 
-    /// Polls until there may be new events, the [waker](Self::get_waker) is called or `timeout`
-    /// has passed, and returns false in the last case. Drain the events before calling it.
-    ///
-    /// It spins for at most `spin_us` after the last activity and then sleeps, unless `busy_poll` is set.
-    pub fn wait(&mut self, timeout: Option<Duration>) -> bool {
+    pub(crate) fn wait(&mut self, timeout: Option<Duration>) -> bool {
         self.wait_until(timeout.map_or(Nanos::MAX, get_deadline))
     }
 
@@ -257,8 +209,7 @@ impl Poller {
         self.driver.end_sleep(read_clock(), wake_time);
     }
 
-    /// Returns a waker that ends the current or the next [`wait`](Self::wait), from any thread.
-    pub fn get_waker(&self) -> Waker {
+    pub(crate) fn get_waker(&self) -> Waker {
         self.signal.clone().into()
     }
 
@@ -269,26 +220,18 @@ impl Poller {
         now
     }
 
-    /// Returns the next event. Returning a message confirms it.
-    ///
-    /// If the application has not polled for 50 ms and messages have outlived their senders'
-    /// leases, it waits for the round trip that renews them, at most 50 ms.
     #[inline]
-    pub fn poll_event(&mut self) -> Option<Event> {
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
         self.dequeue_event(Engine::poll_event)
     }
 
-    /// Like [`poll_event`](Self::poll_event), but a message's receipt waits for
-    /// [`confirm`](Self::confirm) or for the reply.
     #[inline]
-    pub fn poll_event_deferred(&mut self) -> Option<Event> {
+    pub(crate) fn poll_event_deferred(&mut self) -> Option<Event> {
         self.dequeue_event(Engine::poll_event_deferred)
     }
 
-    /// Appends up to `limit` events to `events` and returns how many. It is faster than
-    /// [`poll_event`](Self::poll_event), because the batch is dequeued at one reading of the clock.
     #[inline]
-    pub fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
+    pub(crate) fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
         let start_length = events.len();
         if limit > 0 {
             self.dequeue_event(|engine, now| {
@@ -340,57 +283,18 @@ impl Poller {
         event
     }
 
-    /// Sends the receipt of a message from [`poll_event_deferred`](Self::poll_event_deferred).
     #[inline]
-    pub fn confirm(&mut self, message: MessageId) {
+    pub(crate) fn confirm(&mut self, message: MessageId) {
         let now = self.get_send_time();
         self.engine.confirm(now, message);
     }
 
-    /// Takes back an unconfirmed message that a queue held past [`Message::valid_until`]. It is
-    /// returned again once its sender's lease is renewed.
-    pub fn requeue(&mut self, message: Message) {
+    pub(crate) fn requeue(&mut self, message: Message) {
         let now = self.get_send_time();
         self.engine.requeue(now, message);
     }
 
-    /// Queues a one-way message. Its outcome is one `Confirmed` or `Failed` event.
-    #[inline(always)]
-    pub fn send<'a>(
-        &mut self,
-        destination: impl Into<Destination<'a>>,
-        payload: impl Into<Payload<'a>>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        self.begin_batch().send(destination, payload, options)
-    }
-
-    /// Queues a request. Its outcome is one `Message` of kind `Reply`, or one `Failed` event.
-    #[inline(always)]
-    pub fn call<'a>(
-        &mut self,
-        destination: impl Into<Destination<'a>>,
-        payload: impl Into<Payload<'a>>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        self.begin_batch().call(destination, payload, options)
-    }
-
-    /// Queues the reply to `request`, which also confirms the request. Its outcome is one
-    /// `Confirmed` or `Failed` event.
-    #[inline(always)]
-    pub fn reply<'a>(
-        &mut self,
-        request: MessageId,
-        payload: impl Into<Payload<'a>>,
-        options: SendOptions,
-    ) -> Result<(), SendError> {
-        self.begin_batch().reply(request, payload, options)
-    }
-
-    /// Like [`send`](Self::send), but the receiving engine confirms and discards the message. Its
-    /// application does not see it.
-    pub fn probe<'a>(
+    pub(crate) fn probe<'a>(
         &mut self,
         destination: impl Into<Destination<'a>>,
         payload: impl Into<Payload<'a>>,
@@ -401,88 +305,71 @@ impl Poller {
             .probe(now, destination.into(), payload.into(), options)
     }
 
-    /// Fails the sends and calls to `destination` that have this tag, and tells the receiver.
-    pub fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
+    pub(crate) fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
         let now = self.get_send_time();
         self.engine.cancel(now, destination.into(), tag);
     }
 
-    /// Sets whether later sends and calls fail as soon as their destination is known to be down,
-    /// starting or draining, so that the caller can try a replica. By default they wait for it.
-    pub fn set_fail_fast(&mut self, is_fail_fast: bool) {
+    pub(crate) fn set_fail_fast(&mut self, is_fail_fast: bool) {
         self.engine.set_fail_fast(is_fail_fast);
     }
 
-    /// Opens a path to `address` ahead of the first send.
-    pub fn connect(&mut self, address: SocketAddr) -> Result<(), SendError> {
+    pub(crate) fn connect(&mut self, address: SocketAddr) -> Result<(), SendError> {
         let now = self.get_send_time();
         self.engine.connect(now, address)
     }
 
-    /// Returns the index of the poller that owns `destination`. Any poller can send to any peer,
-    /// but sending from the owner avoids a hand-off.
-    pub fn get_owner<'a>(&mut self, destination: impl Into<Destination<'a>>) -> Option<usize> {
+    pub(crate) fn get_owner<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+    ) -> Option<usize> {
         self.engine.get_owner(destination.into())
     }
 
-    /// Moves one peer, or with `None` this poller's present and later peers, to kernel TCP or back.
-    pub fn set_forced_tcp(&mut self, destination: Option<Destination<'_>>, forced: bool) {
+    pub(crate) fn set_forced_tcp(&mut self, destination: Option<Destination<'_>>, forced: bool) {
         let now = self.get_send_time();
         self.engine.set_forced_tcp(now, destination, forced);
     }
 
-    /// Replaces every connection of this poller, so that the host's current firewall and routing rules
-    /// apply to it. Messages continue on the new connections. Call it on every poller of the endpoint.
-    pub fn reconnect_all(&mut self) {
+    pub(crate) fn reconnect_all(&mut self) {
         let now = self.get_send_time();
         self.engine.reconnect_all(now);
     }
 
-    /// Starts to drain: new sends and calls are refused, and peers are told to stop sending. What
-    /// is unresolved after `timeout` fails. Call it on every poller of the endpoint, and keep
-    /// polling and replying until [`is_closed`](Self::is_closed).
-    pub fn shut_down(&mut self, timeout: Duration) {
+    pub(crate) fn shut_down(&mut self, timeout: Duration) {
         let now = self.get_send_time();
         self.engine.shut_down(now, now + convert_to_nanos(timeout));
     }
 
-    /// Returns whether the shutdown is complete and every event has been returned.
-    pub fn is_closed(&self) -> bool {
+    pub(crate) fn is_closed(&self) -> bool {
         self.engine.is_closed()
     }
 
-    /// Returns whether the start-up silence of about 300 ms is over. Earlier sends are queued.
-    pub fn is_ready(&self) -> bool {
+    pub(crate) fn is_ready(&self) -> bool {
         read_clock() >= self.engine.get_ready_time()
     }
 
-    /// Returns this poller's index among the endpoint's.
-    pub fn get_index(&self) -> usize {
+    pub(crate) fn get_index(&self) -> usize {
         self.index
     }
 
-    /// Returns the endpoint's name, incarnation, address and device.
-    pub fn get_info(&self) -> &EndpointInfo {
+    pub(crate) fn get_info(&self) -> &EndpointInfo {
         self.resources.monitor.get_info()
     }
 
-    /// Returns the settings that the endpoint was bound with.
-    pub fn get_config(&self) -> &Config {
+    pub(crate) fn get_config(&self) -> &Config {
         &self.resources.config
     }
 
-    /// Returns this engine's counters.
-    pub fn get_counters(&self) -> &Counters {
+    pub(crate) fn get_counters(&self) -> &Counters {
         self.engine.get_counters()
     }
 
-    /// Returns a snapshot of this engine.
-    pub fn get_status(&mut self) -> EngineStatus {
+    pub(crate) fn get_status(&mut self) -> EngineStatus {
         self.take_snapshot().engine
     }
 
-    /// Returns a snapshot of each peer that this engine owns.
-    pub fn list_peers(&self) -> Vec<PeerStatus> {
+    pub(crate) fn list_peers(&self) -> Vec<PeerStatus> {
         self.engine
             .list_peers()
             .iter()
@@ -490,9 +377,21 @@ impl Poller {
             .collect()
     }
 
-    /// Returns a handle from which other threads read the status of the whole endpoint.
-    pub fn get_monitor(&self) -> Monitor {
+    pub(crate) fn get_monitor(&self) -> Monitor {
         self.resources.monitor.clone()
+    }
+
+    pub(crate) fn get_ready_time(&self) -> Nanos {
+        self.engine.get_ready_time()
+    }
+
+    #[inline]
+    pub(crate) fn split_streams(&mut self) -> (&mut streams::Streams, &mut Engine) {
+        let streams = self.backend.streams.as_mut();
+        (
+            streams.expect("the endpoint is not on a memory network"),
+            &mut self.engine,
+        )
     }
 
     fn take_snapshot(&mut self) -> Snapshot {
@@ -503,7 +402,7 @@ impl Poller {
         )
     }
 
-    fn publish_snapshot(&mut self, is_final: bool) {
+    pub(crate) fn publish_snapshot(&mut self, is_final: bool) {
         let snapshot = self.take_snapshot();
         self.resources
             .monitor
@@ -512,7 +411,7 @@ impl Poller {
 }
 
 /// Sends the queued receipts. Without a completed shutdown, peers see the rest as a crash.
-impl Drop for Poller {
+impl Drop for EmbeddedPoller {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             self.flush();

@@ -16,14 +16,16 @@ pub(crate) const STATUS: u8 = 2;
 pub(crate) const STREAM: u8 = 4;
 const SLEEPING: u8 = 8;
 
+/// Flags for a thread that may sleep on the descriptor.
 #[repr(align(128))]
-pub(crate) struct Signal {
+pub struct Signal {
     flags: AtomicU8,
     event: OwnedFd,
 }
 
 impl Signal {
-    pub(crate) fn new() -> io::Result<Self> {
+    /// Returns a signal with no flag raised.
+    pub fn new() -> io::Result<Self> {
         Ok(Self {
             flags: AtomicU8::new(0),
             event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
@@ -38,7 +40,7 @@ impl Signal {
     }
 
     /// Returns and clears the raised flags.
-    pub(crate) fn take_flags(&self) -> u8 {
+    pub fn take_flags(&self) -> u8 {
         if self.flags.load(Ordering::Relaxed) == 0 {
             return 0;
         }
@@ -46,13 +48,14 @@ impl Signal {
     }
 
     /// Returns false if a flag is raised. Otherwise the next `raise` makes the descriptor readable.
-    pub(crate) fn begin_sleep(&self) -> bool {
+    pub fn begin_sleep(&self) -> bool {
         self.flags
             .compare_exchange(0, SLEEPING, Ordering::AcqRel, Ordering::Acquire)
             .is_ok()
     }
 
-    pub(crate) fn end_sleep(&self, is_readable: bool) {
+    /// Follows each sleep.
+    pub fn end_sleep(&self, is_readable: bool) {
         self.flags.fetch_and(!SLEEPING, Ordering::AcqRel);
         if is_readable {
             _ = rustix::io::read(&self.event, &mut [0; 8]);

@@ -1,7 +1,9 @@
 //! One engine's kernel TCP connections, which carry its handshakes and its sessions in fallback.
 
+mod delegated;
+
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::net::{RecvFlags, SendFlags};
 use tframe_io::Ports;
 use tframe_proto::{Action, Engine, Nanos, StreamId};
 
@@ -75,6 +78,8 @@ pub(crate) struct Streams {
     accept_resume_time: Nanos,
     /// The version of the IPsec policies that the engine's flows were checked against.
     ipsec_generation: u64,
+    /// Present in the daemon.
+    delegated: Option<delegated::DelegatedDials>,
 }
 
 impl Streams {
@@ -110,6 +115,7 @@ impl Streams {
             next_listener_poll: 0,
             accept_resume_time: Nanos::MAX,
             ipsec_generation: 0,
+            delegated: None,
         })
     }
 
@@ -122,7 +128,7 @@ impl Streams {
     }
 
     /// Makes the next `find_ready` ask the kernel.
-    pub(super) fn mark_readable(&mut self) {
+    pub(crate) fn mark_readable(&mut self) {
         self.next_listener_poll = 0;
     }
 
@@ -202,7 +208,10 @@ impl Streams {
         if let Some(&next_key) = self.ready.front() {
             engine.prefetch_streams(id, StreamId(next_key));
         }
-        let result = socket.stream.read(&mut self.buffer);
+        // A client of the daemon can clear `O_NONBLOCK` on a socket that it has passed.
+        let result = rustix::net::recv(&socket.stream, &mut self.buffer[..], RecvFlags::DONTWAIT)
+            .map(|(length, _)| length)
+            .map_err(io::Error::from);
         let may_have_more = match &result {
             Ok(length) => *length == self.buffer.len() || events.intersects(END_FLAGS),
             Err(error) => error.kind() == ErrorKind::Interrupted,
@@ -286,7 +295,12 @@ impl Streams {
         let Some(socket) = self.sockets.get_mut(&id) else {
             return 0;
         };
-        let length = socket.stream.write(bytes).unwrap_or(0);
+        let length = rustix::net::send(
+            &socket.stream,
+            bytes,
+            SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
+        )
+        .unwrap_or(0);
         if length < bytes.len() {
             socket.is_blocked = true;
             // This also reports a socket that is writable already.
@@ -308,6 +322,9 @@ impl Streams {
         remote: SocketAddr,
         local_port: Option<u16>,
     ) {
+        if let Some(dials) = &mut self.delegated {
+            return dials.request_dial((id, remote, local_port));
+        }
         match self.ports.connect_stream(remote, local_port) {
             Ok(socket) => self.insert_socket(now, engine, id, socket, Some(remote)),
             Err(error) => {
@@ -319,6 +336,9 @@ impl Streams {
     /// Carries out a `Close` or a `Transfer` of stream `id`. If the stream is still on its way
     /// here, the engine repeats the action when it arrives.
     pub(super) fn release(&mut self, id: StreamId, action: Action) {
+        if let Some(dials) = &mut self.delegated {
+            dials.cancel_dial(id);
+        }
         let connecting_to = self
             .sockets
             .get(&id)

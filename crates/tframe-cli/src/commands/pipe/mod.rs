@@ -94,6 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         batches: Some(batches),
         reader_guard: Some(reader_guard),
         lines: VecDeque::new(),
+        incarnation: info.incarnation,
         output,
         resolver: Resolver::new(info.address, poller.get_waker()),
         poller,
@@ -115,6 +116,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 struct Pipe {
     poller: Poller,
+    /// The last one reported.
+    incarnation: u64,
     /// `None` after the end of input.
     batches: Option<Batches>,
     /// Dropping it ends the input after the lines that were already read.
@@ -177,6 +180,13 @@ impl Pipe {
     }
 
     fn dequeue_events(&mut self) -> bool {
+        let info = self.poller.get_info();
+        if std::mem::replace(&mut self.incarnation, info.incarnation) != info.incarnation {
+            self.output.push_report(&Report::Reattached {
+                name: &info.name,
+                incarnation: format!("{:016x}", info.incarnation),
+            });
+        }
         let mut has_progressed = false;
         while self.output.has_capacity()
             && let Some(event) = self.poller.poll_event_deferred()

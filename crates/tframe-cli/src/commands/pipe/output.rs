@@ -29,6 +29,8 @@ pub enum Report<'a> {
         incarnation: String,
         address: std::net::SocketAddr,
     },
+    /// The endpoint has attached to a restarted daemon, as a new incarnation.
+    Reattached { name: &'a str, incarnation: String },
     /// The successful outcome of a send.
     Confirmed {
         id: &'a RawValue,

@@ -123,7 +123,7 @@ impl Registry {
             max_peers: config.limits.max_peers,
             trusts_claims: config.trust_address_claims,
             subflow_counts: vec![0; config.engine_count.max(1)],
-            peers: peers::PeerTable::default(),
+            peers: peers::PeerTable::new(config.first_generation),
             extras: Extras::default(),
             entries: Slab::new(),
             addresses: FxHashMap::default(),
@@ -132,7 +132,7 @@ impl Registry {
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,
-            last_generation: 0,
+            last_generation: config.first_generation,
             last_session: 0,
             version: 0,
         }

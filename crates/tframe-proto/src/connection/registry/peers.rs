@@ -44,6 +44,13 @@ pub struct PeerTable {
 }
 
 impl PeerTable {
+    pub fn new(last_generation: u32) -> Self {
+        Self {
+            last_generation,
+            ..Self::default()
+        }
+    }
+
     pub fn get(&self, id: PeerId) -> Option<&Peer> {
         (self.peers.get(id.index as usize)).filter(|peer| peer.generation == id.generation)
     }

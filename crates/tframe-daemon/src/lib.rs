@@ -1,0 +1,126 @@
+//! `tframe daemon`: one process owns the NIC and runs an engine for each application that attaches.
+//!
+//! Each connection's handshake has a thread of its own. A worker thread then runs the client's engine
+//! on its queue of the device. `docs/daemon.md` describes the use, and `journal/daemon.md` the design.
+#![forbid(unsafe_code)]
+
+mod client_device;
+mod devices;
+mod server;
+mod socket_file;
+mod worker;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::task::Wake;
+use std::thread::JoinHandle;
+
+use tframe::attached::{MetricsServer, Signal};
+use tframe::{BindError, Config, ConfigError, DeviceChoice};
+
+use self::server::Server;
+use self::socket_file::SocketFile;
+
+/// Why a daemon could not start.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum StartError {
+    /// A setting is invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The process lacks a capability.
+    #[error(
+        "the daemon needs CAP_NET_RAW and CAP_NET_ADMIN; start it as root or with contrib/systemd/tframe-daemon.service"
+    )]
+    MissingCapability,
+    /// The socket could not be created.
+    #[error("cannot listen on {}: {error}", path.display())]
+    Socket {
+        /// The socket's path.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The metrics listener, a descriptor or a thread could not be created.
+    #[error(transparent)]
+    Resource(#[from] BindError),
+}
+
+/// A running daemon. Dropping it detaches every client and removes the socket.
+pub struct Daemon {
+    stop_signal: Arc<Signal>,
+    listener_thread: Option<JoinHandle<()>>,
+    _metrics_server: Option<MetricsServer>,
+}
+
+fn check_config(config: &Config) -> Result<(), ConfigError> {
+    config.validate()?;
+    let application_keys = [
+        ("name", config.name.is_some()),
+        ("advertised_address", config.advertised_address.is_some()),
+        ("daemon", config.daemon.is_some()),
+    ];
+    if let Some((key, _)) = application_keys.into_iter().find(|(_, is_set)| *is_set) {
+        return Err(ConfigError::Value(format!(
+            "{key} is a setting of each application; remove it from the daemon's configuration"
+        )));
+    }
+    if config.device == DeviceChoice::Xdp {
+        return Err(ConfigError::Value(
+            r#"the daemon has no xdp device; set device to "packet" or "dpdk""#.into(),
+        ));
+    }
+    Ok(())
+}
+
+impl Daemon {
+    /// Starts `config.engines` worker threads, and listens at `socket_path`.
+    pub fn start(socket_path: &Path, config: &Config) -> Result<Self, StartError> {
+        use rustix::thread::CapabilitySet;
+        check_config(config)?;
+        let required = CapabilitySet::NET_RAW | CapabilitySet::NET_ADMIN;
+        if !config.tcp_only
+            && !rustix::thread::capabilities(None)
+                .is_ok_and(|sets| sets.effective.contains(required))
+        {
+            return Err(StartError::MissingCapability);
+        }
+        let socket = SocketFile::create(socket_path).map_err(|error| StartError::Socket {
+            path: socket_path.into(),
+            error,
+        })?;
+        let metrics_listener = config
+            .metrics_address
+            .map(MetricsServer::bind_listener)
+            .transpose()?;
+        let server = Arc::new(Server::start(config)?);
+        let start_threads = || {
+            let source = server.clone();
+            let metrics_server = metrics_listener.map(|(listener, _)| {
+                MetricsServer::start(listener, move || source.get_status(Default::default()))
+            });
+            let (metrics_server, stop_signal) =
+                (metrics_server.transpose()?, Arc::new(Signal::new()?));
+            let signal = stop_signal.clone();
+            let builder = std::thread::Builder::new().name("tframe-listen".into());
+            let listener_thread = Some(
+                builder.spawn(move || server.serve_connections(socket.get_listener(), &signal))?,
+            );
+            Ok(Self {
+                stop_signal,
+                listener_thread,
+                _metrics_server: metrics_server,
+            })
+        };
+        Ok(start_threads().map_err(BindError::System)?)
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.stop_signal.wake_by_ref();
+        // The panic hook has already reported a thread's panic.
+        _ = self.listener_thread.take().map(JoinHandle::join);
+    }
+}

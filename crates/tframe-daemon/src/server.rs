@@ -1,0 +1,231 @@
+//! Accepts connections, and gives each attaching client to a worker.
+
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags};
+use tframe::attached::{
+    self, ControlListener, ControlSocket, HostedDevice, HostedEndpoint, Request, Settings, Signal,
+};
+use tframe::{BindError, Config, DaemonStatus, Nanos, read_clock};
+use tframe_io::Ports;
+
+use crate::client_device::{ClientDevice, PacketQueue};
+use crate::devices::DeviceTable;
+use crate::worker::{Client, StatusFilter, Task, WorkerHandle};
+
+const MAX_CONNECTIONS: usize = 2048;
+const MAX_CONNECTIONS_PER_USER: usize = 512;
+/// How long accepting stops after an error such as the descriptor limit.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+/// A snapshot waits for this many times the duration of the previous one, which stalled the workers.
+const STATUS_INTERVAL_RATIO: u32 = 4;
+const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The process at the other end of a connection. The connection counts against the limits while this exists.
+pub(crate) struct Caller {
+    pub(crate) process_id: i32,
+    pub(crate) user_id: u32,
+    rejection_count: Arc<AtomicU64>,
+}
+
+impl Caller {
+    /// Counts and logs the end of a connection, unless the caller has closed it.
+    pub(crate) fn report_error(&self, error: &io::Error) {
+        if matches!(
+            error.kind(),
+            ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
+        ) {
+            return;
+        }
+        let count = self.rejection_count.fetch_add(1, Ordering::Relaxed) + 1;
+        // A flood must not fill the log.
+        if count <= 100 || count.is_power_of_two() {
+            let Self {
+                process_id,
+                user_id,
+                ..
+            } = self;
+            _ = writeln!(
+                io::stderr(),
+                "tframe daemon: rejected process {process_id} of user {user_id}: {error}"
+            );
+        }
+    }
+}
+
+pub(crate) struct Server {
+    config: Config,
+    workers: Vec<WorkerHandle>,
+    devices: Mutex<DeviceTable>,
+    callers: Mutex<Vec<Weak<Caller>>>,
+    next_status_time: Mutex<Instant>,
+    start_time: Nanos,
+    attach_count: AtomicU64,
+    rejection_count: Arc<AtomicU64>,
+}
+
+impl Server {
+    pub(crate) fn start(config: &Config) -> Result<Self, BindError> {
+        Ok(Self {
+            workers: (0..config.engines)
+                .map(|index| WorkerHandle::start(index, config))
+                .collect::<Result<_, _>>()?,
+            config: config.clone(),
+            devices: Mutex::default(),
+            callers: Mutex::default(),
+            next_status_time: Mutex::new(Instant::now()),
+            start_time: read_clock(),
+            attach_count: AtomicU64::new(0),
+            rejection_count: Arc::default(),
+        })
+    }
+
+    /// Runs until `stop_signal` is raised, and then stops the workers.
+    pub(crate) fn serve_connections(
+        self: Arc<Self>,
+        listener: &ControlListener,
+        stop_signal: &Signal,
+    ) {
+        while stop_signal.begin_sleep() {
+            // After EINTR there is nothing to accept.
+            _ = rustix::event::poll(
+                &mut [
+                    PollFd::new(listener, PollFlags::IN),
+                    PollFd::new(stop_signal, PollFlags::IN),
+                ],
+                None,
+            );
+            stop_signal.end_sleep(false);
+            let result = listener
+                .accept_client()
+                .and_then(|socket| self.start_handshake(socket));
+            if result.is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
+                std::thread::sleep(ACCEPT_BACKOFF);
+            }
+        }
+        self.workers.iter().for_each(WorkerHandle::stop);
+    }
+
+    fn start_handshake(self: &Arc<Self>, socket: ControlSocket) -> io::Result<()> {
+        let (process_id, user_id) = tframe_io::get_peer_credentials(&socket)?;
+        let caller = Arc::new(Caller {
+            process_id,
+            user_id,
+            rejection_count: self.rejection_count.clone(),
+        });
+        let mut callers = self.callers.lock();
+        callers.retain(|other| other.strong_count() > 0);
+        let user_count = callers
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|other| other.user_id == user_id)
+            .count();
+        if callers.len() >= MAX_CONNECTIONS || user_count >= MAX_CONNECTIONS_PER_USER {
+            caller.report_error(&io::Error::other(format!(
+                "the limit is {MAX_CONNECTIONS_PER_USER} connections per user and {MAX_CONNECTIONS} in total"
+            )));
+            return Ok(());
+        }
+        callers.push(Arc::downgrade(&caller));
+        let server = self.clone();
+        std::thread::Builder::new()
+            .name("tframe-request".into())
+            .spawn(move || {
+                if let Err(error) = server.serve_request(socket, &caller) {
+                    caller.report_error(&error);
+                }
+            })?;
+        Ok(())
+    }
+
+    fn serve_request(&self, socket: ControlSocket, caller: &Arc<Caller>) -> io::Result<()> {
+        match attached::read_request(&socket)? {
+            (Request::Attach(settings), listeners) => {
+                self.attach_client(socket, caller.clone(), settings, listeners)
+            }
+            (Request::Status(incarnation), _) => {
+                let operators = [0, rustix::process::geteuid().as_raw()];
+                let user_id = Some(caller.user_id).filter(|user_id| !operators.contains(user_id));
+                attached::send_status(
+                    &socket,
+                    &self.get_status(StatusFilter {
+                        user_id,
+                        incarnation,
+                    }),
+                )
+            }
+        }
+    }
+
+    fn attach_client(
+        &self,
+        socket: ControlSocket,
+        caller: Arc<Caller>,
+        settings: Settings,
+        listeners: Vec<OwnedFd>,
+    ) -> io::Result<()> {
+        let mut devices = self.devices.lock();
+        let (worker_index, worker) = (self.workers.iter().enumerate())
+            .min_by_key(|(_, worker)| worker.count_clients())
+            .expect("the daemon has a worker");
+        let packets = Arc::new(PacketQueue::new(worker_index, worker.get_signal()));
+        let open_device = || {
+            let ports = Ports::adopt(listeners, !self.config.tcp_only)?;
+            if ports.get_dial_ports().is_empty() {
+                return Ok((ports, None));
+            }
+            let shared = devices.open_device(ports.get_address(), &self.config, |device| {
+                self.workers
+                    .iter()
+                    .for_each(|worker| worker.post_task(Task::AddDevice(device.clone())))
+            })?;
+            let info = shared.info.clone();
+            let device = Box::new(ClientDevice::open(
+                shared,
+                ports.list_ports(),
+                packets.clone(),
+            )?);
+            Ok((ports, Some(HostedDevice { device, info })))
+        };
+        let (ports, device) =
+            open_device().inspect_err(|error| attached::refuse_request(&socket, error))?;
+        drop(devices);
+        let endpoint = HostedEndpoint::start(socket, settings, &self.config, ports, device)?;
+        self.attach_count.fetch_add(1, Ordering::Relaxed);
+        worker.post_task(Task::AddClient(Box::new(Client {
+            endpoint,
+            packets,
+            caller,
+        })));
+        Ok(())
+    }
+
+    pub(crate) fn get_status(&self, filter: StatusFilter) -> DaemonStatus {
+        let mut next_time = self.next_status_time.lock();
+        std::thread::sleep(next_time.saturating_duration_since(Instant::now()));
+        let mut status = DaemonStatus {
+            uptime_ns: read_clock() - self.start_time,
+            devices: self.devices.lock().list_descriptions(),
+            attach_count: self.attach_count.load(Ordering::Relaxed),
+            rejection_count: self.rejection_count.load(Ordering::Relaxed),
+            ..DaemonStatus::default()
+        };
+        let start = Instant::now();
+        for worker in &self.workers {
+            let (sender, receiver) = mpsc::channel();
+            worker.post_task(Task::ReportStatus(filter, sender));
+            let (busy_ns, clients) = receiver.recv().unwrap_or_default();
+            status.worker_busy_ns.push(busy_ns);
+            status.clients.extend(clients);
+        }
+        *next_time =
+            Instant::now() + (STATUS_INTERVAL_RATIO * start.elapsed()).min(MAX_STATUS_INTERVAL);
+        status.clients.sort_by_key(|client| client.endpoint.address);
+        status
+    }
+}

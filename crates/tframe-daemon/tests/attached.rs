@@ -1,0 +1,210 @@
+//! The library's interfaces through a daemon that uses kernel TCP on loopback. The devices and the
+//! faults of processes are in `checker/tests/test_daemon.py`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tframe::{
+    Config, Endpoint, Event, FailureReason, Limits, Message, Poller, SendError, SendOptions,
+};
+use tframe_daemon::Daemon;
+
+const ADDRESS: &str = "127.0.0.1:0";
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn create_embedded_config() -> Config {
+    Config {
+        tcp_only: true,
+        ..Config::default()
+    }
+}
+
+struct Host {
+    daemon: Option<Daemon>,
+    socket_path: PathBuf,
+    _directory: tempfile::TempDir,
+}
+
+impl Host {
+    fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut host = Self {
+            daemon: None,
+            socket_path: directory.path().join("socket"),
+            _directory: directory,
+        };
+        host.restart_daemon();
+        host
+    }
+
+    fn restart_daemon(&mut self) {
+        self.daemon = None;
+        self.daemon = Some(Daemon::start(&self.socket_path, &create_embedded_config()).unwrap());
+    }
+
+    fn create_config(&self) -> Config {
+        Config {
+            daemon: Some(self.socket_path.clone()),
+            ..Config::default()
+        }
+    }
+
+    fn bind_poller(&self) -> Poller {
+        Poller::bind(ADDRESS, &self.create_config())
+            .unwrap()
+            .remove(0)
+    }
+
+    fn bind_endpoint(&self) -> Endpoint {
+        Endpoint::bind(ADDRESS, &self.create_config())
+            .unwrap()
+            .with_timeout(TIMEOUT)
+    }
+}
+
+/// Returns the next event that is not about a peer.
+fn wait_for_event(poller: &mut Poller) -> Event {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        assert!(Instant::now() < deadline, "no event within {TIMEOUT:?}");
+        match poller.poll_event() {
+            Some(Event::Peer { .. }) => {}
+            Some(event) => return event,
+            None => _ = poller.wait(Some(TIMEOUT)),
+        }
+    }
+}
+
+fn wait_for_message(poller: &mut Poller) -> Message {
+    match wait_for_event(poller) {
+        Event::Message(message) => message,
+        event => panic!("expected a message, got {event:?}"),
+    }
+}
+
+#[test]
+fn identifiers_from_before_a_restart_reach_no_other_peer() {
+    let mut host = Host::start();
+    let mut server = host.bind_poller();
+    let info = server.get_info().clone();
+    let callers = [(); 2].map(|()| Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap());
+    let _old_call = callers[0].call(info.address, b"old").unwrap();
+    let old_request = wait_for_message(&mut server);
+    let [old_caller, new_caller] = callers;
+    drop(old_caller);
+    host.restart_daemon();
+    let new_call = new_caller.call(info.address, b"new").unwrap();
+    let new_request = std::iter::repeat_with(|| wait_for_event(&mut server))
+        .find_map(|event| {
+            if let Event::Message(message) = event {
+                Some(message)
+            } else {
+                None
+            }
+        })
+        .unwrap();
+    assert_ne!(server.get_info().incarnation, info.incarnation);
+
+    let options = SendOptions::default();
+    server.reply(old_request.id, b"old", options).unwrap();
+    server
+        .send(old_request.id.get_peer(), b"old", options)
+        .unwrap();
+    for _ in 0..2 {
+        assert!(matches!(
+            wait_for_event(&mut server),
+            Event::Failed {
+                delivery: tframe::Delivery::No,
+                ..
+            }
+        ));
+    }
+    server.reply(new_request.id, b"new", options).unwrap();
+    server.flush();
+    assert_eq!(new_call.wait().unwrap(), "new");
+}
+
+#[test]
+fn receipt_waits_for_the_dequeue_of_an_application_that_polls_rarely() {
+    let host = Host::start();
+    let (sender, mut receiver) = (host.bind_endpoint(), host.bind_poller());
+    let address = receiver.get_info().address;
+    let first = sender.send(address, b"first").unwrap();
+    wait_for_message(&mut receiver);
+    receiver.flush();
+    first.wait().unwrap();
+
+    let unread = sender
+        .with_timeout(Duration::from_millis(400))
+        .send(address, b"unread")
+        .unwrap();
+    assert_eq!(unread.wait().unwrap_err().reason, FailureReason::Timeout);
+    let receipt = sender.send(address, b"late").unwrap();
+    let message = (0..10).find_map(|_| {
+        std::thread::sleep(Duration::from_millis(350));
+        receiver.poll();
+        std::iter::from_fn(|| receiver.poll_event()).find_map(|event| {
+            if let Event::Message(message) = event {
+                Some(message)
+            } else {
+                None
+            }
+        })
+    });
+    assert_eq!(message.unwrap().data, "late");
+    receiver.flush();
+    receipt.wait().unwrap();
+}
+
+#[test]
+fn shutdown_and_cancellation_follow_long_submissions() {
+    let host = Host::start();
+    let (sender, receiver) = (host.bind_endpoint(), host.bind_endpoint());
+    let (sender_address, address) = (sender.get_info().address, receiver.get_info().address);
+    let payload = Vec::from_iter((0..4 << 20).map(|index| (index % 251) as u8));
+    let cancelled = sender.send(address, &payload[1..]).unwrap();
+    cancelled.cancel();
+    let receipt = sender.send(address, &payload[..]).unwrap();
+    let shutdown = sender.shut_down(TIMEOUT);
+    assert_eq!(
+        cancelled.wait().unwrap_err().reason,
+        FailureReason::Cancelled
+    );
+    while receiver.recv_timeout(TIMEOUT).unwrap().data != payload {}
+    receipt.wait().unwrap();
+    tframe::block_on(shutdown);
+    std::net::TcpListener::bind(sender_address).unwrap();
+}
+
+#[test]
+fn limits_refuse_a_send_at_once() {
+    let host = Host::start();
+    let limits = Limits {
+        short_messages_per_peer: 1,
+        max_message_bytes: 10,
+        ..Limits::default()
+    };
+    let mut poller = Poller::bind(
+        ADDRESS,
+        &Config {
+            limits,
+            ..host.create_config()
+        },
+    )
+    .unwrap()
+    .remove(0);
+    let address = poller.get_info().address;
+    let results = [11, 10, 10]
+        .map(|length| poller.send(address, &vec![0; length][..], SendOptions::default()));
+    assert_eq!(
+        results,
+        [
+            Err(SendError::TooLarge {
+                length: 11,
+                limit: 10
+            }),
+            Ok(()),
+            Err(SendError::Backpressure)
+        ]
+    );
+}

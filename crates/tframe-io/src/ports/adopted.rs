@@ -1,0 +1,165 @@
+//! Ports that an application reserves and the daemon uses. The sockets are the proof of ownership.
+
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use socket2::{Protocol, Socket, Type};
+
+use super::{
+    ACCEPT_BACKLOG, Ports, bind_socket, describe_failure, open_reset_socket, replace_port,
+};
+use crate::error::{Context, Error};
+use crate::ipsec::IpsecPolicies;
+use crate::{filter, sys};
+
+const SO_NETNS_COOKIE: libc::c_int = 71;
+
+/// A set of ports that its clones share.
+#[derive(Clone)]
+pub struct PortSet(Arc<[AtomicU64; 1024]>);
+
+impl FromIterator<u16> for PortSet {
+    fn from_iter<T: IntoIterator<Item = u16>>(ports: T) -> Self {
+        let set = Self(Arc::new([const { AtomicU64::new(0) }; _]));
+        ports.into_iter().for_each(|port| set.insert(port));
+        set
+    }
+}
+
+impl PortSet {
+    /// Adds `port`.
+    pub fn insert(&self, port: u16) {
+        self.0[usize::from(port / 64)].fetch_or(1 << (port % 64), Ordering::Relaxed);
+    }
+
+    /// Removes `port`.
+    pub fn remove(&self, port: u16) {
+        self.0[usize::from(port / 64)].fetch_and(!(1 << (port % 64)), Ordering::Relaxed);
+    }
+
+    #[inline(always)]
+    pub(crate) fn contains(&self, port: u16) -> bool {
+        self.0[usize::from(port / 64)].load(Ordering::Relaxed) >> (port % 64) & 1 != 0
+    }
+}
+
+/// Returns the process and the user at the other end of a Unix socket. The process is 0 if it is outside
+/// this PID namespace.
+pub fn get_peer_credentials(socket: impl AsFd) -> io::Result<(i32, u32)> {
+    // SAFETY: `ucred` consists of integers.
+    let credentials: libc::ucred =
+        unsafe { sys::get_option(socket, libc::SOL_SOCKET, libc::SO_PEERCRED)? };
+    Ok((credentials.pid, credentials.uid))
+}
+
+fn get_namespace(socket: impl AsFd) -> io::Result<u64> {
+    // SAFETY: The option is an integer.
+    unsafe { sys::get_option(socket, libc::SOL_SOCKET, SO_NETNS_COOKIE) }
+}
+
+/// Returns the local address of a TCP socket.
+fn get_tcp_address(socket: &Socket) -> io::Result<SocketAddr> {
+    let is_tcp = socket.r#type()? == Type::STREAM && socket.protocol()? == Some(Protocol::TCP);
+    let address = socket.local_addr()?.as_socket().filter(|_| is_tcp);
+    address.ok_or_else(|| io::Error::other("a descriptor is not a TCP socket"))
+}
+
+impl Ports {
+    fn new_unfiltered(address: SocketAddr, listener: Socket) -> Self {
+        Self {
+            address,
+            listener,
+            dial_listeners: Vec::new(),
+            is_filtered: false,
+            reset_socket: None,
+            ipsec_policies: None,
+            duplicates: OnceLock::new(),
+        }
+    }
+
+    /// Like [`reserve`](Self::reserve), and leaves what needs privileges to [`adopt`](Self::adopt).
+    pub fn reserve_for_daemon(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
+        let (port, listener) = bind_socket(address)?;
+        describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
+        let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
+        for _ in 0..dial_port_count {
+            let (port, socket) = bind_socket(replace_port(address, 0))?;
+            socket.set_reuse_port(true).context("share a dial port")?;
+            ports.dial_listeners.push((port, socket));
+        }
+        Ok(ports)
+    }
+
+    /// Returns the sockets of the bound port and of the dial ports.
+    pub fn list_sockets(&self) -> Vec<BorrowedFd<'_>> {
+        let dial_sockets = self.dial_listeners.iter().map(|(_, socket)| socket.as_fd());
+        [self.listener.as_fd()]
+            .into_iter()
+            .chain(dial_sockets)
+            .collect()
+    }
+
+    /// Takes another process's [`list_sockets`](Self::list_sockets). The result has dial ports only if
+    /// this process `can_frame` and they are in its network namespace.
+    pub fn adopt(sockets: Vec<OwnedFd>, can_frame: bool) -> io::Result<Self> {
+        let mut sockets = sockets.into_iter().map(Socket::from);
+        let listener = sockets
+            .next()
+            .ok_or_else(|| io::Error::other("the request has no socket"))?;
+        let (address, namespace) = (get_tcp_address(&listener)?, get_namespace(&listener)?);
+        if !listener.is_listener()? || address.ip().is_unspecified() {
+            return Err(io::Error::other(format!(
+                "the socket at {address} does not listen on one address"
+            )));
+        }
+        let mut ports = Self::new_unfiltered(address, listener);
+        if !can_frame || sockets.len() == 0 || namespace != get_namespace(UnixDatagram::unbound()?)?
+        {
+            return Ok(ports);
+        }
+        for socket in sockets {
+            let bound = get_tcp_address(&socket)?;
+            if bound.ip() != address.ip()
+                || bound.port() == 0
+                || get_namespace(&socket)? != namespace
+            {
+                return Err(io::Error::other(format!(
+                    "the dial socket at {bound} does not belong to {address}"
+                )));
+            }
+            socket.attach_filter(&filter::build_dial_filter())?;
+            socket.listen(0)?;
+            ports.dial_listeners.push((bound.port(), socket));
+        }
+        ports
+            .listener
+            .attach_filter(&filter::build_listener_filter())?;
+        ports.is_filtered = true;
+        ports.reset_socket = open_reset_socket(address);
+        ports.ipsec_policies = IpsecPolicies::open()?;
+        Ok(ports)
+    }
+
+    /// Takes a stream that the other process has accepted or opened.
+    pub fn adopt_stream(&self, socket: OwnedFd) -> io::Result<TcpStream> {
+        let socket = Socket::from(socket);
+        let local = get_tcp_address(&socket)?;
+        // Closing must not block.
+        socket.set_linger(None)?;
+        if local.ip() != self.address.ip()
+            || get_namespace(&socket)? != get_namespace(&self.listener)?
+        {
+            return Err(io::Error::other(format!(
+                "the stream at {local} does not belong to {}",
+                self.address
+            )));
+        }
+        // Only an accepted stream has a filter, which is the listener's.
+        let _ = socket.detach_filter();
+        Ok(socket.into())
+    }
+}

@@ -1,0 +1,192 @@
+//! The daemon's end of a client's shared memory. It checks each command before the adapter sees it.
+
+use tframe_io::queue::{CorruptQueue, QueueMemory};
+use tframe_proto::{Delivery, Engine, FailureReason, Limits, MessageKind, Nanos};
+
+use super::bulk::{BulkReceiver, BulkSender};
+use crate::interface::{
+    Adapter, Body, Command, Completion, Content, MAX_NAME_BYTES, Operation, Receiver, Reporter,
+    Sender, read_record,
+};
+
+/// The cost of the commands that one call applies, after which other clients have their turn.
+const BATCH_COST: usize = 256;
+/// The cost of a command that searches one peer's queue. Most commands cost 1.
+const SEARCH_COST: usize = 32;
+/// No command is read while this many wait for long payloads.
+const MAX_WAITING_COMMANDS: usize = 1 << 16;
+
+pub(super) struct ClientQueues {
+    pub(super) adapter: Adapter,
+    long_commands: BulkReceiver<Command>,
+    long_completions: BulkSender,
+    limits: Limits,
+}
+
+impl ClientQueues {
+    pub(super) fn new(memories: [QueueMemory; 4], limits: Limits) -> Self {
+        let [commands, long_commands, completions, long_completions] = memories;
+        let mut adapter = Adapter::new(Receiver::new(commands), Sender::new(completions));
+        adapter.reporter.announces_repliers = true;
+        Self {
+            adapter,
+            long_commands: BulkReceiver::new(long_commands),
+            long_completions: BulkSender::new(long_completions),
+            limits,
+        }
+    }
+
+    /// Returns whether the client must read before it gets further completions.
+    #[inline]
+    pub(super) fn is_full(&self) -> bool {
+        self.adapter.reporter.completions.has_overflow()
+            || self.long_completions.get_unsent_bytes() > self.limits.receive_long_bytes
+    }
+
+    pub(super) fn has_unsent_completions(&self) -> bool {
+        self.is_full() || self.long_completions.get_unsent_bytes() > 0
+    }
+
+    #[inline]
+    pub(super) fn has_input(&mut self) -> bool {
+        !self.is_full() && (self.has_records() || self.long_commands.has_input())
+    }
+
+    #[inline]
+    fn has_records(&mut self) -> bool {
+        self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
+            && self.adapter.commands.queue.poll_entries()
+    }
+
+    /// Applies a bounded batch of commands. It follows a successful [`has_input`](Self::has_input).
+    pub(super) fn apply_commands(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+    ) -> Result<(), CorruptQueue> {
+        let Adapter { commands, reporter } = &mut self.adapter;
+        let mut cost = 0;
+        while cost < BATCH_COST
+            && self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
+            && let Some((command, content)) = read_record(&mut commands.queue)?
+        {
+            cost += match command {
+                Command::Cancel(..) | Command::Connect(_) => SEARCH_COST,
+                Command::SetForcedTcp(..) | Command::ReconnectAll | Command::ShutDown { .. } => {
+                    BATCH_COST
+                }
+                _ => 1,
+            };
+            let has_waiting = self.long_commands.get_waiting_count() > 0;
+            match (content, &command) {
+                (Content::Long(length), _) if length > self.limits.max_message_bytes => {
+                    return Err(CorruptQueue);
+                }
+                (Content::Long(length), _) => self.long_commands.expect_payload(command, length),
+                // These two must follow the earlier submissions.
+                (_, Command::ShutDown { .. }) if has_waiting => {
+                    self.long_commands.expect_payload(command, 0)
+                }
+                (_, Command::Cancel(target, tag)) if has_waiting => {
+                    engine.cancel(now, target.as_destination(), *tag);
+                    self.long_commands.expect_payload(command, 0);
+                }
+                (Content::Inline(bytes), _) => apply_command(
+                    now,
+                    engine,
+                    reporter,
+                    &self.limits,
+                    command,
+                    Body::Inline(bytes),
+                )?,
+            }
+        }
+        commands.queue.release_entries();
+        if self.long_commands.has_input() {
+            self.long_commands.receive_payloads(|command, payload| {
+                apply_command(
+                    now,
+                    engine,
+                    reporter,
+                    &self.limits,
+                    command,
+                    Body::Buffer(payload),
+                )
+            })?;
+        }
+        reporter.finish_commands(now, engine);
+        Ok(())
+    }
+
+    /// Returns whether long payloads have advanced, and whether the client must be woken.
+    #[inline]
+    pub(super) fn publish_completions(&mut self) -> (bool, bool) {
+        let completions = &mut self.adapter.reporter.completions;
+        (
+            self.long_completions.copy_payloads(completions),
+            self.long_completions.flush(completions),
+        )
+    }
+
+    /// Asks the client for a wake-up. Check [`has_input`](Self::has_input) afterwards.
+    pub(super) fn begin_wait(&mut self) {
+        self.long_commands
+            .begin_wait(&mut self.adapter.commands.queue);
+    }
+
+    pub(super) fn end_wait(&mut self) {
+        self.long_commands
+            .end_wait(&mut self.adapter.commands.queue);
+    }
+}
+
+#[inline(always)]
+fn apply_command(
+    now: Nanos,
+    engine: &mut Engine,
+    reporter: &mut Reporter,
+    limits: &Limits,
+    mut command: Command,
+    body: Body<'_>,
+) -> Result<(), CorruptQueue> {
+    let is_valid = match &command {
+        Command::Submit {
+            operation: Operation::Reply(id),
+            ..
+        }
+        | Command::Dequeue { id, .. }
+        | Command::DiscardReply(id)
+        | Command::Confirm(id)
+        | Command::ReportOversizedReply(id) => !engine.is_forged(*id),
+        Command::Requeue(header, sender) => {
+            let (short_messages, long_bytes) = engine.get_receive_usage();
+            !engine.is_forged(header.id)
+                && header.id.is_reply() == matches!(header.kind, MessageKind::Reply { .. })
+                && sender.name.len() <= MAX_NAME_BYTES
+                && short_messages / 2
+                    <= limits.receive_short_messages + limits.short_messages + MAX_WAITING_COMMANDS
+                && long_bytes / 4 <= limits.receive_long_bytes.saturating_add(limits.long_bytes)
+        }
+        _ => true,
+    };
+    if !is_valid {
+        return Err(CorruptQueue);
+    }
+    // A client states the deadline, so that a pause of the daemon does not extend it.
+    if let Command::Submit {
+        timeout_ns, tag, ..
+    } = &mut command
+    {
+        let Some(remaining_ns) = timeout_ns.checked_sub(now) else {
+            reporter.completions.push(Completion::Failed {
+                tag: *tag,
+                reason: FailureReason::Timeout,
+                delivery: Delivery::No,
+            });
+            return Ok(());
+        };
+        *timeout_ns = remaining_ns;
+    }
+    reporter.apply_command(now, engine, command, body);
+    Ok(())
+}

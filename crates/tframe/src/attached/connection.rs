@@ -1,0 +1,319 @@
+//! A client's connection to one engine in the daemon.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::TcpStream;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use tframe_io::Ports;
+use tframe_io::queue::{Consumer, CorruptQueue, QueueMemory};
+use tframe_proto::{Arena, Event, Message, MessageKind, Nanos, PeerIdentity};
+
+use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
+use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
+use super::handshake::{Acceptance, Settings, request_engine};
+use super::sends::OpenSends;
+use crate::interface::{Command, Completion, Content, Notice, Sender, read_record};
+use crate::poller::signal::Signal;
+
+/// How often a thread that does not sleep makes the system call for the listener and the control socket.
+const SOCKET_INTERVAL_NS: Nanos = 100_000;
+/// Connections accepted, and control messages read, per poll.
+const SOCKET_BATCH_LENGTH: usize = 64;
+/// How long accepting stops after an error such as the descriptor limit.
+const ACCEPT_BACKOFF_NS: Nanos = 50_000_000;
+
+/// Events, and for a message whether the application holds no other of its sender.
+pub(super) type EventQueue = VecDeque<(Event, bool)>;
+
+pub(super) fn map_queues(files: &[impl AsFd]) -> io::Result<[QueueMemory; 4]> {
+    let memories = files
+        .iter()
+        .map(QueueMemory::map_file)
+        .collect::<io::Result<Vec<_>>>()?;
+    memories
+        .try_into()
+        .map_err(|_| io::Error::other("the queues' descriptors did not arrive; check `ulimit -n`"))
+}
+
+pub(super) struct Connection {
+    pub(super) acceptance: Acceptance,
+    pub(super) commands: Sender<Command>,
+    long_commands: BulkSender,
+    completions: Consumer,
+    long_completions: BulkReceiver<(Message, bool)>,
+    control: ControlSocket,
+    /// Control messages that have not fitted the socket.
+    unsent: VecDeque<(ClientMessage, Option<TcpStream>)>,
+    socket_poll_at: Nanos,
+    accept_resume_time: Nanos,
+    /// By sender index.
+    senders: FxHashMap<u32, Arc<PeerIdentity>>,
+    /// By peer index.
+    peers: FxHashMap<u32, Arc<PeerIdentity>>,
+    has_backlog: bool,
+    arena: Arena,
+}
+
+impl Connection {
+    pub(super) fn open(
+        control: ControlSocket,
+        ports: &Ports,
+        settings: Settings,
+    ) -> io::Result<Self> {
+        let (acceptance, files) = request_engine(&control, ports, settings)?;
+        let [commands, long_commands, completions, long_completions] = map_queues(&files)?;
+        Ok(Self {
+            acceptance,
+            commands: Sender::new(commands),
+            long_commands: BulkSender::new(long_commands),
+            completions: Consumer::new(completions),
+            long_completions: BulkReceiver::new(long_completions),
+            control,
+            unsent: VecDeque::new(),
+            socket_poll_at: 0,
+            accept_resume_time: 0,
+            senders: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            has_backlog: false,
+            arena: Arena::default(),
+        })
+    }
+
+    /// Returns whether messages follow without further input from the network.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.has_backlog || self.long_completions.get_waiting_count() > 0
+    }
+
+    pub(super) fn has_peer(&self, name: &str) -> bool {
+        self.peers.values().any(|peer| peer.name == name)
+    }
+
+    /// Publishes the commands, and returns whether long payloads have advanced.
+    #[inline]
+    pub(super) fn flush(&mut self) -> bool {
+        let has_copied = self.long_commands.copy_payloads(&mut self.commands);
+        if self.long_commands.flush(&mut self.commands) {
+            // A full socket wakes the daemon too, and an error shows again at the next read.
+            _ = self.control.send_message(&ClientMessage::Wake, &[]);
+        }
+        has_copied
+    }
+
+    /// Turns the available completions into events, and returns whether there were any.
+    #[inline]
+    pub(super) fn read_completions(
+        &mut self,
+        sends: &mut OpenSends,
+        events: &mut EventQueue,
+    ) -> Result<bool, CorruptQueue> {
+        let has_records = self.completions.poll_entries();
+        while let Some((completion, content)) = read_record(&mut self.completions)? {
+            let event = match completion {
+                Completion::Message { header, is_first } => {
+                    let mut message = Message {
+                        id: header.id,
+                        from: self
+                            .senders
+                            .get(&header.id.get_sender_index())
+                            .ok_or(CorruptQueue)?
+                            .clone(),
+                        kind: header.kind,
+                        data: Bytes::new(),
+                        valid_until: header.valid_until,
+                    };
+                    match content {
+                        Content::Inline(bytes) => {
+                            message.data = self.arena.copy_bytes(bytes);
+                            queue_message((message, is_first), sends, &mut self.commands, events);
+                        }
+                        Content::Long(length) => self
+                            .long_completions
+                            .expect_payload((message, is_first), length),
+                    }
+                    continue;
+                }
+                Completion::Confirmed { tag, path } => sends
+                    .resolve_send(tag)
+                    .map(|tag| Event::Confirmed { tag, path }),
+                Completion::Failed {
+                    tag,
+                    reason,
+                    delivery,
+                } => sends.resolve_send(tag).map(|tag| Event::Failed {
+                    tag,
+                    reason,
+                    delivery,
+                }),
+                Completion::Notice(notice) => self.handle_notice(notice),
+            };
+            events.extend(event.map(|event| (event, false)));
+        }
+        self.completions.release_entries();
+        let has_payloads = self.long_completions.has_input();
+        if has_payloads {
+            self.long_completions
+                .receive_payloads(|(message, is_first), data| {
+                    queue_message(
+                        (Message { data, ..message }, is_first),
+                        sends,
+                        &mut self.commands,
+                        events,
+                    );
+                    Ok(())
+                })?;
+        }
+        Ok(has_records || has_payloads)
+    }
+
+    #[cold]
+    fn handle_notice(&mut self, notice: Notice) -> Option<Event> {
+        match notice {
+            Notice::Owner(..) => {}
+            Notice::Sender(index, identity) => _ = self.senders.insert(index, identity),
+            Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
+            Notice::Cancelled(request) => return Some(Event::Cancelled(request)),
+            Notice::Peer(peer, identity, event) => {
+                self.peers.insert(peer.get_index(), identity.clone());
+                return Some(Event::Peer {
+                    peer,
+                    identity,
+                    event,
+                });
+            }
+        }
+        None
+    }
+
+    /// Accepts and opens the engine's connections, and answers pings. An error ends the connection.
+    #[inline]
+    pub(super) fn serve_sockets(&mut self, now: Nanos, ports: &Ports) -> io::Result<()> {
+        if now < self.socket_poll_at {
+            return Ok(());
+        }
+        self.socket_poll_at = now + SOCKET_INTERVAL_NS;
+        let mut watched = [
+            PollFd::new(&self.control, PollFlags::IN),
+            PollFd::new(ports, PollFlags::IN),
+        ];
+        // After EINTR the next call finds the events.
+        _ = rustix::event::poll(&mut watched, Some(&Timespec::default()));
+        let [message_limit, accept_limit] = watched.map(|entry| {
+            if entry.revents().is_empty() {
+                0
+            } else {
+                SOCKET_BATCH_LENGTH
+            }
+        });
+        for _ in 0..message_limit {
+            match self.control.receive_message()? {
+                None => break,
+                Some((DaemonMessage::Wake, _)) => {}
+                Some((DaemonMessage::Ping, _)) => {
+                    self.unsent.push_back((ClientMessage::Wake, None))
+                }
+                Some((
+                    DaemonMessage::Dial {
+                        stream,
+                        remote,
+                        local_port,
+                    },
+                    _,
+                )) => {
+                    let result = ports.connect_stream(remote.0, local_port);
+                    let is_refused = result
+                        .as_ref()
+                        .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+                    self.unsent
+                        .push_back((ClientMessage::Dialled { stream, is_refused }, result.ok()));
+                }
+            }
+        }
+        for _ in 0..if self.can_accept(now) {
+            accept_limit
+        } else {
+            0
+        } {
+            let result = ports
+                .accept_stream()
+                .inspect_err(|_| self.accept_resume_time = now + ACCEPT_BACKOFF_NS);
+            let Ok(Some((socket, remote))) = result else {
+                break;
+            };
+            self.unsent
+                .push_back((ClientMessage::Accepted(ScopedAddress(remote)), Some(socket)));
+        }
+        while let Some((message, socket)) = self.unsent.front()
+            && self
+                .control
+                .send_message(message, socket.as_ref().map(AsFd::as_fd).as_slice())?
+        {
+            self.unsent.pop_front();
+        }
+        Ok(())
+    }
+
+    fn can_accept(&self, now: Nanos) -> bool {
+        self.unsent.len() <= SOCKET_BATCH_LENGTH && now >= self.accept_resume_time
+    }
+
+    /// Sleeps until there is work or `deadline`, and returns whether `signal` is readable.
+    pub(super) fn sleep_until(
+        &mut self,
+        now: Nanos,
+        mut deadline: Nanos,
+        ports: &Ports,
+        signal: &Signal,
+    ) -> bool {
+        if self.commands.has_overflow()
+            || self.long_commands.get_unsent_bytes() > 0
+            || !self.unsent.is_empty()
+        {
+            deadline = deadline.min(now + FULL_QUEUE_RETRY_NS);
+        } else if now < self.accept_resume_time {
+            deadline = deadline.min(self.accept_resume_time);
+        }
+        let watched_count = 2 + usize::from(self.can_accept(now));
+        let mut watched = [signal.as_fd(), self.control.as_fd(), ports.as_fd()]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        if self.long_completions.begin_wait(&mut self.completions) {
+            wait_for_input(&mut watched[..watched_count], deadline.saturating_sub(now));
+        }
+        self.long_completions.end_wait(&mut self.completions);
+        // Completions go to the application first.
+        self.socket_poll_at = if self.completions.poll_entries() {
+            crate::read_clock() + SOCKET_INTERVAL_NS
+        } else {
+            0
+        }
+        .min(self.socket_poll_at + 10 * SOCKET_INTERVAL_NS);
+        !watched[0].revents().is_empty()
+    }
+}
+
+pub(super) fn wait_for_input(watched: &mut [PollFd<'_>], timeout_ns: Nanos) {
+    let timeout = Timespec::try_from(Duration::from_nanos(timeout_ns)).ok();
+    // After EINTR the caller polls and sleeps again.
+    _ = rustix::event::poll(watched, timeout.as_ref());
+}
+
+#[inline(always)]
+fn queue_message(
+    (mut message, is_first): (Message, bool),
+    sends: &mut OpenSends,
+    commands: &mut Sender<Command>,
+    events: &mut EventQueue,
+) {
+    if let MessageKind::Reply { tag } = &mut message.kind {
+        match sends.resolve_send(*tag) {
+            Some(application_tag) => *tag = application_tag,
+            None => return commands.push(Command::DiscardReply(message.id)),
+        }
+    }
+    events.push_back((Event::Message(message), is_first));
+}

@@ -1,0 +1,140 @@
+//! The check of the `client_memory` fuzz target.
+
+use borsh::BorshDeserialize;
+use tframe_io::queue::{Consumer, Producer, QueueMemory, Urgency};
+use tframe_proto::{Engine, Limits, Output, Packet, StreamId};
+
+use super::commands::ClientQueues;
+use crate::interface::{Command, Completion, MessageHeader, Operation, Target, read_record};
+
+struct NullOutput;
+
+impl Output for NullOutput {
+    fn has_capacity(&mut self) -> bool {
+        true
+    }
+
+    fn send_packet(&mut self, _: Packet<'_>) {}
+
+    fn write_stream(&mut self, _: StreamId, bytes: &[u8]) -> usize {
+        bytes.len()
+    }
+}
+
+/// One command, and the damage done to it.
+#[derive(BorshDeserialize)]
+struct Step {
+    kind: u8,
+    argument: u8,
+    elapsed_ms: u8,
+    /// If it is inside the record, `damage` is written there.
+    damage_offset: u8,
+    damage: [u8; 4],
+}
+
+fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHeader>) -> Command {
+    let (tag, flag) = (step.argument.into(), step.argument & 1 == 1);
+    let build_submission = |operation, target| Command::Submit {
+        operation,
+        target,
+        tag,
+        timeout_ns: now + (tag << 24),
+        is_fail_fast: flag,
+    };
+    match (step.kind % 16, header) {
+        (0, Some(header)) => build_submission(Operation::Reply(header.id), target),
+        (1 | 2, Some(header)) => Command::Dequeue {
+            id: header.id,
+            length: tag as u32,
+            is_confirmed: flag,
+        },
+        (3, Some(header)) => Command::Requeue(header, Default::default()),
+        (4, Some(header)) => Command::DiscardReply(header.id),
+        (5, Some(header)) => Command::Confirm(header.id),
+        (6, Some(header)) => Command::SetSenderBlocked(header.id, flag),
+        (7, Some(header)) => Command::ReportOversizedReply(header.id),
+        (8, _) => Command::Cancel(target, tag),
+        (9, _) if tag == 0 => Command::ShutDown {
+            deadline: now + (1 << 30),
+        },
+        (9, _) if tag < 64 => Command::ReconnectAll,
+        (9, _) => Command::SetForcedTcp(Some(target), flag),
+        (10, _) => build_submission(Operation::Probe, target),
+        (11 | 12, _) => build_submission(Operation::Send, target),
+        _ => build_submission(Operation::Call, target),
+    }
+}
+
+/// Plays a client that sends to itself, and damages its records as `input` says. The daemon's side must
+/// not panic, and must write only valid completions. Returns the number of messages that it reported.
+pub fn check_client_memory(mut input: &[u8]) -> usize {
+    let address = ([192, 0, 2, 1], 7000).into();
+    let config = tframe_proto::Config::new("client".into(), address, 1, 1);
+    let mut engine = Engine::create_group(config, 0).remove(0);
+    let memories = [(); 4].map(|()| QueueMemory::allocate().expect("there is memory for a queue"));
+    let [mut commands, mut payloads] = [0, 1].map(|index| Producer::new(memories[index].clone()));
+    let mut completions = Consumer::new(memories[2].clone());
+    let mut queues = ClientQueues::new(memories, Limits::default());
+    let (mut now, mut headers) = (engine.get_ready_time(), Vec::new());
+    while let Ok(step) = Step::deserialize(&mut input) {
+        now += u64::from(step.elapsed_ms).pow(3) * 30;
+        let header = headers
+            .iter()
+            .rev()
+            .nth(usize::from(step.argument % 4))
+            .copied();
+        let command = build_command(&step, now, Target::Address(address), header);
+        let is_long = step.kind >= 224;
+        let length = if is_long { 1500 } else { u32::MAX };
+        let mut record = borsh::to_vec(&(length, command)).expect("a Vec accepts writes");
+        let damaged = record.iter_mut().skip(step.damage_offset.into());
+        damaged
+            .zip(step.damage.repeat(1 + usize::from(step.kind >> 4 & 1)))
+            .for_each(|(byte, value)| *byte = value);
+        commands.push([&record, b"payload"]);
+        if is_long {
+            payloads.push([&[0; 1500], &[]]);
+        }
+        commands.publish_entries(Urgency::Immediate);
+        payloads.publish_entries(Urgency::Immediate);
+        // The daemon ends the connection at an error. Continuing reaches more states.
+        if queues.has_input() {
+            _ = queues.apply_commands(now, &mut engine);
+        }
+        for _ in 0..4 {
+            engine.transmit(now, &mut NullOutput);
+            engine.handle_timers(now);
+            while engine.poll_action().is_some() {}
+            queues.adapter.reporter.report_events(now, &mut engine);
+        }
+        queues.publish_completions();
+        completions.poll_entries();
+        while let Some((completion, _)) =
+            read_record(&mut completions).expect("completions are valid")
+        {
+            if let Completion::Message { header, .. } = completion {
+                headers.push(header);
+            }
+        }
+        completions.release_entries();
+    }
+    headers.len()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn damaged_commands_cause_no_panic() {
+        let check_seed = |seed| {
+            let mut input = [0; 4096];
+            let mut random = fastrand::Rng::with_seed(seed);
+            random.fill(&mut input);
+            input
+                .chunks_mut(8)
+                .filter(|_| random.bool())
+                .for_each(|step| step[4..].fill(0xff));
+            super::check_client_memory(&input)
+        };
+        assert!((0..500).map(check_seed).sum::<usize>() > 5000);
+    }
+}

@@ -1,0 +1,233 @@
+//! The start of a connection: each side states its version, then the client makes one request.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tframe_io::Ports;
+use tframe_proto::{Limits, Nanos};
+
+use super::control::{ControlSocket, ScopedAddress};
+use crate::{Config, read_clock};
+
+/// Changes with the control messages, the records and the layout of the queues.
+const INTERFACE_VERSION: u32 = 1;
+pub(super) const HANDSHAKE_TIMEOUT_NS: Nanos = 5_000_000_000;
+const LIMIT_COUNT: usize = 9;
+
+/// What a client wants from the daemon.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// An engine. The message has the client's listening sockets.
+    Attach(Settings),
+    /// The status of the client with this incarnation, or of all that the caller may see.
+    Status(Option<u64>),
+}
+
+/// The part of its [`Config`] that a client decides.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    name: Option<String>,
+    fencing_token: Option<u64>,
+    advertised_address: Option<ScopedAddress>,
+    trust_address_claims: bool,
+    ecn: bool,
+    tags: bool,
+    allowed_subnets: Vec<String>,
+    /// `None` stands for the default, or the daemon's value if that is lower.
+    limits: Vec<Option<u64>>,
+    /// See [`tframe_proto::Config::first_generation`].
+    pub(super) first_generation: u32,
+}
+
+/// The answer to [`Request::Attach`]. It has the files of four queues: commands and their long
+/// payloads, then completions and theirs.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Acceptance {
+    pub(super) name: String,
+    pub(super) incarnation: u64,
+    pub(super) device: String,
+    pub(super) device_description: String,
+    pub(super) ready_time: Nanos,
+    /// The daemon's clock.
+    pub(super) time: Nanos,
+    pub(super) limits: [u64; LIMIT_COUNT],
+}
+
+pub(super) fn list_limits(limits: &mut Limits) -> [(&'static str, &mut usize); LIMIT_COUNT] {
+    let Limits {
+        max_message_bytes,
+        short_messages_per_peer,
+        short_messages,
+        long_bytes_per_peer,
+        long_bytes,
+        receive_short_messages,
+        receive_long_bytes,
+        flow_budget,
+        max_peers,
+    } = limits;
+    [
+        ("max_message_bytes", max_message_bytes),
+        ("short_messages_per_peer", short_messages_per_peer),
+        ("short_messages", short_messages),
+        ("long_bytes_per_peer", long_bytes_per_peer),
+        ("long_bytes", long_bytes),
+        ("receive_short_messages", receive_short_messages),
+        ("receive_long_bytes", receive_long_bytes),
+        ("flow_budget", flow_budget),
+        ("max_peers", max_peers),
+    ]
+}
+
+impl Acceptance {
+    pub(super) fn get_limits(&self) -> Limits {
+        let mut limits = Limits::default();
+        for ((_, limit), value) in list_limits(&mut limits).into_iter().zip(self.limits) {
+            *limit = value as usize;
+        }
+        limits
+    }
+}
+
+impl Settings {
+    /// `attach_count` is the number of engines that the endpoint has had.
+    pub(super) fn new(config: &Config, attach_count: u32) -> Self {
+        let (mut limits, mut defaults) = (config.limits.clone(), Limits::default());
+        let limits = list_limits(&mut limits)
+            .into_iter()
+            .zip(list_limits(&mut defaults));
+        Self {
+            name: config.name.clone(),
+            fencing_token: config.fencing_token,
+            advertised_address: config.advertised_address.map(ScopedAddress),
+            trust_address_claims: config.trust_address_claims,
+            ecn: config.ecn,
+            tags: config.tags,
+            allowed_subnets: config
+                .allowed_subnets
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+            limits: limits
+                .map(|((_, value), (_, default))| (value != default).then_some(*value as u64))
+                .collect(),
+            // Successive values are as far apart as possible.
+            first_generation: attach_count.reverse_bits(),
+        }
+    }
+
+    /// Returns the settings of the client's engine in a daemon that has `daemon_config`.
+    pub(super) fn build_config(self, daemon_config: &Config) -> io::Result<Config> {
+        let subnets = self.allowed_subnets.iter().map(|subnet| subnet.parse());
+        let mut config = Config {
+            name: self.name,
+            fencing_token: self.fencing_token,
+            advertised_address: self.advertised_address.map(|address| address.0),
+            trust_address_claims: self.trust_address_claims && daemon_config.trust_address_claims,
+            short_dscp: daemon_config.short_dscp,
+            ecn: self.ecn && daemon_config.ecn,
+            tags: self.tags && daemon_config.tags,
+            allowed_subnets: subnets
+                .collect::<Result<_, _>>()
+                .map_err(io::Error::other)?,
+            limits: daemon_config.limits.clone(),
+            tuning: daemon_config.tuning.clone(),
+            ..Config::default()
+        };
+        let defaults = list_limits(&mut Limits::default()).map(|(_, default)| *default);
+        for (index, (key, limit)) in list_limits(&mut config.limits).into_iter().enumerate() {
+            let requested = self.limits.get(index).copied().flatten();
+            let value = requested.map_or(defaults[index].min(*limit), |value| value as usize);
+            if value > *limit {
+                return Err(io::Error::other(format!(
+                    "limits.{key} is {value} and the daemon allows {limit}; lower it, or raise it in the daemon's configuration"
+                )));
+            }
+            *limit = value;
+        }
+        let permitted = &daemon_config.allowed_subnets;
+        if config.allowed_subnets.is_empty() {
+            config.allowed_subnets = permitted.clone();
+        } else if let Some(subnet) = (config.allowed_subnets.iter()).find(|subnet| {
+            !permitted.is_empty() && !permitted.iter().any(|outer| outer.contains(*subnet))
+        }) {
+            return Err(io::Error::other(format!(
+                "allowed_subnets has {subnet}, which is outside the daemon's allowed_subnets"
+            )));
+        }
+        config.validate().map_err(io::Error::other)?;
+        Ok(config)
+    }
+}
+
+fn send_version(socket: &ControlSocket, deadline: Nanos) -> io::Result<()> {
+    socket.send_until(
+        deadline,
+        &(INTERFACE_VERSION, env!("CARGO_PKG_VERSION")),
+        &[],
+    )
+}
+
+/// `other_role` names the other side in the error.
+fn check_version(socket: &ControlSocket, deadline: Nanos, other_role: &str) -> io::Result<()> {
+    let ((version, release), _) = socket.receive_until::<(u32, String)>(deadline)?;
+    if version == INTERFACE_VERSION {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "version mismatch: the {other_role} is tframe {:.64} with interface version {version}, and this program \
+         has tframe {} with interface version {INTERFACE_VERSION}; upgrade the older one",
+        release.escape_debug().to_string(),
+        env!("CARGO_PKG_VERSION")
+    )))
+}
+
+/// Returns a connection to a daemon that runs and has this interface version.
+pub(super) fn connect_to_daemon(path: &Path, deadline: Nanos) -> io::Result<ControlSocket> {
+    let socket = ControlSocket::connect(path).map_err(|error| {
+        io::Error::new(
+            error.kind(),
+            format!(
+                "{error}; start `tframe daemon` with that socket, and let this user write to it"
+            ),
+        )
+    })?;
+    check_version(&socket, deadline, "daemon")?;
+    send_version(&socket, deadline)?;
+    Ok(socket)
+}
+
+/// Asks for an engine on `ports`.
+pub(super) fn request_engine(
+    socket: &ControlSocket,
+    ports: &Ports,
+    settings: Settings,
+) -> io::Result<(Acceptance, Vec<OwnedFd>)> {
+    let start = read_clock();
+    let deadline = start + HANDSHAKE_TIMEOUT_NS;
+    socket.send_until(deadline, &Request::Attach(settings), &ports.list_sockets())?;
+    let (answer, files) = socket.receive_until::<Result<Acceptance, String>>(deadline)?;
+    let acceptance = answer.map_err(io::Error::other)?;
+    // Leases and deadlines cross the queues as absolute times.
+    if !(start..=read_clock()).contains(&acceptance.time) {
+        return Err(io::Error::other(
+            "the daemon has a different CLOCK_BOOTTIME; run this program in the daemon's time namespace",
+        ));
+    }
+    Ok((acceptance, files))
+}
+
+/// Returns a new connection's request and its descriptors. It blocks for at most five seconds.
+pub fn read_request(socket: &ControlSocket) -> io::Result<(Request, Vec<OwnedFd>)> {
+    let deadline = read_clock() + HANDSHAKE_TIMEOUT_NS;
+    send_version(socket, deadline)?;
+    check_version(socket, deadline, "client")?;
+    socket.receive_until(deadline)
+}
+
+/// Answers [`Request::Attach`] with `error`.
+pub fn refuse_request(socket: &ControlSocket, error: &io::Error) {
+    // A client that gets no answer reports the closed connection.
+    _ = socket.send_message(&Err::<Acceptance, _>(error.to_string()), &[]);
+}

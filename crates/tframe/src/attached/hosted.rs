@@ -1,0 +1,293 @@
+//! One client's engine in the daemon.
+
+use std::convert::Infallible;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use tframe_io::queue::QueueMemory;
+use tframe_io::{Device, DeviceInfo, Ports};
+use tframe_proto::{LEASE_NS, Nanos, StreamId};
+
+use super::bulk::FULL_QUEUE_RETRY_NS;
+use super::commands::ClientQueues;
+use super::connection::map_queues;
+use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
+use super::handshake::{Acceptance, Settings, list_limits, refuse_request};
+use crate::bind::{Attachment, create_embedded_pollers};
+use crate::poller::EmbeddedPoller;
+use crate::{Config, EndpointStatus, read_clock};
+
+/// The engine runs only for this long after the last sign that its application does. So peers see a
+/// stopped application as they would an embedded one, and its successor can take its name.
+const SUSPENSION_NS: Nanos = LEASE_NS / 3;
+/// An engine with work asks for such a sign after this long.
+const PING_NS: Nanos = SUSPENSION_NS / 4;
+/// Control messages read per pass.
+const CONTROL_BATCH_LENGTH: usize = 8;
+
+/// A client's share of one of the daemon's devices.
+pub struct HostedDevice {
+    /// It receives the packets of the client's ports.
+    pub device: Box<dyn Device>,
+    /// The properties of the daemon's device.
+    pub info: DeviceInfo,
+}
+
+/// The daemon's side of an attached endpoint.
+pub struct HostedEndpoint {
+    poller: EmbeddedPoller,
+    queues: ClientQueues,
+    /// Closed last, which tells the client that the engine has stopped and released the ports.
+    control: ControlSocket,
+    heard_at: Nanos,
+    is_ping_sent: bool,
+    is_suspended: bool,
+    is_control_readable: bool,
+    /// Whether the client has been asked for a wake-up.
+    is_waiting: bool,
+    wake_time: Nanos,
+}
+
+impl HostedEndpoint {
+    /// Creates the engine and answers the client's request. Without a `device` it uses kernel TCP.
+    pub fn start(
+        control: ControlSocket,
+        settings: Settings,
+        daemon_config: &Config,
+        ports: Ports,
+        device: Option<HostedDevice>,
+    ) -> io::Result<Self> {
+        let create_engine = || {
+            let first_generation = settings.first_generation;
+            let mut config = settings.build_config(daemon_config)?;
+            let mut attachment = Attachment::new_tcp_only(Arc::new(ports), &config);
+            if let Some(HostedDevice { device, info }) = device {
+                attachment = attachment.add_devices(vec![device], info, daemon_config);
+            }
+            let mut poller = create_embedded_pollers(attachment, &config, first_generation)
+                .map_err(io::Error::other)?
+                .remove(0);
+            poller.split_streams().0.delegate_sockets()?;
+            let files = (0..4)
+                .map(|_| QueueMemory::create_file())
+                .collect::<io::Result<Vec<_>>>()?;
+            let queues = ClientQueues::new(map_queues(&files)?, config.limits.clone());
+            let info = poller.get_info().clone();
+            let acceptance = Acceptance {
+                name: info.name,
+                incarnation: info.incarnation,
+                device: info.device,
+                device_description: info.device_description,
+                ready_time: poller.engine.get_ready_time(),
+                time: read_clock(),
+                limits: list_limits(&mut config.limits).map(|(_, limit)| *limit as u64),
+            };
+            let descriptors = Vec::from_iter(files.iter().map(AsFd::as_fd));
+            control.send_until(0, &Ok::<_, String>(acceptance), &descriptors)?;
+            Ok((poller, queues))
+        };
+        let (poller, queues) =
+            create_engine().inspect_err(|error| refuse_request(&control, error))?;
+        Ok(Self {
+            poller,
+            queues,
+            control,
+            heard_at: read_clock(),
+            is_ping_sent: false,
+            is_suspended: false,
+            is_control_readable: false,
+            is_waiting: false,
+            wake_time: 0,
+        })
+    }
+
+    /// Returns the descriptor for [`mark_control_readable`](Self::mark_control_readable).
+    pub fn get_control_descriptor(&self) -> BorrowedFd<'_> {
+        self.control.as_fd()
+    }
+
+    /// Returns the descriptor for [`mark_streams_readable`](Self::mark_streams_readable).
+    pub fn get_streams_descriptor(&mut self) -> BorrowedFd<'_> {
+        AsFd::as_fd(self.poller.split_streams().0)
+    }
+
+    /// Reports a level-triggered event.
+    pub fn mark_control_readable(&mut self) {
+        self.is_control_readable = true;
+    }
+
+    /// Reports an edge-triggered event.
+    pub fn mark_streams_readable(&mut self) {
+        self.poller.split_streams().0.mark_readable();
+        self.mark_device_readable();
+    }
+
+    /// Reports that the device has packets.
+    #[inline]
+    pub fn mark_device_readable(&mut self) {
+        if !self.is_suspended {
+            self.wake_time = 0;
+        }
+    }
+
+    /// Returns from when [`run_pass`](Self::run_pass) has work.
+    #[inline]
+    pub fn get_wake_time(&mut self) -> Nanos {
+        if self.is_control_readable || (!self.is_waiting && self.queues.has_input()) {
+            0
+        } else {
+            self.wake_time
+        }
+    }
+
+    /// Returns when the client last sent a command or a control message.
+    #[inline]
+    pub fn get_activity_time(&self) -> Nanos {
+        self.heard_at
+    }
+
+    /// Stops polling the client's queues. It announces its next command on the control socket.
+    #[inline]
+    pub fn begin_wait(&mut self) {
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            self.queues.begin_wait();
+            if self.queues.has_input() {
+                self.wake_time = 0;
+            }
+        }
+    }
+
+    /// Does a bounded amount of work, and returns whether there was any. After an error, the client has
+    /// gone or has sent invalid input.
+    pub fn run_pass(&mut self) -> io::Result<bool> {
+        if std::mem::take(&mut self.is_waiting) {
+            self.queues.end_wait();
+        }
+        let mut is_busy = self.queues.has_input();
+        let now = read_clock();
+        self.poller.driver.end_sleep(
+            now,
+            self.poller
+                .get_wake_time()
+                .max(self.poller.driver.get_pass_time()),
+        );
+        if is_busy {
+            self.queues
+                .apply_commands(now, &mut self.poller.engine)
+                .map_err(io::Error::other)?;
+        }
+        is_busy |= std::mem::take(&mut self.is_control_readable) && self.read_control(now)?;
+        if is_busy {
+            (self.heard_at, self.is_ping_sent) = (now, false);
+        } else if now - self.heard_at >= PING_NS && !self.is_ping_sent {
+            self.is_ping_sent = self.control.send_message(&DaemonMessage::Ping, &[])?;
+        }
+        self.is_suspended = now - self.heard_at >= SUSPENSION_NS;
+        if self.is_suspended {
+            self.wake_time = if self.is_ping_sent {
+                Nanos::MAX
+            } else {
+                now + PING_NS
+            };
+            return Ok(false);
+        }
+        if self.queues.is_full() {
+            // The engine keeps its events, within the receive limits.
+            self.poller.run_pass(&mut None::<Infallible>);
+        } else {
+            let reporter = &mut self.queues.adapter.reporter;
+            is_busy |= self.poller.run_pass(&mut Some(&mut *reporter));
+            is_busy |=
+                reporter.report_events(self.poller.driver.get_pass_time(), &mut self.poller.engine);
+        }
+        let (has_copied, must_wake) = self.queues.publish_completions();
+        if must_wake {
+            // If the socket is full, the client is woken by what fills it.
+            self.control.send_message(&DaemonMessage::Wake, &[])?;
+        }
+        let has_unsent_dials = self.request_dials()?;
+        is_busy |= has_copied;
+        self.wake_time = if is_busy {
+            self.poller.driver.end_work(read_clock());
+            0
+        } else if self.queues.is_full() {
+            now + FULL_QUEUE_RETRY_NS
+        } else if has_unsent_dials || self.queues.has_unsent_completions() {
+            self.poller.get_wake_time().min(now + FULL_QUEUE_RETRY_NS)
+        } else {
+            self.poller.get_wake_time()
+        };
+        Ok(is_busy)
+    }
+
+    /// Returns whether there was a message.
+    fn read_control(&mut self, now: Nanos) -> io::Result<bool> {
+        let (streams, engine) = self.poller.split_streams();
+        for index in 0..CONTROL_BATCH_LENGTH {
+            let Some((message, mut sockets)) = self.control.receive_message()? else {
+                return Ok(index > 0);
+            };
+            match (message, sockets.pop()) {
+                // The event is level-triggered, so this saves a system call and loses nothing.
+                (ClientMessage::Wake, _) => break,
+                (ClientMessage::Accepted(_), None) => {}
+                (ClientMessage::Accepted(remote), Some(socket)) => {
+                    streams.add_accepted(now, engine, socket, remote.0)?
+                }
+                (ClientMessage::Dialled { stream, is_refused }, socket) => {
+                    streams.add_dialled(now, engine, StreamId(stream), socket, is_refused)?
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether some requests did not fit the socket.
+    #[inline]
+    fn request_dials(&mut self) -> io::Result<bool> {
+        let requests = self.poller.split_streams().0.get_dial_requests();
+        while let Some(&(StreamId(stream), remote, local_port)) = requests.front() {
+            let message = DaemonMessage::Dial {
+                stream,
+                remote: ScopedAddress(remote),
+                local_port,
+            };
+            if !self.control.send_message(&message, &[])? {
+                return Ok(true);
+            }
+            requests.pop_front();
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the client's shutdown is complete and all completions are in its memory.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.poller.is_closed() && !self.queues.has_unsent_completions()
+    }
+
+    /// Sends the client's last receipts, and resets its flows so that their peers learn at once.
+    pub fn reset_flows(&mut self) {
+        if self.queues.has_input() {
+            // An invalid command ends the batch.
+            _ = self
+                .queues
+                .apply_commands(read_clock(), &mut self.poller.engine);
+        }
+        self.poller.flush();
+        self.poller.engine.revoke_flows(read_clock(), |_, _| true);
+    }
+
+    /// Returns the endpoint's incarnation.
+    pub fn get_incarnation(&self) -> u64 {
+        self.poller.get_info().incarnation
+    }
+
+    /// Returns a snapshot of the endpoint.
+    pub fn get_status(&mut self) -> EndpointStatus {
+        // The monitor does not wait for a newer snapshot than a final one.
+        self.poller.publish_snapshot(true);
+        self.poller.get_monitor().get_status()
+    }
+}

@@ -1,0 +1,25 @@
+//! An endpoint whose engine runs in `tframe daemon`. See `journal/daemon.md`.
+//!
+//! The two processes exchange the records of [`crate::interface`] in shared memory, and descriptors
+//! and wake-ups on a Unix socket. The public items are the daemon's side, for `tframe-daemon`.
+
+mod bulk;
+mod commands;
+mod connection;
+mod control;
+mod fuzzing;
+mod handshake;
+mod hosted;
+mod poller;
+mod sends;
+mod status;
+
+pub use self::control::{ControlListener, ControlSocket};
+pub use self::fuzzing::check_client_memory;
+pub use self::handshake::{Request, Settings, read_request, refuse_request};
+pub use self::hosted::{HostedDevice, HostedEndpoint};
+pub(crate) use self::poller::AttachedPoller;
+pub(crate) use self::status::fetch_client_status;
+pub use self::status::{ClientStatus, DaemonStatus, send_status};
+pub use crate::metrics::{MetricsServer, StatusSource};
+pub use crate::poller::signal::Signal;

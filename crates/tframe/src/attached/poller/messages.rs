@@ -1,0 +1,386 @@
+//! Sends, dequeues and the other commands of an attached endpoint.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tframe_proto::{
+    Delivery, Destination, Event, FailureReason, Handler, Message, MessageId, MessageKind,
+    MessageView, Nanos, Payload, Replier, SendError, SendOptions,
+};
+
+use super::AttachedPoller;
+use crate::attached::sends::{OpenSend, SendState};
+use crate::clock::get_deadline;
+use crate::endpoint::budget::Charge;
+use crate::interface::{Command, MessageHeader, Operation, Target};
+use crate::poller::signal;
+use crate::read_clock;
+
+impl AttachedPoller {
+    #[inline]
+    pub(crate) fn get_send_time(&mut self) -> Nanos {
+        let now = self.clock.read();
+        self.driver.record_activity(now);
+        now
+    }
+
+    /// A command other than a submission has no meaning for a later engine.
+    #[inline(always)]
+    fn push_command(&mut self, command: Command) {
+        if let Some(connection) = &mut self.connection {
+            connection.commands.push(command);
+        }
+    }
+
+    #[inline(never)]
+    pub(crate) fn submit(
+        &mut self,
+        now: Nanos,
+        operation: Operation,
+        target: Target,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let charge = Charge {
+            length: payload.as_slice().len(),
+            is_reply: matches!(operation, Operation::Reply(_)),
+        };
+        if self.shutdown_deadline.is_some_and(|deadline| {
+            now >= deadline || !charge.is_reply || self.connection.is_none()
+        }) {
+            return Err(SendError::Closed);
+        }
+        if let Err(error) = self.sends.check_capacity(&target, charge) {
+            self.counters.messages_refused += u64::from(error == SendError::Backpressure);
+            if let (SendError::TooLarge { .. }, Operation::Reply(request)) = (error, operation) {
+                self.push_command(Command::ReportOversizedReply(request));
+            }
+            return Err(error);
+        }
+        self.counters.messages_accepted += 1;
+        let (deadline, is_fail_fast) = (now.saturating_add(options.timeout_ns), self.is_fail_fast);
+        let state = match self.connection {
+            Some(_) => SendState::Submitted,
+            None => SendState::Unsent(Box::new((operation, is_fail_fast, payload.to_bytes()))),
+        };
+        let tag = self.sends.insert(OpenSend {
+            application_tag: options.tag,
+            target: target.clone(),
+            charge,
+            deadline,
+            state,
+        });
+        if let Some(connection) = &mut self.connection {
+            let command = Command::Submit {
+                operation,
+                target,
+                tag,
+                timeout_ns: deadline,
+                is_fail_fast,
+            };
+            connection.commands.push_with_payload(command, payload);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn probe<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+        payload: impl Into<Payload<'a>>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        let now = self.get_send_time();
+        self.submit(
+            now,
+            Operation::Probe,
+            destination.into().into(),
+            payload.into(),
+            options,
+        )
+    }
+
+    /// Carries out a command of an [`Endpoint`](crate::Endpoint)'s handles.
+    #[inline]
+    pub(crate) fn forward_command(&mut self, now: Nanos, command: Command, payload: Payload<'_>) {
+        match command {
+            Command::Submit {
+                operation,
+                target,
+                tag,
+                timeout_ns,
+                is_fail_fast,
+            } => {
+                self.is_fail_fast = is_fail_fast;
+                if let Err(error) = self.submit(
+                    now,
+                    operation,
+                    target,
+                    payload,
+                    SendOptions { tag, timeout_ns },
+                ) {
+                    self.queue_failures(vec![Event::Failed {
+                        tag,
+                        reason: error.get_reason(),
+                        delivery: Delivery::No,
+                    }]);
+                }
+            }
+            Command::Requeue(
+                MessageHeader {
+                    id,
+                    kind,
+                    valid_until,
+                },
+                from,
+            ) => self.requeue(Message {
+                id,
+                from,
+                kind,
+                data: payload.to_bytes(),
+                valid_until,
+            }),
+            Command::Cancel(target, tag) => self.cancel(target.as_destination(), tag),
+            Command::SetForcedTcp(None, forced) => self.set_forced_tcp(None, forced),
+            Command::ShutDown { deadline } => self.begin_shutdown(deadline),
+            command => self.push_command(command),
+        }
+    }
+
+    /// Returns the next event with no check of its lease, and whether it is its sender's first message.
+    #[inline]
+    pub(crate) fn take_event(&mut self) -> Option<(Event, bool)> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.connection
+            .as_ref()
+            .is_some_and(|connection| connection.has_backlog())
+    }
+
+    /// `read_time` returns the current time or a later one.
+    #[inline(always)]
+    fn dequeue_event(
+        &mut self,
+        is_confirmed: bool,
+        mut read_time: impl FnMut() -> Nanos,
+    ) -> Option<Event> {
+        loop {
+            let message = match self.events.pop_front() {
+                Some((Event::Message(message), _)) => message,
+                Some((event, _)) => return Some(event),
+                None if (self.requeued_count > 0 || self.has_backlog())
+                    && self.wait_for_messages() =>
+                {
+                    continue;
+                }
+                None => return None,
+            };
+            self.requeued_count = self.requeued_count.saturating_sub(1);
+            if read_time() >= message.valid_until && read_clock() >= message.valid_until {
+                self.requeue(message);
+                continue;
+            }
+            self.counters.messages_delivered += 1;
+            self.push_command(Command::Dequeue {
+                id: message.id,
+                length: message.data.len() as u32,
+                is_confirmed,
+            });
+            return Some(Event::Message(message));
+        }
+    }
+
+    /// Without this wait, an application that polls rarely would find every lease expired.
+    #[cold]
+    fn wait_for_messages(&mut self) -> bool {
+        let deadline = self.renewal_deadline;
+        if self.driver.get_pass_time() >= deadline {
+            return false;
+        }
+        self.wait_until(deadline);
+        self.renewal_deadline = deadline;
+        // The wait may have consumed a call of the waker.
+        self.signal.raise(signal::WORK);
+        true
+    }
+
+    #[inline(never)]
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
+        self.clock.discard_reading();
+        self.dequeue_event(true, read_clock)
+    }
+
+    #[inline(never)]
+    pub(crate) fn poll_event_deferred(&mut self) -> Option<Event> {
+        self.clock.discard_reading();
+        self.dequeue_event(false, read_clock)
+    }
+
+    pub(crate) fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
+        let (start_length, mut clock) = (events.len(), std::mem::take(&mut self.clock));
+        events.extend(
+            std::iter::from_fn(|| self.dequeue_event(true, || clock.read_upper_bound()))
+                .take(limit),
+        );
+        events.len() - start_length
+    }
+
+    pub(crate) fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
+        let is_busy = self.poll();
+        self.dispatch_events(handler);
+        is_busy
+    }
+
+    pub(crate) fn wait_with(
+        &mut self,
+        timeout: Option<Duration>,
+        handler: &mut impl Handler,
+    ) -> bool {
+        let is_busy = self.wait(timeout);
+        self.dispatch_events(handler);
+        is_busy
+    }
+
+    #[inline(never)]
+    fn dispatch_events(&mut self, handler: &mut impl Handler) {
+        let mut clock = std::mem::take(&mut self.clock);
+        while let Some(event) =
+            self.dequeue_event(!handler.defers_receipts(), || clock.read_upper_bound())
+        {
+            match event {
+                Event::Message(message) => {
+                    let now = self.driver.get_pass_time();
+                    handler.handle_message(MessageView::from_message(now, &message, self))
+                }
+                event => handler.handle_event(event),
+            }
+        }
+    }
+
+    pub(crate) fn confirm(&mut self, message: MessageId) {
+        self.push_command(Command::Confirm(message));
+    }
+
+    pub(crate) fn requeue(&mut self, message: Message) {
+        let Message {
+            id,
+            from,
+            mut kind,
+            data,
+            valid_until,
+        } = message;
+        let Some(connection) = &mut self.connection else {
+            if let MessageKind::Reply { tag } = kind {
+                self.queue_failures(vec![Event::Failed {
+                    tag,
+                    reason: FailureReason::Closed,
+                    delivery: Delivery::Yes,
+                }]);
+            }
+            return;
+        };
+        if let MessageKind::Reply { tag } = &mut kind {
+            *tag = self.sends.insert(OpenSend {
+                application_tag: *tag,
+                target: Target::Peer(id.get_peer()),
+                charge: Charge {
+                    length: 0,
+                    is_reply: false,
+                },
+                deadline: id.get_call_deadline(),
+                state: SendState::Requeued,
+            });
+        }
+        self.requeued_count += 1;
+        let command = Command::Requeue(
+            MessageHeader {
+                id,
+                kind,
+                valid_until,
+            },
+            from,
+        );
+        connection
+            .commands
+            .push_with_payload(command, Payload::Shared(&data));
+    }
+
+    pub(crate) fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
+        let target = Target::from(destination.into());
+        let Some(connection) = &mut self.connection else {
+            let is_selected =
+                |send: &OpenSend| send.application_tag == tag && send.target == target;
+            let failures = self.sends.fail_sends(FailureReason::Cancelled, is_selected);
+            return self.queue_failures(failures);
+        };
+        // The engine knows which targets stand for the same peer.
+        for tag in self.sends.find_tags(|send| send.application_tag == tag) {
+            connection
+                .commands
+                .push(Command::Cancel(target.clone(), tag));
+        }
+    }
+
+    pub(crate) fn set_fail_fast(&mut self, is_fail_fast: bool) {
+        self.is_fail_fast = is_fail_fast;
+    }
+
+    pub(crate) fn connect(&mut self, address: SocketAddr) -> Result<(), SendError> {
+        self.push_command(Command::Connect(address));
+        Ok(())
+    }
+
+    pub(crate) fn get_owner<'a>(
+        &mut self,
+        destination: impl Into<Destination<'a>>,
+    ) -> Option<usize> {
+        match destination.into() {
+            Destination::Name(name) => self.connection.as_ref()?.has_peer(name).then_some(0),
+            Destination::Peer(_) => Some(0),
+            // Only the engine knows which addresses it has a path to.
+            Destination::Address(_) => None,
+        }
+    }
+
+    pub(crate) fn set_forced_tcp(&mut self, destination: Option<Destination<'_>>, forced: bool) {
+        if destination.is_none() {
+            self.is_forced_tcp = forced;
+        }
+        self.push_command(Command::SetForcedTcp(destination.map(Target::from), forced));
+    }
+
+    pub(crate) fn reconnect_all(&mut self) {
+        self.push_command(Command::ReconnectAll);
+    }
+
+    pub(crate) fn shut_down(&mut self, timeout: Duration) {
+        self.begin_shutdown(get_deadline(timeout));
+    }
+
+    fn begin_shutdown(&mut self, deadline: Nanos) {
+        self.shutdown_deadline = Some(deadline);
+        match self.connection {
+            Some(_) => self.push_command(Command::ShutDown { deadline }),
+            None => self.detach(),
+        }
+    }
+}
+
+impl Replier for AttachedPoller {
+    fn reply(
+        &mut self,
+        now: Nanos,
+        request: MessageId,
+        payload: Payload<'_>,
+        options: SendOptions,
+    ) -> Result<(), SendError> {
+        self.submit(
+            now,
+            Operation::Reply(request),
+            Target::Peer(request.get_peer()),
+            payload,
+            options,
+        )
+    }
+}

@@ -1,0 +1,396 @@
+//! The [`Poller`](crate::Poller) of an attached endpoint: its loop, and its succession of connections.
+
+mod messages;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak, mpsc};
+use std::task::Waker;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags};
+use tframe_io::Ports;
+use tframe_proto::{Counters, Event, FailureReason, Nanos, Payload};
+
+use super::connection::{Connection, EventQueue, wait_for_input};
+use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
+use super::sends::{OUTCOME_GRACE_NS, OpenSends};
+use crate::bind::DIAL_PORT_COUNT;
+use crate::clock::{CachedClock, get_deadline};
+use crate::driver::{Driver, SpinPolicy};
+use crate::interface::Command;
+use crate::metrics::MetricsServer;
+use crate::poller::backend::Backend;
+use crate::poller::signal::Signal;
+use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
+use crate::{BindError, Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
+
+const REATTACH_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a bind waits for a daemon to appear.
+const RESTART_TIMEOUT_NS: Nanos = 3_000_000_000;
+/// How long after the deadline of a shutdown the daemon's answer is awaited.
+const SHUTDOWN_GRACE_NS: Nanos = 1_000_000_000;
+
+pub(crate) struct AttachedPoller {
+    /// The ports stay reserved while the daemon restarts.
+    ports: Arc<Ports>,
+    connection: Option<Connection>,
+    /// Where the next connection arrives from the thread that waits for a daemon.
+    reattachment: Option<mpsc::Receiver<Connection>>,
+    attach_count: u32,
+    sends: OpenSends,
+    events: EventQueue,
+    pub(crate) driver: Driver,
+    signal: Arc<Signal>,
+    clock: CachedClock,
+    counters: Counters,
+    is_fail_fast: bool,
+    /// The setting for all peers, which a new engine gets too.
+    is_forced_tcp: bool,
+    ready_time: Nanos,
+    shutdown_deadline: Option<Nanos>,
+    /// No send expires before then, because the engine has just resumed.
+    expiry_resume_time: Nanos,
+    /// Until then, a dequeue waits for the daemon's backlog and for `requeued_count` messages.
+    renewal_deadline: Nanos,
+    requeued_count: usize,
+    socket_path: PathBuf,
+    config: Config,
+    monitor: Monitor,
+    _metrics_server: Option<MetricsServer>,
+}
+
+fn build_info(
+    acceptance: &Acceptance,
+    address: SocketAddr,
+    metrics_address: Option<SocketAddr>,
+) -> EndpointInfo {
+    EndpointInfo {
+        name: acceptance.name.clone(),
+        incarnation: acceptance.incarnation,
+        address,
+        device: acceptance.device.clone(),
+        device_description: format!("{}, in the daemon", acceptance.device_description),
+        metrics_address,
+    }
+}
+
+/// Repeats `attempt` for a short time while no daemon listens, because one may be starting.
+fn retry_during_restart<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, WouldBlock};
+    let mut deadline = None;
+    loop {
+        match attempt() {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    NotFound | ConnectionRefused | ConnectionReset | BrokenPipe | WouldBlock
+                ) && read_clock()
+                    < *deadline.get_or_insert(read_clock() + RESTART_TIMEOUT_NS) =>
+            {
+                std::thread::sleep(REATTACH_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Returns a new connection, or `None` once the endpoint has been dropped.
+fn wait_for_daemon(
+    path: &Path,
+    ports: &Weak<Ports>,
+    config: &Config,
+    attach_count: u32,
+) -> Option<Connection> {
+    loop {
+        std::thread::sleep(REATTACH_INTERVAL);
+        let control = connect_to_daemon(path, read_clock() + HANDSHAKE_TIMEOUT_NS);
+        let ports = ports.upgrade()?;
+        if let Ok(connection) = control.and_then(|control| {
+            Connection::open(control, &ports, Settings::new(config, attach_count))
+        }) {
+            return Some(connection);
+        }
+    }
+}
+
+impl AttachedPoller {
+    pub(crate) fn attach(
+        address: SocketAddr,
+        config: &Config,
+        path: &Path,
+    ) -> Result<Self, BindError> {
+        let convert_error = |error: io::Error| BindError::Daemon {
+            path: path.into(),
+            error,
+        };
+        let connect = || connect_to_daemon(path, read_clock() + HANDSHAKE_TIMEOUT_NS);
+        let reserve_ports = || {
+            Ports::reserve_for_daemon(address, if config.tcp_only { 0 } else { DIAL_PORT_COUNT })
+        };
+        let ports = match reserve_ports() {
+            // A paused daemon holds the ports of a predecessor.
+            Err(tframe_io::Error::PortInUse(_)) => {
+                retry_during_restart(connect).map_err(convert_error)?;
+                reserve_ports()
+            }
+            result => result,
+        }?;
+        let metrics_listener = config
+            .metrics_address
+            .map(MetricsServer::bind_listener)
+            .transpose()?;
+        if config.drop_capabilities {
+            tframe_io::drop_capabilities()?;
+        }
+        let connection =
+            retry_during_restart(|| Connection::open(connect()?, &ports, Settings::new(config, 0)))
+                .map_err(convert_error)?;
+        let metrics_address = metrics_listener.as_ref().map(|(_, address)| *address);
+        let info = build_info(&connection.acceptance, ports.get_address(), metrics_address);
+        let socket_path = std::path::absolute(path).map_err(convert_error)?;
+        let monitor = Monitor::new(info, Vec::new(), Some(socket_path.clone()));
+        let metrics_server =
+            metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
+        Ok(Self {
+            ports: Arc::new(ports),
+            reattachment: None,
+            attach_count: 1,
+            sends: OpenSends::new(&connection.acceptance.get_limits()),
+            events: EventQueue::new(),
+            driver: Driver::new(read_clock(), SpinPolicy::from_config(config)),
+            signal: Arc::new(Signal::new().map_err(BindError::System)?),
+            clock: CachedClock::default(),
+            counters: Counters::default(),
+            is_fail_fast: false,
+            is_forced_tcp: false,
+            ready_time: connection.acceptance.ready_time,
+            shutdown_deadline: None,
+            expiry_resume_time: 0,
+            renewal_deadline: 0,
+            requeued_count: 0,
+            connection: Some(connection),
+            socket_path,
+            config: config.clone(),
+            monitor,
+            _metrics_server: metrics_server.transpose().map_err(BindError::System)?,
+        })
+    }
+
+    pub(crate) fn poll(&mut self) -> bool {
+        self.clock.discard_reading();
+        let mut is_busy = self.signal.take_flags() != 0;
+        is_busy |= self.connection.as_mut().is_some_and(Connection::flush);
+        let (previous_time, now) = (self.driver.get_pass_time(), read_clock());
+        self.driver.end_work(now);
+        if now - previous_time > RARE_POLL_NS {
+            (self.renewal_deadline, self.requeued_count) = (now + RENEWAL_TIMEOUT_NS, 0);
+            if previous_time >= self.expiry_resume_time {
+                self.expiry_resume_time = now + OUTCOME_GRACE_NS;
+            }
+        }
+        if let Some(connection) = &mut self.connection {
+            let is_open = connection.serve_sockets(now, &self.ports).is_ok();
+            let result = connection.read_completions(&mut self.sends, &mut self.events);
+            is_busy |= result == Ok(true);
+            if !is_open || result.is_err() || now >= self.get_shutdown_limit() {
+                self.detach();
+                is_busy = true;
+            }
+        } else if self.shutdown_deadline.is_none() {
+            self.reattach();
+        }
+        if now >= self.get_expiry_time() {
+            let failures = self.sends.expire_sends(now);
+            self.queue_failures(failures);
+        }
+        if is_busy {
+            self.driver.record_activity(now);
+        }
+        is_busy || !self.events.is_empty()
+    }
+
+    fn get_shutdown_limit(&self) -> Nanos {
+        let deadline = self.shutdown_deadline.filter(|_| self.connection.is_some());
+        deadline.map_or(Nanos::MAX, |deadline| {
+            deadline.saturating_add(SHUTDOWN_GRACE_NS)
+        })
+    }
+
+    fn get_expiry_time(&self) -> Nanos {
+        self.sends.get_next_deadline().max(self.expiry_resume_time)
+    }
+
+    fn queue_failures(&mut self, failures: Vec<Event>) {
+        self.events
+            .extend(failures.into_iter().map(|failure| (failure, false)));
+    }
+
+    /// Takes the outcomes that the engine has left, and fails the other sends.
+    #[cold]
+    fn detach(&mut self) {
+        if let Some(mut connection) = self.connection.take() {
+            while connection.read_completions(&mut self.sends, &mut self.events) == Ok(true) {}
+        }
+        // No engine can confirm or answer these.
+        self.events.retain(
+            |(event, _)| !matches!(event, Event::Message(message) if !message.id.is_reply()),
+        );
+        let failures = self.sends.fail_sends(FailureReason::Closed, |_| true);
+        self.queue_failures(failures);
+        self.reattachment = None;
+    }
+
+    #[cold]
+    fn reattach(&mut self) {
+        let mut connection = match self.reattachment.as_ref().map(mpsc::Receiver::try_recv) {
+            Some(Ok(connection)) => connection,
+            Some(Err(mpsc::TryRecvError::Empty)) => return,
+            _ => return self.start_reattachment(),
+        };
+        let failures = self.sends.set_limits(&connection.acceptance.get_limits());
+        self.queue_failures(failures);
+        connection
+            .commands
+            .push(Command::SetForcedTcp(None, self.is_forced_tcp));
+        for (command, payload) in self.sends.take_unsent() {
+            connection
+                .commands
+                .push_with_payload(command, Payload::Shared(&payload));
+        }
+        connection.flush();
+        let EndpointInfo {
+            address,
+            metrics_address,
+            ..
+        } = *self.get_info();
+        self.monitor
+            .replace_info(build_info(&connection.acceptance, address, metrics_address));
+        self.ready_time = connection.acceptance.ready_time;
+        self.attach_count += 1;
+        self.connection = Some(connection);
+    }
+
+    fn start_reattachment(&mut self) {
+        let (sender, receiver) = mpsc::channel();
+        let (path, ports, config) = (
+            self.socket_path.clone(),
+            Arc::downgrade(&self.ports),
+            self.config.clone(),
+        );
+        let (attach_count, waker) = (self.attach_count, self.get_waker());
+        // After a failure the channel is disconnected, and the next poll tries again.
+        _ = std::thread::Builder::new()
+            .name("tframe-attach".into())
+            .spawn(move || {
+                if let Some(connection) = wait_for_daemon(&path, &ports, &config, attach_count) {
+                    _ = sender.send(connection);
+                    waker.wake();
+                }
+            });
+        self.reattachment = Some(receiver);
+    }
+
+    pub(crate) fn flush(&mut self) {
+        self.clock.discard_reading();
+        self.connection.as_mut().map(Connection::flush);
+    }
+
+    pub(crate) fn wait(&mut self, timeout: Option<Duration>) -> bool {
+        self.wait_until(timeout.map_or(Nanos::MAX, get_deadline))
+    }
+
+    fn wait_until(&mut self, deadline: Nanos) -> bool {
+        while !self.poll() {
+            if self.driver.get_pass_time() >= deadline {
+                return false;
+            }
+            if self.may_sleep() {
+                self.sleep_until(deadline);
+            }
+        }
+        true
+    }
+
+    /// Returns whether to sleep after a poll that found no work.
+    pub(crate) fn may_sleep(&mut self) -> bool {
+        self.driver.compute_sleep_time::<Backend>(Nanos::MAX) == Some(self.driver.get_pass_time())
+    }
+
+    pub(crate) fn sleep_until(&mut self, deadline: Nanos) {
+        if !self.signal.begin_sleep() {
+            return;
+        }
+        let wake_time = deadline
+            .min(self.get_expiry_time())
+            .min(self.get_shutdown_limit());
+        let is_signalled = match &mut self.connection {
+            Some(connection) => {
+                connection.sleep_until(read_clock(), wake_time, &self.ports, &self.signal)
+            }
+            None => {
+                let watched = &mut [PollFd::new(&*self.signal, PollFlags::IN)];
+                wait_for_input(watched, wake_time.saturating_sub(read_clock()));
+                true
+            }
+        };
+        self.signal.end_sleep(is_signalled);
+        // A sleep that lasted too long counts as a gap between polls.
+        self.driver.end_sleep(
+            read_clock().min(wake_time).max(self.driver.get_pass_time()),
+            wake_time,
+        );
+    }
+
+    pub(crate) fn get_waker(&self) -> Waker {
+        self.signal.clone().into()
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.shutdown_deadline.is_some() && self.connection.is_none() && self.events.is_empty()
+    }
+
+    pub(crate) fn get_ready_time(&self) -> Nanos {
+        self.ready_time
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        (self.connection.is_some() || self.shutdown_deadline.is_some())
+            && read_clock() >= self.ready_time
+    }
+
+    pub(crate) fn get_index(&self) -> usize {
+        0
+    }
+
+    pub(crate) fn get_info(&self) -> &EndpointInfo {
+        self.monitor.get_info()
+    }
+
+    pub(crate) fn get_config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(crate) fn get_counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub(crate) fn get_status(&mut self) -> EngineStatus {
+        self.monitor.get_status().engines.pop().unwrap_or_default()
+    }
+
+    pub(crate) fn list_peers(&self) -> Vec<PeerStatus> {
+        self.monitor.get_status().peers
+    }
+
+    pub(crate) fn get_monitor(&self) -> Monitor {
+        self.monitor.clone()
+    }
+}
+
+impl Drop for AttachedPoller {
+    fn drop(&mut self) {
+        self.flush();
+    }
+}
