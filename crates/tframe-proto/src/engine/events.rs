@@ -14,6 +14,9 @@ const PLACEHOLDER: Event = Event::Confirmed {
     path: PathKind::Framed,
 };
 
+/// Beyond this many queued outcomes, cancellations count against the receive budget like messages.
+const MAX_OUTCOMES_BEFORE_CANCELLATION: usize = 1 << 16;
+
 pub struct EventQueues {
     engine_index: u32,
     /// Outcomes, replies and peer events.
@@ -141,6 +144,7 @@ impl EventQueues {
         // A reader may be waiting for the cancellation before it dequeues again.
         if matches!(event, Event::Cancelled(_))
             && (self.is_delivery_paused || self.inbound.has_paused_peers())
+            && self.outcomes.len() < MAX_OUTCOMES_BEFORE_CANCELLATION
         {
             return self.push_outcome(event, None);
         }

@@ -137,7 +137,7 @@ impl Engine {
         let is_reply = matches!(role, Role::Reply { .. });
         if self
             .shutdown_deadline
-            .is_some_and(|deadline| now >= deadline || !is_reply)
+            .is_some_and(|deadline| now >= deadline || !is_reply || !self.extend_drain())
         {
             return Err(SendError::Closed);
         }

@@ -27,6 +27,16 @@ impl Engine {
             && !self.events.has_events()
     }
 
+    /// Keeps the other engines running for a new reply. Returns false if they may have stopped.
+    #[cold]
+    pub(super) fn extend_drain(&self) -> bool {
+        let is_draining = !self.group.is_drained();
+        if is_draining {
+            self.group.set_drained(false);
+        }
+        is_draining
+    }
+
     pub(super) fn drain_peers(&mut self, now: Nanos) {
         self.drain_check_at = now + MILLISECOND;
         let is_overdue = self
@@ -51,8 +61,10 @@ impl Engine {
         let has_sessions = self.subflows.iter().any(|peer| {
             peer.session.get_path().is_some() || peer.session.has_unresolved_messages()
         });
+        // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(
             !has_sessions
+                && self.send_budget.get_usage() == Usage::default()
                 && !self.handshakes.has_unfinished()
                 && self.final_packets.is_empty()
                 && self.actions.is_empty(),

@@ -4,8 +4,10 @@ mod deadlines;
 mod fuzz;
 mod handler;
 mod lease;
+mod limits;
 mod messages;
 mod overload;
+mod shutdown;
 
 use std::net::SocketAddr;
 

@@ -1,0 +1,65 @@
+//! An engine stops running once it is closed, so no other engine may still depend on it.
+
+use super::{Pair, get_address};
+use crate::{
+    Config, Delivery, Engine, Event, FailureReason, MILLISECOND, SECOND, SendError, SendOptions,
+};
+
+#[test]
+fn send_in_a_hand_off_queue_has_an_outcome() {
+    let mut config = Config::new("side0".to_owned(), get_address(0), 1, 1);
+    config.engine_count = 2;
+    let mut engines = Engine::create_group(config, 0);
+    let deadline = 10 * MILLISECOND;
+    engines[1].connect(0, get_address(1)).unwrap();
+    engines[1].shut_down(0, deadline);
+    engines[1].handle_timers(0);
+    engines[0]
+        .send(
+            0,
+            get_address(1).into(),
+            b"data".into(),
+            SendOptions::default(),
+        )
+        .unwrap();
+    engines[0].shut_down(0, deadline);
+
+    let mut events = Vec::new();
+    for now in (0..2 * deadline).step_by(100_000) {
+        engines.retain_mut(|engine| {
+            engine.handle_timers(now);
+            engine.poll_events(now, &mut events, usize::MAX);
+            !engine.is_closed()
+        });
+    }
+    assert!(
+        matches!(
+            events[..],
+            [Event::Failed {
+                reason: FailureReason::Closed,
+                delivery: Delivery::No,
+                ..
+            }]
+        ),
+        "{events:?}"
+    );
+    assert!(engines.is_empty());
+}
+
+#[test]
+fn reply_is_refused_once_the_endpoint_is_closed() {
+    let (mut pair, options) = (Pair::new(), SendOptions::default());
+    pair.engines[0]
+        .call(pair.now, get_address(1).into(), b"request".into(), options)
+        .unwrap();
+    pair.run(SECOND);
+    let Some(Event::Message(request)) = pair.events[1].pop() else {
+        panic!("the last event must be the request");
+    };
+    pair.engines[1].shut_down(pair.now, pair.now + SECOND);
+    pair.engines[1].reconnect_all(pair.now);
+    pair.run(200 * MILLISECOND);
+    assert!(pair.engines[1].is_closed());
+    let result = pair.engines[1].reply(pair.now, request.id, b"reply".into(), options);
+    assert_eq!(result, Err(SendError::Closed));
+}
