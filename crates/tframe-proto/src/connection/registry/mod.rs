@@ -62,8 +62,6 @@ struct SubflowKey {
 
 #[derive(Clone, Copy, Debug, Hash)]
 struct Connection {
-    /// The epoch and the initiator's incarnation. Of two connections, the higher one stays.
-    rank: (u64, u64),
     kind: PathKind,
     protects_name: bool,
     /// The address that a `Reached` frame binds to this connection.
@@ -81,6 +79,9 @@ struct Entry {
     /// Set when the first connection is accepted. The key then never changes to another.
     remote_session: Option<u64>,
     connection: Option<Connection>,
+    /// The epoch and the initiator's incarnation of the latest connection, also after its end. Of two
+    /// connections, the higher one stays.
+    rank: (u64, u64),
     /// When the previous connection last received anything.
     received_at: Nanos,
     /// The address whose messages the subflow carries, or dials for if it has no connection.

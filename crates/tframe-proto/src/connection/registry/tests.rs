@@ -472,3 +472,27 @@ fn extra_subflow_from_another_host_address_does_not_borrow_the_dialled_one() {
         assert_eq!(client.registry.list_sets().len(), set_count);
     }
 }
+
+/// Messages follow a `Bind`, and the later connection may have reported them as missing.
+#[test]
+fn delayed_bind_is_rejected_after_a_later_connection_has_ended() {
+    let (mut client, mut server) = create_pair();
+    let [dial, answer] = client
+        .exchange_hellos(NOW, server.address, &mut server)
+        .unwrap();
+    let Verdict::Accept(acceptance) = client.judge_handshake(NOW, NOW, &dial, None) else {
+        panic!("the initiator must accept its first connection");
+    };
+    client.registry.end_connection(dial.subflow, NOW);
+    let now = NOW + MILLISECOND;
+    let [_, id] = client.connect(now, &mut server).unwrap();
+    server.registry.end_connection(id, now);
+    let verdict = server.judge_handshake(now, NOW, &answer, acceptance.bind);
+    assert!(
+        matches!(verdict, Verdict::Reject(Rejection::Retry)),
+        "{verdict:?}"
+    );
+
+    client.registry.end_connection(dial.subflow, now);
+    assert_eq!(client.connect(now, &mut server), Ok([dial.subflow, id]));
+}

@@ -83,8 +83,11 @@ impl Registry {
         let entry = &self.entries[id.index as usize];
         // Only the peer's own address may use a connection that was not dialled there.
         let needs_own_connection = !hellos.is_direct() && admission.dialer != Some(id);
+        let is_outranked = completion
+            .bind
+            .is_some_and(|bind| (bind.epoch, hellos.remote.incarnation) <= entry.rank);
         let is_better = |active: Connection| match completion.bind {
-            Some(bind) => (bind.epoch, hellos.remote.incarnation) > active.rank,
+            Some(_) => !is_outranked,
             None => {
                 needs_own_connection
                     || (active.kind, completion.kind) == (PathKind::Tcp, PathKind::Framed)
@@ -98,6 +101,11 @@ impl Registry {
             Some(Ordering::Equal) if !entry.connection.is_none_or(is_better) => {
                 self.bind_dialled_address(admission, notices);
                 return Ok(Verdict::Redundant);
+            }
+            // A connection since this side's hello may have reported the messages that follow the
+            // `Bind` as missing, which lets the peer send them on another session.
+            Some(Ordering::Equal) if is_outranked && hellos.local.epoch < entry.rank.0 => {
+                return Err(Rejection::Retry);
             }
             _ => {}
         }
@@ -249,6 +257,7 @@ impl Registry {
     ) -> Bind {
         let (id, hellos) = (admission.subflow, &admission.hellos);
         let epoch = self.local.advance_epoch(hellos.remote.epoch);
+        self.entries[id.index as usize].rank = (epoch, hellos.local.incarnation);
         if self.get_address(id) != Some(hellos.local.recipient_address) {
             self.release_address(id);
         }
@@ -257,7 +266,6 @@ impl Registry {
             id,
             Some(Connection {
                 protects_name: hellos.protects_name(),
-                rank: (epoch, hellos.local.incarnation),
                 kind,
                 claim: None,
             }),
@@ -279,6 +287,7 @@ impl Registry {
     ) {
         let (id, hellos) = (admission.subflow, &admission.hellos);
         self.local.advance_epoch(bind.epoch);
+        self.entries[id.index as usize].rank = (bind.epoch, hellos.remote.incarnation);
 
         let stated = hellos.get_remote_location().get_dial_address();
         let claim = stated.filter(|_| self.trusts_claims && hellos.select_subflow().is_primary());
@@ -286,7 +295,6 @@ impl Registry {
             id,
             Some(Connection {
                 protects_name: hellos.protects_name(),
-                rank: (bind.epoch, hellos.remote.incarnation),
                 kind,
                 claim,
             }),
