@@ -76,6 +76,8 @@ pub const RESPONDER_KEEPALIVE_NS: Nanos = 12 * SECOND;
 pub const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
 /// Sends to a draining peer are refused, so nothing else would show that it has been killed.
 pub const DRAINING_KEEPALIVE_NS: Nanos = 100 * MILLISECOND;
+/// A draining engine checks its sessions at this interval.
+pub const DRAIN_CHECK_NS: Nanos = MILLISECOND;
 /// The shortest idle timeout of a firewall that flows must survive.
 const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
 const _: () = assert!(KEEPALIVE_NS + ECHO_TIMEOUT_NS < RESPONDER_KEEPALIVE_NS);
@@ -108,6 +110,8 @@ pub const RESEND_INTERVAL_NS: Nanos = 2 * MILLISECOND;
 pub const MIN_QUERY_INTERVAL_NS: Nanos = 20 * MILLISECOND;
 /// The interval between queries backs off to this value.
 pub const MAX_QUERY_INTERVAL_NS: Nanos = 160 * MILLISECOND;
+/// After a `Missing` frame, a stream is queried as often as a flow for this long.
+pub const MISSING_LIFETIME_NS: Nanos = SECOND;
 /// A peer may hold scarce reassembly memory for this long without sending.
 pub const RESERVATION_TIMEOUT_NS: Nanos = SECOND;
 // A sender repeats a lost announcement several times before it loses its reservation.
@@ -166,6 +170,14 @@ pub const RESPONDER_RECOVERY_DELAY_NS: Nanos = MAX_CONNECT_TIMEOUT_NS / 2;
 const _: () = assert!(
     MAX_CONNECT_TIMEOUT_NS + RESPONDER_RECOVERY_DELAY_NS + 3 * VERIFICATION_TIMEOUT_NS < SECOND
 );
+/// How long `connect` keeps dialling.
+pub const CONNECT_NS: Nanos = 5 * SECOND;
+/// An initiator redials a lost path for this long even if no message waits.
+pub const REDIAL_NS: Nanos = SECOND;
+/// The same behind NAT, where the peer cannot dial.
+pub const NAT_REDIAL_NS: Nanos = 60 * SECOND;
+/// The interval between attempts to dial while the flow budget is exhausted.
+pub const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
 /// The range of the delay between dials that the peer's host has answered.
 pub const MIN_DIAL_BACKOFF_NS: Nanos = 20 * MILLISECOND;
 pub const MAX_DIAL_BACKOFF_NS: Nanos = 250 * MILLISECOND;
@@ -186,9 +198,15 @@ pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
 pub const FLOW_BUDGET_WAIT_NS: Nanos = 200 * MILLISECOND;
 /// A flow that receives for less than this time before it fails counts against framing.
 pub const MIN_FLOW_LIFETIME_NS: Nanos = 20 * MILLISECOND;
+/// That applies only if it fails within this time of its opening.
+pub const EARLY_LOSS_NS: Nanos = SECOND;
 /// The range of the interval at which a session in fallback tries framing.
 pub const MIN_PROBE_INTERVAL_NS: Nanos = 100 * MILLISECOND;
 pub const MAX_PROBE_INTERVAL_NS: Nanos = 2 * SECOND;
+/// While probes are rationed, one peer may probe for this long before another does.
+pub const RATIONED_PROBE_TIMEOUT_NS: Nanos = 10 * SECOND;
+/// The next peer may probe this long after a probe that found no block.
+pub const RATIONED_PROBE_GAP_NS: Nanos = MILLISECOND;
 /// A decision for kernel TCP lapses after this long, unless a probe confirms it.
 pub const FALLBACK_LIFETIME_NS: Nanos = MAX_PROBE_INTERVAL_NS;
 /// Long messages use chunks for this long after tagged segments have failed.

@@ -7,11 +7,9 @@ use crate::connection::{
 };
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::DEPARTURE_NS;
-use crate::{FailureReason, MILLISECOND, Nanos, PathKind};
+use crate::timeouts::{DEPARTURE_NS, RESOURCE_RETRY_NS};
+use crate::{FailureReason, Nanos, PathKind};
 
-/// How long a dial waits when the flow budget is exhausted.
-const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
 /// would delay all of them past their timeouts.
 const MAX_DIALS_PER_CALL: usize = 2;

@@ -4,11 +4,9 @@ use super::Engine;
 use super::group::{Command, Handoff, Target};
 use crate::event::SubflowId;
 use crate::session::{Failure, Submission};
+use crate::timeouts::CONNECT_NS;
 use crate::wire::frame::Refusal;
-use crate::{Delivery, FailureReason, Nanos, Payload, SECOND};
-
-/// How long `connect` keeps dialling.
-const CONNECT_NS: Nanos = 5 * SECOND;
+use crate::{Delivery, FailureReason, Nanos, Payload};
 
 impl Engine {
     /// Runs a command if this engine owns the target, and forwards it otherwise.

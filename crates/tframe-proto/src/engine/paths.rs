@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use super::{Engine, Route};
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
+use crate::timeouts::REDIAL_NS;
 use crate::wire::frame::{Frame, Rejection};
-use crate::{Action, CloseMode, Nanos, PathKind, SECOND};
+use crate::{Action, CloseMode, Nanos, PathKind};
 
 impl Engine {
     /// Directs a path's input to `route` on this engine.
@@ -227,7 +228,7 @@ impl Engine {
                 .get_path()
                 .is_some_and(|path| path.get_flow().is_some())
         {
-            peer.dialer.request_path(now, SECOND);
+            peer.dialer.request_path(now, REDIAL_NS);
             self.handle_path_loss(now, index, PathLoss::Replaced);
         }
     }

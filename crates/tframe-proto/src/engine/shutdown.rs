@@ -3,8 +3,9 @@
 use super::Engine;
 use crate::path::PathLoss;
 use crate::session::Usage;
+use crate::timeouts::DRAIN_CHECK_NS;
 use crate::wire::frame::Frame;
-use crate::{FailureReason, MILLISECOND, Nanos};
+use crate::{FailureReason, Nanos};
 
 impl Engine {
     /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
@@ -38,7 +39,7 @@ impl Engine {
     }
 
     pub(super) fn drain_peers(&mut self, now: Nanos) {
-        self.drain_check_at = now + MILLISECOND;
+        self.drain_check_at = now + DRAIN_CHECK_NS;
         let is_overdue = self
             .shutdown_deadline
             .is_some_and(|deadline| now >= deadline);

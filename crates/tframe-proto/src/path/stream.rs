@@ -6,9 +6,10 @@ use super::drain_rate::DrainRate;
 use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use super::{Cursor, FlowKey, PathLoss};
 use crate::stats::Counters;
+use crate::timeouts::{MAX_QUERY_INTERVAL_NS, MISSING_LIFETIME_NS};
 use crate::wire::frame::Frame;
 use crate::wire::record::{self, AckPolicy, Record};
-use crate::{MILLISECOND, Nanos, Output, SECOND, StreamId};
+use crate::{Nanos, Output, StreamId};
 
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
@@ -154,8 +155,14 @@ impl Stream {
     /// Returns how long a message waits for its receipt before a query. A stream loses messages only
     /// at a full receive queue, and each query costs both sides a system call.
     pub fn get_min_query_age(&self, now: Nanos) -> Nanos {
-        let is_dropping = self.missing_at.is_some_and(|time| now < time + SECOND);
-        if is_dropping { 0 } else { 160 * MILLISECOND }
+        let is_dropping = self
+            .missing_at
+            .is_some_and(|time| now < time + MISSING_LIFETIME_NS);
+        if is_dropping {
+            0
+        } else {
+            MAX_QUERY_INTERVAL_NS
+        }
     }
 
     pub fn is_flushed(&self) -> bool {

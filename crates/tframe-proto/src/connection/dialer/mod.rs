@@ -15,13 +15,14 @@ use super::fallback::FallbackPolicy;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
-    CONNECT_TIMEOUT_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS,
-    FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
-    MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, RESPONDER_DELAY_NS,
+    CONNECT_TIMEOUT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS,
+    FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS,
+    MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS,
+    MIN_FLOW_LIFETIME_NS, NAT_REDIAL_NS, REDIAL_NS, RESPONDER_DELAY_NS,
     RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
-use crate::{MILLISECOND, Nanos, PathKind, SECOND};
+use crate::{MILLISECOND, Nanos, PathKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DialState {
@@ -317,7 +318,7 @@ impl Dialer {
         );
         let is_early = path.received_at
             < path.opened_at + MIN_FLOW_LIFETIME_NS + 8 * path.rtt_ns.min(MIN_FLOW_LIFETIME_NS)
-            && now < path.opened_at + SECOND;
+            && now < path.opened_at + EARLY_LOSS_NS;
         if !is_orderly && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);
@@ -335,9 +336,9 @@ impl Dialer {
             // The peer may have messages for this side and no way to dial it.
             self.required_until = now
                 + if self.is_behind_nat {
-                    60 * SECOND
+                    NAT_REDIAL_NS
                 } else {
-                    SECOND
+                    REDIAL_NS
                 };
         }
         // The next connection must be new to every connection tracker.

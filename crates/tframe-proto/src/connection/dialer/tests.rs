@@ -1,5 +1,6 @@
 use super::*;
 use crate::FailureReason;
+use crate::SECOND;
 
 const PORTS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 const REFUSED: DialFailure = DialFailure::Lost(PathLoss::Refused);

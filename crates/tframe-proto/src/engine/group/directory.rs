@@ -5,7 +5,8 @@ use rustc_hash::FxHashMap;
 use crate::connection::Registry;
 use crate::event::SubflowId;
 use crate::path::FlowKey;
-use crate::{MILLISECOND, Nanos, SECOND, StreamId};
+use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
+use crate::{Nanos, StreamId};
 
 /// With this many sessions in fallback, probes are rationed to spare the firewall's table.
 const RATIONED_FALLBACK_COUNT: usize = 8;
@@ -53,7 +54,7 @@ impl Directory {
             return true;
         }
         if now >= self.probes_blocked_until {
-            self.probes_blocked_until = now + 10 * SECOND;
+            self.probes_blocked_until = now + RATIONED_PROBE_TIMEOUT_NS;
             self.probing_peer = Some(peer);
         }
         self.probing_peer == Some(peer)
@@ -66,7 +67,7 @@ impl Directory {
             .take_if(|probing| *probing == peer)
             .is_some()
         {
-            self.probes_blocked_until = now + MILLISECOND;
+            self.probes_blocked_until = now + RATIONED_PROBE_GAP_NS;
         }
     }
 }
