@@ -33,7 +33,7 @@ pair would open a second flow, and 1,000 hosts would need 120,000 firewall entri
 | A fixed hash of the peer in software | Three quarters of all packets cross cores, and skew stays |
 | **Own a peer where its packets arrive, and move it when measured work is uneven** | Moved peers pay one copy per packet unless the device can steer |
 
-The directory and mailboxes are in the protocol crate, so the simulator and the library run the
+The directory and hand-off queues are in the protocol crate, so the simulator and the library run the
 same balancing code. Budgets stay with the engine that accepted a send, so a refusal is immediate
 and a move transfers no budget.
 

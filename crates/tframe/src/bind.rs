@@ -14,7 +14,7 @@ use crate::attached::AttachedPoller;
 use crate::metrics::MetricsServer;
 use crate::poller::backend::{Backend, PacketDevice};
 use crate::poller::signal::Signal;
-use crate::poller::streams::{Mailbox, Streams};
+use crate::poller::streams::{Streams, TransferQueue};
 use crate::poller::{EmbeddedPoller, PollerKind};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
@@ -411,7 +411,8 @@ pub(crate) fn create_embedded_pollers(
         .map(|_| Signal::new().map(Arc::new))
         .collect::<io::Result<Vec<_>>>()
         .map_err(BindError::System)?;
-    let mailboxes: Arc<[Mailbox]> = signals.iter().cloned().map(Mailbox::new).collect();
+    let transfer_queues: Arc<[TransferQueue]> =
+        signals.iter().cloned().map(TransferQueue::new).collect();
     let monitor = Monitor::new(info, signals.clone(), None);
     let metrics_server =
         metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
@@ -426,7 +427,7 @@ pub(crate) fn create_embedded_pollers(
         let streams = attachment
             .ports
             .clone()
-            .map(|ports| Streams::new(ports, mailboxes.clone(), index));
+            .map(|ports| Streams::new(ports, transfer_queues.clone(), index));
         let backend = Backend::new(device, streams.transpose()?)?;
         Ok(EmbeddedPoller::new(
             engine,

@@ -39,12 +39,12 @@ const LISTENER_INTERVAL_NS: Nanos = 200_000;
 const ACCEPT_BACKOFF_NS: Nanos = 50_000_000;
 
 /// Streams on their way to one engine.
-pub(crate) struct Mailbox {
+pub(crate) struct TransferQueue {
     streams: Mutex<Vec<(StreamId, TcpStream)>>,
     signal: Arc<Signal>,
 }
 
-impl Mailbox {
+impl TransferQueue {
     pub(crate) fn new(signal: Arc<Signal>) -> Self {
         Self {
             streams: Mutex::default(),
@@ -65,7 +65,7 @@ struct Socket {
 
 pub(crate) struct Streams {
     ports: Arc<Ports>,
-    mailboxes: Arc<[Mailbox]>,
+    transfer_queues: Arc<[TransferQueue]>,
     engine_index: usize,
     epoll: OwnedFd,
     sockets: FxHashMap<StreamId, Socket>,
@@ -85,7 +85,7 @@ pub(crate) struct Streams {
 impl Streams {
     pub(crate) fn new(
         ports: Arc<Ports>,
-        mailboxes: Arc<[Mailbox]>,
+        transfer_queues: Arc<[TransferQueue]>,
         engine_index: usize,
     ) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
@@ -105,7 +105,7 @@ impl Streams {
         }
         Ok(Self {
             ports,
-            mailboxes,
+            transfer_queues,
             engine_index,
             epoll,
             sockets: FxHashMap::default(),
@@ -181,9 +181,9 @@ impl Streams {
             self.enforce_ipsec(now, engine);
             // Only one engine reads each notification.
             return self
-                .mailboxes
+                .transfer_queues
                 .iter()
-                .for_each(|mailbox| mailbox.signal.raise(signal::STREAM));
+                .for_each(|queue| queue.signal.raise(signal::STREAM));
         }
         let id = StreamId(key);
         let Some(socket) = self.sockets.get_mut(&id) else {
@@ -349,9 +349,9 @@ impl Streams {
         match (action, connecting_to) {
             (_, Some(remote)) => self.ports.abandon_connect(socket, remote),
             (Action::Transfer { engine, .. }, _) => {
-                let mailbox = &self.mailboxes[engine];
-                mailbox.streams.lock().push((id, socket));
-                mailbox.signal.raise(signal::STREAM);
+                let queue = &self.transfer_queues[engine];
+                queue.streams.lock().push((id, socket));
+                queue.signal.raise(signal::STREAM);
             }
             (Action::Close { mode, .. }, _) => tframe_io::close_stream(socket, mode),
             _ => {}
@@ -374,7 +374,7 @@ impl Streams {
     /// Takes over the streams that other engines have transferred.
     pub(super) fn adopt_streams(&mut self, now: Nanos, engine: &mut Engine) {
         self.enforce_ipsec(now, engine);
-        let streams = std::mem::take(&mut *self.mailboxes[self.engine_index].streams.lock());
+        let streams = std::mem::take(&mut *self.transfer_queues[self.engine_index].streams.lock());
         // The engine must have taken over their peers first.
         engine.handle_timers(now);
         for (id, socket) in streams {
