@@ -13,6 +13,7 @@ Only a framed failure directly after a success of kernel TCP counts. That replac
 | Two failed verifications | 0.64 to 0.77 s for a drop under load, and 1.13 s once for a whole 4 MiB message; 732 ms for 1,000 simulated hosts |
 | **A stall and one failed verification, or two** | 636 ms simulated |
 | A replacement flow that is damaged at once counts too | Fixed a simulated 1.14 s, where GRO merged a split record during the verification only |
+| Wait eight round trips, and allow six slow handshakes | 1.31 s behind a proxy with 5 ms of delay. Now three and three |
 | The decision lapses after 2 s | Fixed dials that started on TCP minutes after a block |
 
 ## Source ports

@@ -14,8 +14,9 @@ use crate::{Nanos, PathKind};
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
 /// A pause that starts within a handshake fails one verification, and very rarely two in a row.
 const MAX_BLOCK_SCORE: u8 = 2 * BLOCKED_HANDSHAKE_SCORE;
-/// A slow handshake, as on an overloaded host, scores 1.
 const BLOCKED_HANDSHAKE_SCORE: u8 = 3;
+/// A slow handshake may only show an overloaded host.
+const SLOW_HANDSHAKE_SCORE: u8 = 2;
 /// After this many flows in a row have failed early, tags are turned off; after one more, framing.
 const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
 const FAILING_FLOWS: &str = "framed flows open and then fail";
@@ -143,7 +144,7 @@ impl FallbackPolicy {
                 );
             }
             DialFailure::SlowVerification => {
-                self.block_score = self.block_score.saturating_add(1);
+                self.block_score = self.block_score.saturating_add(SLOW_HANDSHAKE_SCORE);
                 self.set_degradation("the framed handshake takes longer than a lease");
             }
             // Kernel TCP fails too, which explains the last flow's end.

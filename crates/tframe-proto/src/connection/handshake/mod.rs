@@ -311,8 +311,8 @@ impl Handshake {
                 self.state = State::AwaitingFlow;
                 // A path is bound only within a lease of its hello.
                 let timeout =
-                    VERIFICATION_TIMEOUT_NS.max(8 * now.saturating_sub(self.hello_sent_at));
-                self.is_slow = now + timeout / 2 > self.deadline;
+                    VERIFICATION_TIMEOUT_NS.max(3 * now.saturating_sub(self.hello_sent_at));
+                self.is_slow = now + timeout > self.deadline;
                 self.deadline = self.deadline.min(now + timeout);
                 Some(Step::AdmitHello(hello))
             }

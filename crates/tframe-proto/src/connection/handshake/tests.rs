@@ -328,7 +328,7 @@ fn a_version_mismatch_names_the_peers_version() {
 #[test]
 fn a_slow_handshake_is_weak_evidence_of_a_block() {
     let mut pair = Pair {
-        step_ns: 40 * MILLISECOND,
+        step_ns: 50 * MILLISECOND,
         ..Pair::new()
     };
     assert_eq!(pair.run(|_, _| false), Err(DialFailure::SlowVerification));
