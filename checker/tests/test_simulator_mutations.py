@@ -50,13 +50,11 @@ MUTATIONS = {
     "own_claim_is_verified": Mutation(
         [("engine/binding.rs", "registry.was_reached()", "$0 || MUTANT")], "false-address", "Destination"
     ),
-    "binding_ends_with_its_connection": Mutation(
-        [(VERDICT, "self.get_address(id) != verified", "$0 && !MUTANT")],
-        "load-balancer",
-        "Destination",
+    "binding_does_not_pass_to_another_connection": Mutation(
+        [("engine/notices.rs", "!submission.is_for_address", "($0 || MUTANT)")], "load-balancer,partition", "Destination",
     ),
     "each_address_has_its_own_connection": Mutation(
-        [("connection/local.rs", "_ if self.is_direct()", "$0 || MUTANT")], "load-balancer", "Destination"
+        [("connection/local.rs", "_ if self.is_direct()", "$0 || MUTANT")], "load-balancer,containers,loss", "Destination",
     ),
     "default_names_differ": Mutation(
         [

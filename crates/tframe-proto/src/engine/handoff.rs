@@ -110,19 +110,11 @@ impl Engine {
             Command::Refuse(message, refusal) => peer.refuse_message(message, refusal),
             Command::Confirm(message) => peer.confirm_message(now, message),
             Command::Requeue(held) => self.offer_message(now, *held),
-            Command::ForceTcp(is_forced) => {
-                peer.dialer.is_forced_tcp = is_forced;
-                self.group
-                    .with_registry(|registry| registry.set_forced_tcp(id, is_forced));
+            Command::ApplyForcedTcp => {
+                peer.dialer.is_forced_tcp = self
+                    .group
+                    .with_registry(|registry| registry.is_forced_tcp(id));
                 self.enforce_tcp(now, id.index);
-                if !is_forced {
-                    for other in self
-                        .group
-                        .with_registry(|registry| registry.take_forced_subflows(id))
-                    {
-                        self.route_command(now, Target::Subflow(other), Command::ForceTcp(false));
-                    }
-                }
             }
             Command::FinishDial(result) => self.finish_dial(now, id.index, result),
         }

@@ -229,7 +229,19 @@ impl Engine {
         forced: bool,
     ) {
         match destination.map(|destination| self.convert_destination(destination)) {
-            Some(Ok(target)) => self.broadcast_command(now, target, || Command::ForceTcp(forced)),
+            Some(Ok(target)) => {
+                let Ok(id) = self.resolve_target(now, target) else {
+                    return;
+                };
+                let released = self.group.with_registry(|registry| {
+                    registry.set_forced_tcp(id, forced);
+                    (!forced).then(|| registry.take_forced_subflows(id))
+                });
+                self.broadcast_command(now, Target::Subflow(id), || Command::ApplyForcedTcp);
+                for other in released.into_iter().flatten() {
+                    self.route_command(now, Target::Subflow(other), Command::ApplyForcedTcp);
+                }
+            }
             Some(Err(_)) => {}
             None => {
                 self.is_forced_tcp = forced;

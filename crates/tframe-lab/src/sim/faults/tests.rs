@@ -8,6 +8,7 @@ fn seeded_schedules_keep_every_promise() {
     let mut kinds = std::collections::BTreeSet::new();
     // 1112: a subflow gains an address after its handshake, and must redial there.
     // 5208: a dial to a dead peer holds the whole flow budget.
+    // 8267: the command that ends forced TCP overtakes the one that starts it.
     // 18315: a backend opens an extra subflow beside one through the load balancer.
     // 29215: a segment is acknowledged without being placed.
     // 41100: a new peer answers at an address that dead connections still hold.
@@ -17,7 +18,7 @@ fn seeded_schedules_keep_every_promise() {
     // 134290: TCP is forced for a peer that has two addresses.
     // 136890: a backend in a container advertises the load balancer, and connects directly.
     for seed in (0..300).chain([
-        1112, 5208, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
+        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
     ]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(

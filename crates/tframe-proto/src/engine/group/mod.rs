@@ -49,7 +49,8 @@ pub enum Command {
     Confirm(MessageId),
     Refuse(MessageId, Refusal),
     Requeue(Box<HeldMessage>),
-    ForceTcp(bool),
+    /// Reads the operator's choice from the registry, because hand-offs can overtake each other.
+    ApplyForcedTcp,
     FinishDial(DialResult),
 }
 
