@@ -51,10 +51,14 @@ MUTATIONS = {
         [("engine/binding.rs", "registry.was_reached()", "$0 || MUTANT")], "false-address", "Destination"
     ),
     "binding_does_not_pass_to_another_connection": Mutation(
-        [("engine/notices.rs", "!submission.is_for_address", "($0 || MUTANT)")], "load-balancer,partition", "Destination",
+        [("engine/notices.rs", "!submission.is_for_address", "($0 || MUTANT)")],
+        "load-balancer,partition",
+        "Destination",
     ),
     "each_address_has_its_own_connection": Mutation(
-        [("connection/local.rs", "_ if self.is_direct()", "$0 || MUTANT")], "load-balancer,containers,loss", "Destination",
+        [("connection/local.rs", "_ if self.is_direct()", "$0 || MUTANT")],
+        "load-balancer,containers,loss",
+        "Destination",
     ),
     "default_names_differ": Mutation(
         [
