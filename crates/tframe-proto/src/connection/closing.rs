@@ -9,6 +9,7 @@ use crate::{Nanos, Output};
 pub struct ClosingPath {
     path: Path,
     deadline: Nanos,
+    is_shutdown: bool,
     is_fin_due: bool,
     has_sent_fin: bool,
 }
@@ -16,16 +17,22 @@ pub struct ClosingPath {
 impl ClosingPath {
     /// Closes `path` after `last_frame`, or with FIN if there is none.
     pub fn new(now: Nanos, mut path: Path, last_frame: Option<Frame<'static>>) -> Self {
-        let is_fin_due = last_frame.is_none() && path.get_flow().is_some();
+        let is_shutdown = last_frame.is_none();
+        let is_fin_due = is_shutdown && path.get_flow().is_some();
         if !is_fin_due {
             path.push_handshake_frame(last_frame.unwrap_or(Frame::Goodbye), 0);
         }
         Self {
             deadline: now + CLOSING_TIMEOUT_NS.max(4 * path.get_rtt()),
             path,
+            is_shutdown,
             is_fin_due,
             has_sent_fin: false,
         }
+    }
+
+    pub fn is_shutdown(&self) -> bool {
+        self.is_shutdown
     }
 
     pub fn get_path(&self) -> &Path {

@@ -8,7 +8,7 @@ fn seeded_schedules_keep_every_promise() {
     let mut kinds = std::collections::BTreeSet::new();
     // 1112: a subflow gains an address after its handshake, and must redial there.
     // 5208: a dial to a dead peer holds the whole flow budget.
-    // 8267: the command that ends forced TCP overtakes the one that starts it.
+    // 8267: streams are closed behind a firewall that has forgotten them.
     // 18315: a backend opens an extra subflow beside one through the load balancer.
     // 29215: a segment is acknowledged without being placed.
     // 41100: a new peer answers at an address that dead connections still hold.

@@ -206,10 +206,12 @@ impl Engine {
                 if loss == PathLoss::Finished {
                     self.final_packets.extend(closing.build_fin_answer());
                 }
-                let is_stream = closing.get_path().get_flow().is_none();
+                // The kernel would retransmit to a silent peer for minutes, and keep the dial port.
+                let is_orderly = closing.get_path().get_flow().is_none()
+                    && (loss != PathLoss::Stalled || closing.is_shutdown());
                 self.close_path(
                     closing.into_path(),
-                    if is_stream { PathLoss::Finished } else { loss },
+                    if is_orderly { PathLoss::Finished } else { loss },
                 );
                 None
             }
