@@ -47,8 +47,6 @@ another engine, and no panic from a peer's bytes.
 
 None of these was reproduced.
 
-- `wire/frame.rs` decodes an unknown refusal code as `CallEnded`, which means delivery `no`. A future
-  code for a delivered message, like `ReplyTooLarge`, needs a feature bit.
 - `connection/takeover.rs` believes a peer's `has_separate_link`, which skips the check that the device
   sees the socket's bytes. The IPsec check and the framed verification still apply.
 - `engine/handshake/exchange.rs` ends any flow on the 4-tuple of a segment that echoes a live nonce. A
@@ -62,5 +60,8 @@ None of these was reproduced.
 - The core does not validate `Limits`; `usize::MAX` for `max_peers` or `flow_budget` overflows. The
   library checks the ranges.
 
-The next layering step is to give `Dialer` methods for its transitions, and then to move the handshake
+The next layering step is to move the handshake
 table and its routes out of `Engine`, into a type that returns steps.
+
+After the review, `Dialer::state` became private, `Event` became non-exhaustive, and an unknown refusal
+code became an invalid frame.

@@ -403,6 +403,7 @@ pub enum PeerEvent {
 /// An accepted send or reply has exactly one `Confirmed` or `Failed`. An accepted call has exactly
 /// one `Message` of kind `Reply`, or one `Failed`.
 #[derive(Debug)]
+#[non_exhaustive]
 pub enum Event {
     /// A message for the application.
     Message(Message),

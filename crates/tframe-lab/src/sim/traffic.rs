@@ -236,7 +236,7 @@ impl Program for TrafficProgram {
                     self.unresolved_count -= 1;
                     self.application.record_failure();
                 }
-                Event::Cancelled(_) | Event::Peer { .. } => {}
+                _ => {}
             }
         }
         for _ in 0..BATCH_SIZE {

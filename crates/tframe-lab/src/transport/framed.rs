@@ -99,7 +99,7 @@ fn convert_event(event: tframe::Event, reports_source: bool) -> Option<Event> {
             reason,
             delivery,
         }),
-        tframe::Event::Cancelled(_) | tframe::Event::Peer { .. } => None,
+        _ => None,
     }
 }
 

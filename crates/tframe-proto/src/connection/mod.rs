@@ -18,9 +18,7 @@ mod takeover;
 
 pub use binding::Binding;
 pub use closing::ClosingPath;
-pub use dialer::{
-    DialPlan, DialPurpose, DialResult, DialState, Dialer, MessageFailure, add_jitter,
-};
+pub use dialer::{DialPlan, DialPurpose, DialResult, Dialer, MessageFailure, add_jitter};
 pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};
 

@@ -6,7 +6,7 @@ use super::group::{Command, Handoff, Target};
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
 use crate::connection::{
-    Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult, DialState,
+    Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult,
     ExtraMonitor, Notices, Registry, Verdict,
 };
 use crate::event::SubflowId;
@@ -97,7 +97,7 @@ impl Engine {
             return;
         };
         if let Some(dialer) = self.subflows.find(dialer) {
-            dialer.dialer.state = DialState::Binding;
+            dialer.dialer.begin_binding();
         }
         let stream = Stream::new_loopback(
             self.group.lock_directory().allocate_stream(),

@@ -2,9 +2,7 @@
 
 use super::Engine;
 use super::group::Handoff;
-use crate::connection::{
-    DialFailure, DialResult, DialState, MessageFailure, add_jitter, yields_first_dial,
-};
+use crate::connection::{DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial};
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
 use crate::timeouts::{DEPARTURE_NS, RESOURCE_RETRY_NS};
@@ -42,9 +40,8 @@ impl Engine {
             }
         };
         if !is_needed || peer.dialer.address.is_none() {
-            let is_unused = matches!(peer.dialer.state, DialState::Idle(_))
-                && !has_path
-                && !peer.session.has_unresolved_messages();
+            let is_unused =
+                peer.dialer.is_idle() && !has_path && !peer.session.has_unresolved_messages();
             if is_unused && !peer.dialer.is_forced_tcp {
                 self.forget_subflow(id, FailureReason::Unreachable);
             } else {
@@ -53,14 +50,14 @@ impl Engine {
             return;
         }
         if now < self.ready_at {
-            peer.dialer.state = DialState::Scheduled(self.ready_at);
+            peer.dialer.postpone_dial(self.ready_at);
             return;
         }
         let is_forced = peer.dialer.is_forced_tcp || self.is_forced_tcp;
         if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
-        peer.dialer.state = DialState::Queued;
+        peer.dialer.enter_queue();
         let local = self
             .config
             .advertised_address
@@ -96,9 +93,9 @@ impl Engine {
         let peer = self
             .subflows
             .activate(id)
-            .filter(|peer| peer.dialer.state == DialState::Queued)?;
-        peer.dialer.state =
-            DialState::Scheduled(now + add_jitter(&mut self.random, RESOURCE_RETRY_NS));
+            .filter(|peer| peer.dialer.is_queued())?;
+        peer.dialer
+            .postpone_dial(now + add_jitter(&mut self.random, RESOURCE_RETRY_NS));
         let (address, is_probe) = (peer.dialer.address?, peer.session.get_path().is_some());
         if self.is_own_address(address) {
             self.bind_loopback(now, id, address);
@@ -128,7 +125,7 @@ impl Engine {
             });
         }
         let index = self.begin_dial(now, id, address, plan);
-        self.subflows.find(id)?.dialer.state = DialState::Active(index);
+        self.subflows.find(id)?.dialer.begin_handshake(index);
         Some(index)
     }
 
@@ -165,11 +162,10 @@ impl Engine {
         let Some(peer) = self.subflows.get_mut(index) else {
             return;
         };
-        let state = peer.dialer.state;
-        if let DialState::Queued | DialState::Active(_) = state {
-            peer.dialer.set_idle(now, peer.session.get_path().is_some());
-        }
-        if let DialState::Active(handshake) = state {
+        if let Some(handshake) = peer
+            .dialer
+            .cancel_dial(now, peer.session.get_path().is_some())
+        {
             self.abandon_handshake(handshake, PathLoss::Replaced);
         }
     }

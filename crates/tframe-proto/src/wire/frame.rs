@@ -326,7 +326,9 @@ impl<'a> Reader<'a> {
                     2 => Refusal::LeaseExpired,
                     3 => Refusal::Overloaded,
                     4 => Refusal::ReplyTooLarge,
-                    _ => Refusal::CallEnded,
+                    0 => Refusal::CallEnded,
+                    // An unknown refusal does not say whether the message was delivered.
+                    _ => return None,
                 },
             },
             RESOLVED => Frame::Resolved(self.read_integer()?),

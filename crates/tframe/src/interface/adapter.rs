@@ -432,7 +432,7 @@ impl Handler for Reporter {
                 identity,
                 event,
             } => Completion::Notice(Notice::Peer(peer, identity, event)),
-            Event::Message(_) => unreachable!("messages go to handle_message"),
+            event => unreachable!("no completion stands for {event:?}"),
         });
     }
 }

@@ -224,7 +224,6 @@ impl Pipe {
                         .as_deref(),
                 });
             }
-            Event::Cancelled(_) => {}
             Event::Peer {
                 identity, event, ..
             } => {
@@ -244,6 +243,7 @@ impl Pipe {
                     path,
                 });
             }
+            _ => {}
         }
     }
 

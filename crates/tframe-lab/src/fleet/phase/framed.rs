@@ -177,7 +177,7 @@ impl FramedPhase {
                 path.has_used_tcp |= is_on_tcp;
                 path.is_on_tcp = is_on_tcp;
             }
-            Event::Failed { .. } | Event::Confirmed { .. } | Event::Cancelled(_) => {}
+            _ => {}
         }
         Ok(())
     }

@@ -430,7 +430,7 @@ impl Program for FaultProgram<'_> {
                         },
                     );
                 }
-                Some(Event::Cancelled(_)) => {}
+                Some(_) => {}
                 None => break,
             }
             core.charge_message();

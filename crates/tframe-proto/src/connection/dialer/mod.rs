@@ -25,7 +25,7 @@ use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DialState {
+enum DialState {
     /// Nothing to do. Without a path, the peer is forgotten at this time.
     Idle(Nanos),
     Scheduled(Nanos),
@@ -96,7 +96,7 @@ impl From<&crate::path::Path> for PathSummary {
 }
 
 pub struct Dialer {
-    pub state: DialState,
+    state: DialState,
     pub address: Option<SocketAddr>,
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
@@ -164,6 +164,43 @@ impl Dialer {
 
     pub fn is_dial_due(&self, now: Nanos) -> bool {
         now >= self.get_dial_time()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, DialState::Idle(_))
+    }
+
+    pub fn postpone_dial(&mut self, time: Nanos) {
+        self.state = DialState::Scheduled(time);
+    }
+
+    /// Records that a due dial waits for the limit on concurrent dials.
+    pub fn enter_queue(&mut self) {
+        self.state = DialState::Queued;
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.state == DialState::Queued
+    }
+
+    pub fn begin_handshake(&mut self, index: u32) {
+        self.state = DialState::Active(index);
+    }
+
+    /// Records that the path has gone to the engine that owns the peer that answered.
+    pub fn begin_binding(&mut self) {
+        self.state = DialState::Binding;
+    }
+
+    /// Ends a queued or active dial, and returns the index of its handshake if it has one.
+    pub fn cancel_dial(&mut self, now: Nanos, has_path: bool) -> Option<u32> {
+        let handshake = match self.state {
+            DialState::Active(index) => Some(index),
+            DialState::Queued => None,
+            _ => return None,
+        };
+        self.set_idle(now, has_path);
+        handshake
     }
 
     pub fn is_dialing(&self) -> bool {

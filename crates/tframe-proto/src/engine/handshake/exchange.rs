@@ -3,7 +3,7 @@
 use std::collections::hash_map;
 
 use super::table::{Entry, Opening};
-use crate::connection::{Binding, DialFailure, DialPurpose, DialState, Step};
+use crate::connection::{Binding, DialFailure, DialPurpose, Step};
 use crate::engine::{Engine, Route};
 use crate::path::{Cursor, FlowKey, PathLoss};
 use crate::wire::frame::{Frame, Rejection};
@@ -250,7 +250,7 @@ impl Engine {
             return;
         };
         if let Some(peer) = dial.and_then(|dial| self.subflows.find(dial.peer)) {
-            peer.dialer.state = DialState::Binding;
+            peer.dialer.begin_binding();
         }
         let (path, hello_sent_at) = handshake.finish();
         self.route_binding(
