@@ -79,10 +79,18 @@ impl Backlog {
         now < self.overloaded_until
     }
 
-    /// Keeps the queue overloaded for as long as it stands. An owner that refuses every message that is
-    /// not recent calls this, because the length then says nothing.
-    pub fn prolong_overload(&mut self) {
-        self.overloaded_until = Nanos::MAX;
+    /// Starts to shed if the queue is overloaded and `oldest` has used half its time, which a brief stall
+    /// does not cause. Returns whether the queue sheds. Its owner then refuses every message that is not
+    /// recent, so the length says nothing, and the state lasts for as long as the queue stands.
+    pub fn update_shedding(&mut self, now: Nanos, oldest: QueueTimes) -> bool {
+        if self.is_overloaded(now) && now >= oldest.queued_at.midpoint(oldest.refuse_at) {
+            self.overloaded_until = Nanos::MAX;
+        }
+        self.is_shedding()
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.overloaded_until == Nanos::MAX
     }
 
     #[inline(always)]
@@ -150,5 +158,24 @@ impl Backlog {
             ];
         }
         self.get_service_time()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_interval_starts_no_shedding_while_the_oldest_message_has_time() {
+        let (mut backlog, oldest) = (Backlog::default(), QueueTimes::new(0, 5 * crate::SECOND));
+        let mut times = (1..50).map(|step| step * 100 * crate::MILLISECOND);
+        let start = times.find(|&now| {
+            backlog.record_service(1);
+            backlog.choose_end(now, 1000, oldest, || {
+                QueueTimes::new(now, now + 5 * crate::SECOND)
+            });
+            backlog.update_shedding(now, oldest)
+        });
+        assert_eq!(start, Some(2500 * crate::MILLISECOND));
     }
 }

@@ -200,6 +200,7 @@ impl Outbox {
         record_capacity: usize,
         records: &mut RecordStore,
     ) -> Vec<u64> {
+        self.backlog = Backlog::default();
         let must_repack =
             record_capacity < std::mem::replace(&mut self.record_capacity, record_capacity);
         if must_repack {
@@ -284,7 +285,7 @@ impl Outbox {
     /// Returns whether unsent short messages that are not recent must be refused. They cannot wait for
     /// spare capacity, because a sender does not know what the others have queued.
     pub fn is_shedding(&self, now: Nanos) -> bool {
-        self.backlog.is_overloaded(now)
+        self.backlog.is_shedding()
             && self
                 .unsent
                 .back()
@@ -343,8 +344,7 @@ impl Outbox {
                 == Choice::Newest;
         if is_newest_first {
             self.unsent.rotate_right(1);
-            if self.backlog.is_overloaded(now) {
-                self.backlog.prolong_overload();
+            if self.backlog.update_shedding(now, oldest) {
                 self.expiry_at = self.expiry_at.min(now + STANDING_QUEUE_NS);
             }
         }
