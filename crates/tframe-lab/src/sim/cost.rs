@@ -6,8 +6,10 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Device {
-    /// Shared-memory ring, standing in for a zero-copy NIC queue
+    /// DPDK, which receives long messages as single segments
     #[default]
+    Dpdk,
+    /// Shared-memory ring
     Ring,
     /// AF_PACKET
     Packet,
@@ -56,15 +58,15 @@ impl CostTable {
     pub fn new(device: Device) -> Self {
         let ring = Self {
             device,
-            poll_ns: 20,
+            poll_ns: 120,
             transmit_packet_ns: 130,
             receive_packet_ns: 180,
             receive_segment_ns: 0,
             forward_packet_ns: 180,
             handoff_work_ns: 110,
             timer_ns: 30,
-            wake_ns: 0,
-            wake_delay_ns: 0,
+            wake_ns: 8000,
+            wake_delay_ns: 20_000,
             message_ns: 50,
             kilobyte_ns: 70,
             stream_call_ns: 7000,
@@ -78,6 +80,14 @@ impl CostTable {
             ..ring
         };
         match device {
+            Device::Dpdk => Self {
+                poll_ns: 250,
+                transmit_packet_ns: 230,
+                receive_packet_ns: 280,
+                forward_packet_ns: 280,
+                receive_segment_ns: 150,
+                ..ring
+            },
             Device::Ring => ring,
             Device::Packet => add_kernel(4000, 350),
             Device::Xdp => add_kernel(3100, 350),

@@ -97,7 +97,8 @@ fn an_idle_message_takes_the_networks_time_plus_the_cpu_costs() {
     let costs = packet.cpu_costs;
     let cost_ns = 2 * (costs.poll_ns + costs.message_ns + costs.kilobyte_ns)
         + costs.transmit_packet_ns
-        + costs.receive_packet_ns;
+        + costs.receive_packet_ns
+        + costs.wake_delay_ns;
     assert!(
         (packet_us - free_us - cost_ns as f64 / 1e3).abs() < 0.1,
         "{packet}"
