@@ -20,7 +20,7 @@ use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
 /// The length of the longest entry.
 pub const MAX_ENTRY_BYTES: usize = 1536;
 
-const BUFFER_BYTES: u64 = 512 << 10;
+const BUFFER_BYTES: u64 = 1 << 20;
 const WORD_BYTES: usize = size_of::<u64>();
 /// The words of different writers are two cache lines apart, because processors fetch pairs.
 const WRITE_POSITION_OFFSET: usize = 0;

@@ -355,7 +355,10 @@ impl<P: Program> Endpoint<P> {
             core.read_clock().max(core.engine.get_next_deadline()),
         );
         if is_measured && start > core.sleep_time {
-            self.totals.busy_ns[index] += core.costs.wake_ns.min(start - core.sleep_time);
+            self.totals.busy_ns[index] += core
+                .costs
+                .wake_ns
+                .min(start - core.sleep_time.max(self.setup.measured.start));
         }
         core.pass_start = start;
         core.now = start + core.costs.poll_ns;

@@ -13,6 +13,9 @@ const LATE_PASS_NS: Nanos = 100_000;
 /// Each packet of the previous pass adds this. A reader that is this fast is behind only by its
 /// batch, and a larger batch would leave the cache and make the next pass late as well.
 const PACKET_ALLOWANCE_NS: Nanos = 8_000;
+/// Packets sent at a time in answer to a large backlog. The other answers wait in the engine, where
+/// each peer's are merged and no retransmission timer runs.
+const BACKLOG_TRANSMIT_PACKETS: u64 = 128;
 /// Bounds such a pass if input arrives as fast as it is read.
 const MAX_BATCHES_PER_PASS: usize = 256;
 
@@ -53,6 +56,10 @@ pub struct Driver {
     late_at: Nanos,
     /// Packets that the last pass read.
     packet_count: u64,
+    /// Messages delivered up to the end of the last pass.
+    delivered_count: u64,
+    /// Whether the answers to a large backlog are still being sent.
+    is_answering_backlog: bool,
     input_time: Nanos,
     /// Messages accepted and delivered before the last pass.
     message_count: u64,
@@ -69,6 +76,8 @@ impl Driver {
             pass_time: now,
             late_at: now,
             packet_count: 0,
+            delivered_count: 0,
+            is_answering_backlog: false,
             input_time: 0,
             message_count: 0,
             is_busy: false,
@@ -87,10 +96,11 @@ impl Driver {
         self.busy_ns
     }
 
-    /// Returns whether a pass should precede the application's next event.
+    /// Returns whether a pass should precede the application's next event, because it is slow.
     #[inline]
-    pub fn is_pass_late(&self, now: Nanos) -> bool {
-        now >= self.late_at
+    pub fn is_pass_late(&self, now: Nanos, engine: &Engine) -> bool {
+        let event_count = engine.get_counters().messages_delivered - self.delivered_count;
+        now >= self.late_at + event_count * PACKET_ALLOWANCE_NS
     }
 
     /// Records that the application has sent or dequeued something, after which more is likely.
@@ -111,7 +121,7 @@ impl Driver {
         handler: &mut Option<impl Handler>,
     ) -> bool {
         let mut now = platform.read_clock();
-        if transmit_output(now, engine, platform) {
+        if self.transmit_output(now, engine, platform) {
             self.is_busy = true;
             now = platform.read_clock();
         }
@@ -140,6 +150,8 @@ impl Driver {
             );
         }
         self.packet_count = engine.get_counters().packets_received - previous_packet_count;
+        self.delivered_count = engine.get_counters().messages_delivered;
+        self.is_answering_backlog |= self.packet_count > 8 * BACKLOG_TRANSMIT_PACKETS;
         if has_input {
             // Isolated packets, such as keepalives, do not start a spin.
             let is_isolated = self
@@ -170,8 +182,39 @@ impl Driver {
     /// Transmits without waiting for the next pass.
     pub fn flush_output(&mut self, engine: &mut Engine, platform: &mut impl Platform) {
         let now = platform.read_clock();
-        self.is_busy |= transmit_output(now, engine, platform);
+        self.is_busy |= self.transmit_output(now, engine, platform);
         run_actions(now, engine, platform);
+    }
+
+    /// Writes what is due, and returns whether there was anything.
+    #[inline]
+    fn transmit_output(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        platform: &mut impl Platform,
+    ) -> bool {
+        let packet_budget = if self.is_answering_backlog {
+            BACKLOG_TRANSMIT_PACKETS
+        } else {
+            u64::MAX
+        };
+        let mut output = PlatformOutput {
+            platform,
+            packet_budget,
+            has_written: false,
+        };
+        engine.transmit(now, &mut output);
+        self.is_answering_backlog = output.packet_budget == 0;
+        if let Some(device) = output.platform.get_device() {
+            device.flush();
+        }
+        output.has_written
+    }
+
+    /// Returns whether the last transmission stopped at its limit.
+    pub fn has_deferred_output(&self) -> bool {
+        self.is_answering_backlog
     }
 
     /// Follows a pass that found no work, and returns from when the thread sleeps instead of polling.
@@ -223,20 +266,6 @@ fn receive_input<P: Platform>(
     }
 }
 
-/// Writes what is due, and returns whether there was anything.
-#[inline]
-fn transmit_output(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) -> bool {
-    let mut output = PlatformOutput {
-        platform,
-        has_written: false,
-    };
-    engine.transmit(now, &mut output);
-    if let Some(device) = output.platform.get_device() {
-        device.flush();
-    }
-    output.has_written
-}
-
 /// Carries out the engine's actions, and returns whether there were any.
 #[inline]
 fn run_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) -> bool {
@@ -261,18 +290,20 @@ fn run_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) ->
 
 struct PlatformOutput<'a, P> {
     platform: &'a mut P,
+    packet_budget: u64,
     has_written: bool,
 }
 
 impl<P: Platform> Output for PlatformOutput<'_, P> {
     #[inline]
     fn has_capacity(&mut self) -> bool {
-        self.platform.get_device().is_none_or(Device::has_capacity)
+        self.packet_budget > 0 && self.platform.get_device().is_none_or(Device::has_capacity)
     }
 
     #[inline]
     fn send_packet(&mut self, packet: Packet<'_>) {
         self.has_written = true;
+        self.packet_budget = self.packet_budget.saturating_sub(1);
         if let Some(device) = self.platform.get_device() {
             device.send_packet(packet);
         }

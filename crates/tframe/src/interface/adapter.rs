@@ -17,7 +17,7 @@ use super::{
 const OWNER_SAMPLE_INTERVAL: u64 = 13;
 
 /// Commands per pass. More would delay the input, and their records would leave the cache.
-const MAX_BATCH_LENGTH: usize = 256;
+const MAX_BATCH_LENGTH: usize = 192;
 
 pub(crate) struct Adapter {
     pub(crate) commands: Receiver<Command>,

@@ -251,7 +251,7 @@ impl EmbeddedPoller {
         let event = loop {
             self.clock.discard_reading();
             let mut now = read_clock();
-            if self.driver.is_pass_late(now)
+            if self.driver.is_pass_late(now, &self.engine)
                 && now >= self.extra_pass_at
                 && self.engine.count_queued_messages() > 0
             {
@@ -415,6 +415,9 @@ impl Drop for EmbeddedPoller {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             self.flush();
+            while self.driver.has_deferred_output() {
+                self.flush();
+            }
             self.publish_snapshot(true);
         }
     }
