@@ -46,9 +46,11 @@ pub(super) struct Core {
     pub sleep_time: Nanos,
     pub costs: CostTable,
     pub receive_queue: VecDeque<Delivery>,
+    /// Packets taken from that queue, after coalescing.
+    pub arrived_count: u64,
     /// Consecutive passes that sent and received nothing although the engine had work pending.
     pub idle_pass_count: u32,
-    /// The cost of the engine's timers and hand-offs so far.
+    /// The total of `charge_counted_work`.
     counted_ns: Nanos,
 }
 
@@ -72,6 +74,7 @@ impl Core {
             sleep_time: Nanos::MAX,
             costs,
             receive_queue: VecDeque::new(),
+            arrived_count: 0,
             idle_pass_count: 0,
             counted_ns: 0,
         }
@@ -96,12 +99,17 @@ impl Core {
         self.now += self.costs.message_ns;
     }
 
-    /// Charges for the timers and hand-offs that the engine has counted since the last call.
+    /// Charges for the timers, the hand-offs and the packets that were not forwarded since the last call.
     pub fn charge_counted_work(&mut self) {
         let counters = self.engine.get_counters();
-        let total_ns = counters.timers_expired * self.costs.timer_ns
+        let processing_ns = self.costs.receive_packet_ns - self.costs.forward_packet_ns;
+        let total_ns = self
+            .arrived_count
+            .saturating_sub(counters.packets_forwarded)
+            * processing_ns
+            + counters.timers_expired * self.costs.timer_ns
             + counters.handoffs_received * self.costs.handoff_work_ns;
-        self.now += total_ns - std::mem::replace(&mut self.counted_ns, total_ns);
+        self.now += total_ns.saturating_sub(std::mem::replace(&mut self.counted_ns, total_ns));
     }
 
     /// Returns when the core runs for work that is ready at `time`.

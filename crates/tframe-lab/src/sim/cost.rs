@@ -32,7 +32,7 @@ pub struct CostTable {
     pub receive_packet_ns: u64,
     /// Receiving a segment that continues the previous one, on a device that does not coalesce them.
     pub receive_segment_ns: u64,
-    /// Receiving a packet and passing it to another engine, which equals `receive_packet_ns`.
+    /// Receiving a packet and passing it to another engine, which pays `handoff_work_ns`.
     pub forward_packet_ns: u64,
     /// Processing a packet or any other hand-off from another engine.
     #[serde(rename = "forwarded_packet_ns")]
@@ -62,8 +62,8 @@ impl CostTable {
             transmit_packet_ns: 130,
             receive_packet_ns: 180,
             receive_segment_ns: 0,
-            forward_packet_ns: 180,
-            handoff_work_ns: 110,
+            forward_packet_ns: 100,
+            handoff_work_ns: 190,
             timer_ns: 30,
             wake_ns: 8000,
             wake_delay_ns: 20_000,
@@ -75,16 +75,17 @@ impl CostTable {
         let add_kernel = |transmit_packet_ns, receive_packet_ns| Self {
             transmit_packet_ns,
             receive_packet_ns,
-            forward_packet_ns: receive_packet_ns,
+            forward_packet_ns: ring.forward_packet_ns + receive_packet_ns - ring.receive_packet_ns,
             kilobyte_ns: 200,
             ..ring
         };
         match device {
             Device::Dpdk => Self {
                 poll_ns: 250,
-                transmit_packet_ns: 230,
-                receive_packet_ns: 280,
-                forward_packet_ns: 280,
+                transmit_packet_ns: 310,
+                receive_packet_ns: 370,
+                forward_packet_ns: 200,
+                handoff_work_ns: 280,
                 receive_segment_ns: 150,
                 ..ring
             },

@@ -369,6 +369,7 @@ impl<P: Program> Endpoint<P> {
                 clock_offset_ns: core.clock_offset_ns,
                 costs: &core.costs,
                 receive_queue: &mut core.receive_queue,
+                arrived_count: &mut core.arrived_count,
                 nic,
                 kernel: &mut self.kernel,
                 ports: &mut self.ports,

@@ -26,6 +26,7 @@ pub(super) struct CorePlatform<'a, 'nic> {
     pub clock_offset_ns: Nanos,
     pub costs: &'a CostTable,
     pub receive_queue: &'a mut VecDeque<Delivery>,
+    pub arrived_count: &'a mut u64,
     pub nic: &'a mut Nic<'nic>,
     pub kernel: &'a mut Kernel,
     pub ports: &'a mut PortAllocator,
@@ -64,7 +65,7 @@ impl Device for CorePlatform<'_, '_> {
             burst.append_to(packet_buffer, Checksum::Offloaded);
             packet_count += 1;
             offsets[packet_count] = packet_buffer.len();
-            self.now += self.costs.receive_packet_ns + self.costs.get_byte_cost(burst.payload_len);
+            self.now += self.costs.forward_packet_ns + self.costs.get_byte_cost(burst.payload_len);
         };
         for delivery in self.receive_queue.drain(..batch_size) {
             if let Some(queueing) = &mut self.queueing {
@@ -75,6 +76,7 @@ impl Device for CorePlatform<'_, '_> {
         coalescer.flush(&mut append_burst);
         self.now += (batch_size - packet_count) as u64 * self.costs.receive_segment_ns;
         self.has_worked = true;
+        *self.arrived_count += packet_count as u64;
         handler(
             &mut offsets[..=packet_count]
                 .windows(2)
