@@ -2,11 +2,43 @@
 
 `Endpoint` must reach half the poll API's rate and keep every promise across a queue.
 
-## Structure
+## Queues of plain data
+
+The first structure, below, passed `Bytes`, `Arc`s and wakers under a lock that both sides took, so it could not cross a process boundary. Commands and completions are now Borsh records in two single-producer byte queues, with short payloads inline. The engine's side is a `Handler`, so it copies a message from its packet into the queue and touches no reference count. The lock remains only among application threads.
+
+The packet ring was not reused: it lends references into its memory, which is unsound if another process can write there.
+
+Thousands of calls a second with 800 peers and 200 to 1,000 bytes, three runs on an idle machine:
+
+| Version | Poll | Blocking | tokio |
+|---|---|---|---|
+| Shared lock, ring | 1493, 1851, 1802 | 1331, 821, 733 | 871, 807, 1105 |
+| Queues, ring | 1542, 1623, 1765 | 731, 909, 742 | 992, 1107, 1034 |
+| Queues, DPDK | 1279, 1098, 1144 | 842, 739, 808 | 765, 557, 433 |
+
+The expected gain did not come. The limit has moved from the application's thread to the engine's, whose profile is mostly cache misses on peer state: a `Poller` makes its next call while the peer is still cached, and a queued call arrives later. Prefetching peers a few commands ahead, as for packets, is the next step. Queues of 128 KiB, meant to spare the cache, overflowed and were slower than 512 KiB (blocking, shared machine: 500, 341, 455 against 732, 639, 631). They have 1 MiB.
+
+## Where the backlog waits
+
+A handle held 4,096 messages in arrival order. At 100 µs each that is 0.4 s in which nothing is shed and a greedy peer is ahead of everyone. A fixed small limit would starve a reader that runs once per millisecond. The window now doubles when the reader empties it while the engine has more, and otherwise follows 250 µs of the reader's rate per sender. A sender's only message overtakes the others.
+
+With a paused caller, the README's loop waited in `reply_when_ready` for that caller's budget. Failing the reply would lose finished work. Instead the dequeue gives such a caller's requests back to the engine, where they are served later or shed.
+
+| Another client's p99 in ms (`isolation loop framed`, one run) | Alone | Beside it |
+|---|---|---|
+| Greedy, 600-byte replies | 1.04 | 1.10 |
+| Paused, 1 MB replies | 4.4 | 4.5 |
+| Greedy, 1 MB replies | 4.2 | 106 |
+
+The last row is a miss. The engine orders long messages by age across peers, so a reply can wait behind the greedy client's.
+
+Twice the benchmark showed a collapse that was its own: 200 endpoints in one namespace cost the sender's kernel 200 packet filters per packet, and with `RUST_BACKTRACE` set each refusal captured a backtrace.
+
+## The first structure
 
 A mutex around the engine would make refusals, receipts and lease checks exact for free. It was rejected without being built: the application would wait for the engine's packet batches, and peer state would change cores with every message.
 
-Instead, each engine has a command buffer that its thread swaps out under a lock, and a table of slots for outcomes.
+Instead, each engine had a command buffer that its thread swapped out under a lock, and a table of slots for outcomes.
 
 - **Backpressure** is decided on the application's thread, with the engine's own share rule. The first version applied only the per-peer and total limits, so eight dead peers could take the whole budget.
 - **Receipts and leases.** The engine thread dequeues with deferred receipts. The application's dequeue checks the lease and queues the receipt, or gives the message back for renewal. This covers replies too.
@@ -52,7 +84,7 @@ The application thread is the limit. Four changes were measured together, in tho
 | tokio, 800 peers | 1103, 1687, 895, 1593 | 1391, 1388, 1756, 1057 |
 | Blocking, 800 peers | 1370, 845, 1222, 1654 | 1295, 1186, 1797, 1523 |
 
-## What remains
+## What remained
 
 A call still takes two or three acquisitions of the lock, a reference count on the channel and on the payload, and a reading of the clock for the lease. With 32-byte messages, that keeps both handles below half the rate of a `Handler`, whose whole call takes 100 ns.
 

@@ -4,7 +4,7 @@ All figures are wall-clock, on a shared 32-vCPU virtual machine.
 
 ## Spin, then sleep
 
-An engine must answer within microseconds under load and cost nothing when idle. `Poller::wait` polls for `spin_us` (200) after the last activity and then sleeps in `ppoll`.
+An engine must answer within microseconds under load and cost nothing when idle. `Poller::wait` polls for at most `spin_us` (200) after the last activity and then sleeps in `ppoll`.
 
 With 800 idle peers, over 30 s, a poller used 0.14% of a core and an `Endpoint` 0.24% (`tframe rate --device packet --idle-ms 30000`).
 
@@ -12,6 +12,51 @@ With 800 idle peers, over 30 s, a poller used 0.14% of a core and an `Endpoint` 
 - **`ppoll`, not one epoll set.** A permanent epoll registration costs a callback for each received packet, also while the engine spins. Only fallback streams are in an epoll set, and without streams it is read every 200 µs.
 - **Waking.** One atomic byte holds the wake-up flags and a sleeping bit, so a waker makes a system call only for a sleeping engine.
 - **`busy_poll`** is off because it occupies a core per engine. It removes the wake-up after an idle period of more than `spin_us`. Its gain was not measured by itself; a parked tokio thread shows the size of a wake-up here: an unloaded call takes 31 µs with one and 6.6 µs without.
+
+## When to spin
+
+The first rule always spun for 200 µs, and called `sched_yield` after 20. At 10,000 calls/s an engine never slept. Beside a busy loop each yield gave away a whole time slice: short p50 was 5.6 ms, and 4 MiB goodput a tenth of TCP's.
+
+`SpinPolicy` now answers two questions, for engines and for `block_on`, and never yields.
+
+- **Does spinning pay?** Waits of at most 40 µs add to a credit and longer ones subtract. That alone has two stable states: in a closed loop, waits are long because the threads sleep. So credit is renewed at each multiple of 100 ms of real time, which the four threads of a call share even on two hosts. A thread with under 2,500 waits a second is not in such a loop and gets none, except after a pause.
+- **Is the CPU free?** Every 100 ms the thread reads its run delay from `/proc/thread-self/schedstat`. Above an eighth of its run time it stops spinning, for 0.1 to 6.4 s. Rejected without being built: `/proc/loadavg` ignores affinity, `/proc/stat` counts our own spinning, and a probing yield costs the time slice that it detects.
+
+Percent of a core for server and client, from the `cpu` suite of `benchmarks/service`:
+
+| Version | 1,000 calls/s | tonic in that run | 10,000 calls/s | tonic in that run |
+|---|---|---|---|---|
+| Fixed spin (shared machine, one run) | 34, 47 | 13, 21 | 95, 129 | 57, 87 |
+| Credit (the same) | 18, 27 | 15, 24 | 56, 80 | 55, 87 |
+| Also no renewal at low rates, and no wake-up for a reply's receipt (the same) | 15, 20 | 12, 19 | 60, 77 | 53, 77 |
+| The same on an idle machine, median of three | 11.2, 14.2 | 10.5, 16.8 | 49, 58 | 51, 81 |
+
+The price is latency: p50 rose from 0.20 to 0.27 ms at 1,000 calls/s, and from 0.16 to 0.26 ms at 10,000 (tonic: 0.29 and 0.35). What remains is wake-ups, each 13 to 20 µs for the waker on these virtual machines. A trace showed 3.2 per call in the client's engine, one of them only to record a receipt that waits 1 ms anyway; the third row removes it.
+
+Wrong guesses:
+
+- Wait lengths alone seemed enough. At 800 peers the application's waits between large batches exceed 40 µs, so it slept, the engine then ran dry and slept too. Each message now adds 4 µs of credit.
+- A 100 µs time slice for engine threads (`sched_setattr`) should have cut p99 beside busy loops. It went from 5.3 to 4.0 ms with one loop and from 7.4 to 9.2 ms with eight (one run each), so it was dropped.
+
+Not built: letting the application's thread transmit while the engine sleeps. It would save one of a server's three wake-ups per call, which is the likely reason that short p99 beside busy loops stays above kernel TCP's. It would also put the system calls on a saturated application thread.
+
+## One loop, and late passes
+
+The simulator had its own loop, so no test there could reach the library's rules. Both now call `Driver::run_pass` over a `Platform`.
+
+The engine can shed and be fair only with messages that it has read. So a pass that is over 100 µs late reads all input, and a `Poller` runs passes between the events of a slow application. This replaced the backlog mode of `slow-peers.md`, which began at a retransmission. Three guesses were wrong:
+
+| Guess | Result | Correction |
+|---|---|---|
+| 100 µs means a slow application | With 800 peers, answering everything takes that long, so every pass was late and the rate halved | Each packet read allows 8 µs more |
+| The same between events | 5,000 peers on veth: 57,000 and 59,000 calls/s | Each event allows 8 µs more: 88,000 and 95,000 |
+| The old limit of 128 packets per transmission was needless, since no test failed without it | The same case | Restored after a read of over 1,024 packets: 106,000 and 159,000 |
+
+An allowance for packets sent changed nothing, and was removed.
+
+## How many engines
+
+One engine cannot carry the reference workload, so `Endpoint` starts up to four. Starting with one active engine was rejected without being built: a burst after an idle period would wait for hundreds of peers to move, and an idle engine sleeps anyway. So peers are spread by default, and only a light load that lasts is gathered. Without flow steering nothing is gathered, since each packet would then wake two engines.
 
 ## Clocks
 

@@ -23,8 +23,7 @@ The last row includes the doubled timeouts below; the two were not measured apar
 waits in the engine's transmit queue, where a peer has one entry however many duplicates it sent,
 and where no retransmission timer runs. The host's timeouts fell to 0 to 338 per run, and stalls to 0.
 
-The poller does this for 200 ms after a timeout or a duplicate coincides with a full batch, so that
-an endpoint without retransmissions keeps its small batches.
+The driver does this when a pass is late; see `library-polling.md`.
 
 With 1,000 peers the same build gave 160,000 to 370,000 messages/s. The remaining extra packets are
 the peers' retransmissions, until their round-trip estimates reach the 80 ms that a cycle takes.
