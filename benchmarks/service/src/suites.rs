@@ -229,7 +229,10 @@ fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
         testbed.limit_link(link_megabits)?;
     }
     let _server = testbed.start_process(Role::Server(case.server), &testbed.server_cpus)?;
-    let closed_loop = create_client_options(case.server, shape, Load::Depth(depth), 1.0);
+    let closed_loop = ClientOptions {
+        sender_count: case.sender_count,
+        ..create_client_options(case.server, shape, Load::Depth(depth), 1.0)
+    };
     let capacity = testbed
         .run_client(closed_loop.clone())?
         .compute_goodput(0.3..1.0);
@@ -238,7 +241,6 @@ fn measure_overload(testbed: &Testbed, case: Overload) -> Result<CaseResult> {
     let end = start + 2.0 + case.timeout_ms as f64 / 1e3;
     let normal_load = Load::Rate(0.8 * capacity);
     let samples = testbed.run_client(ClientOptions {
-        sender_count: case.sender_count,
         timeout_ms: case.timeout_ms,
         phases: vec![
             (normal_load, start),
