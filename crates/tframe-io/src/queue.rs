@@ -5,22 +5,24 @@
 //!
 //! Positions count bytes. An entry is a 64-bit length and its bytes, padded to 8 bytes. It is
 //! contiguous: one that starts near the end of the buffer extends into a spill area.
+//!
+//! `tests/queue_model.rs` compiles this file against a model of `sys`, and checks it with loom.
 
 use std::fs::File;
 use std::io;
 use std::marker::PhantomData;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering, fence};
+use std::sync::atomic::Ordering;
 
 use rustix::fs::{MemfdFlags, SealFlags};
 
-use crate::sys::{self, CACHE_LINE_BYTES, Mapping};
+use crate::sys::{self, AtomicU64, CACHE_LINE_BYTES, Mapping, fence};
 
 /// The length of the longest entry.
 pub const MAX_ENTRY_BYTES: usize = 1536;
 
-const BUFFER_BYTES: u64 = 1 << 20;
+const BUFFER_BYTES: u64 = sys::QUEUE_BUFFER_BYTES;
 const WORD_BYTES: usize = size_of::<u64>();
 /// The words of different writers are two cache lines apart, because processors fetch pairs.
 const WRITE_POSITION_OFFSET: usize = 0;
@@ -83,8 +85,7 @@ impl QueueMemory {
     /// `offset` must be a multiple of `WORD_BYTES`.
     #[inline(always)]
     fn get_word(&self, offset: usize) -> &AtomicU64 {
-        // SAFETY: The word is aligned and lives as long as the mapping.
-        unsafe { AtomicU64::from_ptr(self.0.get_pointer(offset, WORD_BYTES).cast()) }
+        self.0.get_word(offset)
     }
 
     /// Prefetches the lines between `*prefetched` and `end`, and advances `*prefetched`.

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr::{self, NonNull};
+pub(crate) use std::sync::atomic::{AtomicU64, fence};
 use std::time::{Duration, Instant};
 
 use libc::c_int;
@@ -12,6 +13,7 @@ use socket2::{Domain, Protocol, SockAddr, SockAddrStorage, Socket, Type};
 use crate::error::{Context, Error};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
+pub(crate) const QUEUE_BUFFER_BYTES: u64 = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Converts the C convention of -1 and `errno`.
@@ -201,6 +203,13 @@ impl Mapping {
     pub fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         assert!(offset <= self.length && length <= self.length - offset);
         self.start.as_ptr().wrapping_add(offset)
+    }
+
+    /// Returns the aligned word that contains the byte at `offset`.
+    #[inline(always)]
+    pub(crate) fn get_word(&self, offset: usize) -> &AtomicU64 {
+        // SAFETY: The word is aligned and lives as long as the mapping.
+        unsafe { AtomicU64::from_ptr(self.get_pointer(offset & !7, 8).cast()) }
     }
 }
 
