@@ -33,7 +33,7 @@ impl Engine {
                     .lock_directory()
                     .flows
                     .insert(flow.get_key(), engine);
-                self.group.invalidate_caches();
+                self.group.invalidate_flow(flow.get_key());
             }
             Carrier::Stream(stream) => self.actions.push_back(Action::Transfer {
                 stream: stream.get_id(),
@@ -93,7 +93,7 @@ impl Engine {
         self.flows.remove(&key);
         self.group.lock_directory().flows.remove(&key);
         if self.group.get_engine_count() > 1 {
-            self.group.invalidate_caches();
+            self.group.invalidate_flow(key);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the engines of one endpoint share: a directory and hand-off queues.
 
 mod directory;
+mod flow_cache;
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -12,6 +13,7 @@ use bytes::Bytes;
 pub use directory::Directory;
 use rustc_hash::FxHashMap;
 
+use self::flow_cache::{FlowCache, FlowVersions};
 use super::held::HeldMessage;
 use super::subflow::Subflow;
 use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
@@ -92,8 +94,7 @@ struct Shared {
     directory: Mutex<Directory>,
     /// The registry's version.
     version: AtomicU64,
-    /// Increases when a cached owner of a flow may have become wrong.
-    flow_version: AtomicU64,
+    flow_versions: FlowVersions,
     queues: Box<[HandoffQueue]>,
     progress: Box<[Progress]>,
     /// The engines from this index on give their peers away.
@@ -105,14 +106,13 @@ pub struct Group {
     shared: Arc<Shared>,
     index: usize,
     cache_version: u64,
-    flow_cache_version: u64,
     peer_cache: FxHashMap<PeerId, SubflowId>,
     /// The primary subflows that have extra ones.
     sets: Vec<(SubflowId, SubflowSet)>,
     address_cache: FxHashMap<SocketAddr, SubflowId>,
     ipv4_cache: Ipv4Map<SubflowId>,
     owner_cache: FxHashMap<SubflowId, usize>,
-    flow_cache: FxHashMap<FlowKey, usize>,
+    flow_cache: FlowCache,
     unsent: Vec<Vec<Handoff>>,
     has_unsent: bool,
 }
@@ -127,7 +127,7 @@ impl Group {
         let shared = Arc::new(Shared {
             directory: Mutex::new(Directory::new(registry)),
             version: AtomicU64::new(0),
-            flow_version: AtomicU64::new(0),
+            flow_versions: FlowVersions::default(),
             queues: (0..engine_count).map(|_| HandoffQueue::default()).collect(),
             active_count: AtomicU64::new(u64::MAX),
             progress: (0..engine_count).map(|_| Progress::default()).collect(),
@@ -136,13 +136,12 @@ impl Group {
             shared: shared.clone(),
             index,
             cache_version: 0,
-            flow_cache_version: 0,
             peer_cache: FxHashMap::default(),
             sets: Vec::new(),
             address_cache: FxHashMap::default(),
             ipv4_cache: Ipv4Map::default(),
             owner_cache: FxHashMap::default(),
-            flow_cache: FxHashMap::default(),
+            flow_cache: FlowCache::default(),
             unsent: (0..engine_count).map(|_| Vec::new()).collect(),
             has_unsent: false,
         })
@@ -168,8 +167,8 @@ impl Group {
     }
 
     /// Call after removing a flow from the directory or changing its owner.
-    pub fn invalidate_caches(&self) {
-        self.shared.flow_version.fetch_add(1, Release);
+    pub fn invalidate_flow(&self, key: FlowKey) {
+        self.shared.flow_versions.invalidate_flow(key);
     }
 
     #[inline(always)]
@@ -252,13 +251,10 @@ impl Group {
     }
 
     pub fn find_flow_owner(&mut self, key: FlowKey) -> Option<usize> {
-        let version = self.shared.flow_version.load(Acquire);
-        if std::mem::replace(&mut self.flow_cache_version, version) != version {
-            self.flow_cache.clear();
-        }
-        find_cached(&mut self.flow_cache, key, || {
-            lock(&self.shared.directory).flows.get(&key).copied()
-        })
+        self.flow_cache
+            .find_owner(&self.shared.flow_versions, key, || {
+                lock(&self.shared.directory).flows.get(&key).copied()
+            })
     }
 
     pub fn set_waker(&self, waker: Waker) {
