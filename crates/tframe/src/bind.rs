@@ -21,7 +21,7 @@ use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, re
 pub(crate) const DIAL_PORT_COUNT: usize = 8;
 
 /// The reassembly buffers of all the process's endpoints.
-static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);
+pub(crate) static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);
 
 /// Why an endpoint could not be bound.
 #[derive(Debug, thiserror::Error)]

@@ -55,7 +55,7 @@ impl BufferPool {
     }
 
     /// Returns an empty buffer with room for `length` bytes, and for at most twice as many.
-    pub(crate) fn allocate_buffer(&self, length: usize) -> Vec<u8> {
+    pub fn allocate_buffer(&self, length: usize) -> Vec<u8> {
         if length < MIN_POOLED_BYTES {
             return Vec::with_capacity(length);
         }
@@ -71,7 +71,7 @@ impl BufferPool {
     }
 
     /// Frees one buffer that has long been idle, and returns when to call this again.
-    pub(crate) fn trim_buffers(&self, now: Nanos) -> Nanos {
+    pub fn trim_buffers(&self, now: Nanos) -> Nanos {
         let mut idle = self.lock_idle_buffers();
         if now >= idle.mark_at {
             idle.marked_counts = [idle.marked_counts[1], idle.buffers.len()];
@@ -83,7 +83,7 @@ impl BufferPool {
     }
 
     /// Returns the contents of `buffer`, which becomes idle when the last clone is dropped.
-    pub(crate) fn freeze_buffer(&self, buffer: Vec<u8>) -> Bytes {
+    pub fn freeze_buffer(&self, buffer: Vec<u8>) -> Bytes {
         if (MIN_POOLED_BYTES..=MAX_IDLE_BYTES).contains(&buffer.capacity()) {
             Bytes::from_owner(PooledBuffer(buffer, self.clone()))
         } else {

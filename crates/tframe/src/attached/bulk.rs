@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory, Urgency};
 use tframe_proto::Nanos;
 
+use crate::bind::BUFFER_POOL;
 use crate::interface::Sender;
 
 /// Entries copied per call, which bounds the delay of other work.
@@ -114,11 +115,16 @@ impl<T> BulkReceiver<T> {
                 if entry.len() > missing_bytes {
                     return Err(CorruptQueue);
                 }
-                self.buffer.reserve_exact(missing_bytes);
+                if self.buffer.capacity() == 0 {
+                    self.buffer = BUFFER_POOL.allocate_buffer(length);
+                }
                 self.buffer.extend_from_slice(entry);
             }
             if let Some((record, _)) = self.waiting.pop_front_if(|_| self.buffer.len() == length) {
-                handle_record(record, std::mem::take(&mut self.buffer).into())?;
+                handle_record(
+                    record,
+                    BUFFER_POOL.freeze_buffer(std::mem::take(&mut self.buffer)),
+                )?;
             }
         }
         self.queue.release_entries();

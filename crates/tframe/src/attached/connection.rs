@@ -105,15 +105,19 @@ impl Connection {
         has_copied
     }
 
-    /// Turns the available completions into events, and returns whether there were any.
+    /// Turns up to `limit` completions into events, and returns whether there were any.
     #[inline]
     pub(super) fn read_completions(
         &mut self,
         sends: &mut OpenSends,
         events: &mut EventQueue,
+        limit: usize,
     ) -> Result<bool, CorruptQueue> {
         let has_records = self.completions.poll_entries();
-        while let Some((completion, content)) = read_record(&mut self.completions)? {
+        for _ in 0..limit {
+            let Some((completion, content)) = read_record(&mut self.completions)? else {
+                break;
+            };
             let event = match completion {
                 Completion::Message { header, is_first } => {
                     let mut message = Message {

@@ -16,7 +16,7 @@ use tframe_proto::{Counters, Event, FailureReason, Nanos, Payload};
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
 use super::sends::{OUTCOME_GRACE_NS, OpenSends};
-use crate::bind::DIAL_PORT_COUNT;
+use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT};
 use crate::clock::{CachedClock, get_deadline};
 use crate::driver::{Driver, SpinPolicy};
 use crate::interface::Command;
@@ -26,6 +26,10 @@ use crate::poller::signal::Signal;
 use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
 use crate::{BindError, Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
 
+/// Completions read per poll. With more, the application and the daemon would take turns.
+const COMPLETION_BATCH_LENGTH: usize = 64;
+/// A poll after a longer gap reads all completions.
+const LATE_POLL_NS: Nanos = 500_000;
 const REATTACH_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a bind waits for a daemon to appear.
 const RESTART_TIMEOUT_NS: Nanos = 3_000_000_000;
@@ -55,6 +59,8 @@ pub(crate) struct AttachedPoller {
     /// Until then, a dequeue waits for the daemon's backlog and for `requeued_count` messages.
     renewal_deadline: Nanos,
     requeued_count: usize,
+    /// When unused buffers are next freed.
+    trim_at: Nanos,
     socket_path: PathBuf,
     config: Config,
     monitor: Monitor,
@@ -170,6 +176,7 @@ impl AttachedPoller {
             expiry_resume_time: 0,
             renewal_deadline: 0,
             requeued_count: 0,
+            trim_at: 0,
             connection: Some(connection),
             socket_path,
             config: config.clone(),
@@ -190,9 +197,17 @@ impl AttachedPoller {
                 self.expiry_resume_time = now + OUTCOME_GRACE_NS;
             }
         }
+        let expiry_time = self.get_expiry_time();
         if let Some(connection) = &mut self.connection {
             let is_open = connection.serve_sockets(now, &self.ports).is_ok();
-            let result = connection.read_completions(&mut self.sends, &mut self.events);
+            // An outcome that has arrived in time must not lose to its timeout.
+            let is_late = now - previous_time > LATE_POLL_NS || now >= expiry_time;
+            let limit = if is_late {
+                usize::MAX
+            } else {
+                COMPLETION_BATCH_LENGTH
+            };
+            let result = connection.read_completions(&mut self.sends, &mut self.events, limit);
             is_busy |= result == Ok(true);
             if !is_open || result.is_err() || now >= self.get_shutdown_limit() {
                 self.detach();
@@ -201,7 +216,10 @@ impl AttachedPoller {
         } else if self.shutdown_deadline.is_none() {
             self.reattach();
         }
-        if now >= self.get_expiry_time() {
+        if now >= self.trim_at {
+            self.trim_at = BUFFER_POOL.trim_buffers(now);
+        }
+        if now >= expiry_time {
             let failures = self.sends.expire_sends(now);
             self.queue_failures(failures);
         }
@@ -231,7 +249,9 @@ impl AttachedPoller {
     #[cold]
     fn detach(&mut self) {
         if let Some(mut connection) = self.connection.take() {
-            while connection.read_completions(&mut self.sends, &mut self.events) == Ok(true) {}
+            while connection.read_completions(&mut self.sends, &mut self.events, usize::MAX)
+                == Ok(true)
+            {}
         }
         // No engine can confirm or answer these.
         self.events.retain(
@@ -324,6 +344,7 @@ impl AttachedPoller {
         }
         let wake_time = deadline
             .min(self.get_expiry_time())
+            .min(self.trim_at)
             .min(self.get_shutdown_limit());
         let is_signalled = match &mut self.connection {
             Some(connection) => {
