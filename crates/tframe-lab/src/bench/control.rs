@@ -25,6 +25,7 @@ pub(super) struct HostConfig {
     pub network: NetworkConfig,
     /// The ring of each endpoint, if the host has rings.
     pub rings: Vec<PathBuf>,
+    pub has_daemon: bool,
     pub dpdk: Option<tframe::DpdkConfig>,
     /// Each kind of traffic has its own transport, port and threads.
     pub traffic: Vec<Traffic>,

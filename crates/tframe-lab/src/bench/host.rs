@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{stdin, stdout};
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::{Context, Result};
+use tframe_daemon::Daemon;
 use tframe_fabric::Network;
 
 use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
@@ -28,7 +30,17 @@ pub fn run_host() -> Result<()> {
 }
 
 fn serve_commands(config: &HostConfig) -> Result<()> {
-    let loops = spawn_load_loops(config)?;
+    // The default slack of 50 µs would delay the sends of a loop that sleeps. Threads inherit it.
+    rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+    let directory = config.has_daemon.then(tempfile::tempdir).transpose()?;
+    let socket_path = directory
+        .as_ref()
+        .map(|directory| directory.path().join("daemon.sock"));
+    let _daemon = socket_path
+        .as_ref()
+        .map(|path| start_daemon(config, path))
+        .transpose()?;
+    let loops = spawn_load_loops(config, socket_path.as_deref())?;
     loop {
         write_line(&mut stdout().lock(), &combine_responses(&loops)?)?;
         let Some(command) = read_line::<Command>(&mut stdin().lock())? else {
@@ -41,13 +53,22 @@ fn serve_commands(config: &HostConfig) -> Result<()> {
     }
 }
 
-fn spawn_load_loops(config: &HostConfig) -> Result<Vec<LoopHandle>> {
-    // The default slack of 50 µs would delay the sends of a loop that sleeps. Threads inherit it.
-    rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+fn start_daemon(config: &HostConfig, socket_path: &Path) -> Result<Daemon> {
+    let daemon_config = tframe::Config {
+        link_gbps: Some(config.network.link_gbps),
+        short_dscp: config.network.switch.get_priority_dscp(),
+        busy_poll: config.traffic[0].busy_poll,
+        spin_us: 0,
+        ..Default::default()
+    };
+    Ok(Daemon::start(socket_path, &daemon_config)?)
+}
+
+fn spawn_load_loops(config: &HostConfig, daemon_socket: Option<&Path>) -> Result<Vec<LoopHandle>> {
     let network = Network::new(config.network.clone(), config.host_count as usize)?;
     let mut handles = Vec::new();
     for (traffic_index, traffic) in config.traffic.iter().enumerate() {
-        for load_loop in LoadLoop::open_all(config, &network, traffic)? {
+        for load_loop in LoadLoop::open_all(config, &network, traffic, daemon_socket)? {
             let (commands, command_receiver) = mpsc::channel();
             let (response_sender, responses) = mpsc::channel();
             let name = format!("host-{}.{}", config.host, handles.len());

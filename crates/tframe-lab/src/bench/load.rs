@@ -96,6 +96,7 @@ impl LoadLoop {
         host_config: &HostConfig,
         network: &Network,
         traffic: &Traffic,
+        daemon_socket: Option<&std::path::Path>,
     ) -> Result<Vec<Self>> {
         let host = host_config.host;
         let (core_count, endpoint_count) = (traffic.core_count, traffic.endpoint_count);
@@ -103,7 +104,8 @@ impl LoadLoop {
         // The endpoints wait for their start-up silence concurrently.
         let endpoints = std::thread::scope(|scope| {
             let spawn_thread = |endpoint| {
-                let config = create_transport_config(host_config, endpoint, network, traffic);
+                let mut config = create_transport_config(host_config, endpoint, network, traffic);
+                config.framed.daemon = daemon_socket.map(Into::into);
                 scope.spawn(move || open_transports(&config))
             };
             let threads: Vec<_> = (0..endpoint_count).map(spawn_thread).collect();

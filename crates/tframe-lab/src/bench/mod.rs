@@ -73,6 +73,9 @@ pub struct BenchOptions {
     /// saturate a core]
     #[arg(long, value_enum)]
     pub endpoints: Option<EndpointMode>,
+    /// Attach one endpoint per thread to a daemon with one more thread; needs --attach tap
+    #[arg(long, conflicts_with = "endpoints")]
+    pub daemon: bool,
     /// Emulator threads [default: as many as are useful and have a core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub emulator_threads: Option<u16>,
@@ -103,6 +106,7 @@ impl BenchOptions {
             tcp_share: None,
             cores: None,
             endpoints: None,
+            daemon: false,
             emulator_threads: None,
             emulator_shards: None,
             pcap: None,
@@ -219,6 +223,7 @@ impl Bench {
             network: self.network.get_config().clone(),
             rings: Vec::new(),
             dpdk: None,
+            has_daemon: self.options.daemon,
             traffic: self.traffic.clone(),
             cpus: Vec::new(),
         };

@@ -48,12 +48,18 @@ pub(super) fn plan_threads(
             "with --attach vhost one endpoint owns the host's port; remove --endpoints per-core"
         );
     }
+    ensure!(
+        !options.daemon
+            || (options.transport, attachment) == (TransportKind::Framed, Attachment::Tap),
+        "--daemon needs --transport framed and --attach tap"
+    );
     // Under Zipf(1.0) the busiest peer has this share of the traffic, and one core serves a peer.
     let peer_share = 1.0 / (1..host_count).map(|rank| 1.0 / rank as f64).sum::<f64>();
-    let is_per_core = options.endpoints.map_or(
-        attachment == Attachment::Ring && peer_share * link_gbps > GBPS_PER_HOST_CORE,
-        |mode| mode == EndpointMode::PerCore,
-    );
+    let is_per_core = options.daemon
+        || options.endpoints.map_or(
+            attachment == Attachment::Ring && peer_share * link_gbps > GBPS_PER_HOST_CORE,
+            |mode| mode == EndpointMode::PerCore,
+        );
     // The hosts get at most two thirds of the cores, and no core without a peer to own.
     let max_host_cores = if is_per_core {
         MAX_DEFAULT_HOST_CORES
@@ -86,7 +92,8 @@ pub(super) fn plan_threads(
     let bulk_cores = options
         .tcp_share
         .map_or(0, |_| get_bulk_core_count(host_count));
-    let spare_cores = core_count.saturating_sub(host_count * host_cores + bulk_cores);
+    let spare_cores = core_count
+        .saturating_sub(host_count * (host_cores + usize::from(options.daemon)) + bulk_cores);
     let available_cores = match spare_cores {
         0 => (core_count / 3).max(1),
         _ => spare_cores,

@@ -209,13 +209,13 @@ impl Transport for FramedTransport {
 
     fn get_stats(&mut self) -> TransportStats {
         let status = self.poller.get_status();
-        let counters = self.poller.get_counters();
+        let get_count = |name| status.counters.get(name).copied().unwrap_or(0);
         TransportStats {
             connected_peers: status.framed_sessions + status.fallback_sessions,
             fallback_sessions: status.fallback_sessions,
-            packets_sent: counters.segments_sent,
-            bytes_sent: counters.bytes_sent,
-            bytes_retransmitted: counters.bytes_retransmitted,
+            packets_sent: get_count("segments_sent"),
+            bytes_sent: get_count("bytes_sent"),
+            bytes_retransmitted: get_count("bytes_retransmitted"),
         }
     }
 }
