@@ -132,12 +132,15 @@ def test_sends_get_outcomes_while_the_daemon_is_paused_or_dead(lab: Lab, applica
     assert len(record.identifiers[pair.client.incarnation]) == 2
 
 
-def test_killed_application_is_reported_to_peers_and_freed(lab: Lab) -> None:
+@pytest.mark.parametrize("role", ["initiator", "responder"])
+def test_killed_application_is_reported_to_peers_and_freed(lab: Lab, role: str) -> None:
     cluster = lab.cluster
     daemon, pair = start_attached_pair(lab, lab.create_network())
     descriptor_count, delays_s = daemon.get_descriptor_count(), []
     for index in range(5):
         victim = daemon.start_client(f"victim{index}", PORT + 1 + index)
+        if role == "initiator":
+            assert cluster.send_and_wait(victim, by_address(pair.server)) == CONFIRMED_FRAMED
         assert cluster.send_and_wait(pair.server, by_address(victim)) == CONFIRMED_FRAMED
         # Its output blocks, so the message stays unconfirmed.
         victim.stop_reading()
