@@ -188,7 +188,7 @@ class RawClient:
     """Speaks the daemon's interface without the library."""
 
     # The layout of a queue.
-    READ_POSITION_OFFSET, BUFFER_OFFSET, BUFFER_BYTES = 128, 384, 512 << 10
+    READ_POSITION_OFFSET, BUFFER_OFFSET = 128, 384
 
     def __init__(self, daemon: Daemon, sockets: list[socket.socket]) -> None:
         self.control = daemon.lab.resources.enter_context(
@@ -209,11 +209,12 @@ class RawClient:
     def fill_commands(self, command: bytes) -> int:
         """Fills the command queue with copies of command, and returns their number."""
         queue, record = self.queues[0], b"\xff" * 4 + command
+        buffer_bytes = 1 << len(queue).bit_length() - 1
         entry = struct.pack("<Q", len(record)) + record + bytes(-len(record) % 8)
         (read_position,) = struct.unpack_from("Q", queue, self.READ_POSITION_OFFSET)
-        count = (read_position + self.BUFFER_BYTES - self._position) // len(entry)
+        count = (read_position + buffer_bytes - self._position) // len(entry)
         for _ in range(count):
-            offset = self.BUFFER_OFFSET + self._position % self.BUFFER_BYTES
+            offset = self.BUFFER_OFFSET + self._position % buffer_bytes
             queue[offset : offset + len(entry)] = entry
             self._position += len(entry)
         queue[:8] = struct.pack("Q", self._position)

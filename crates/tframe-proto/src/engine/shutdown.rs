@@ -21,6 +21,15 @@ impl Engine {
         self.drain_check_at = now;
     }
 
+    /// Resets every flow of an engine that is about to be dropped. Its peers dial at once instead of
+    /// waiting for a redial, and so find the port closed.
+    pub fn abandon_flows(&mut self, now: Nanos) {
+        self.revoke_flows(now, |_, _| true);
+        self.final_packets
+            .iter_mut()
+            .for_each(|packet| packet.mark_forgotten());
+    }
+
     /// Returns whether the shutdown is complete and every event has been returned.
     pub fn is_closed(&self) -> bool {
         self.group.is_drained()

@@ -39,6 +39,13 @@ impl Envelope {
         }
     }
 
+    /// Turns an RST-ACK into the RST of an endpoint that knows no such flow.
+    pub fn mark_forgotten(&mut self) {
+        if self.flags & RST != 0 {
+            (self.flags, self.acknowledgment) = (RST, 0);
+        }
+    }
+
     /// Sends one packet and returns its number of segments.
     #[inline(always)]
     pub(super) fn send(

@@ -276,7 +276,7 @@ impl HostedEndpoint {
                 .apply_commands(read_clock(), &mut self.poller.engine);
         }
         self.poller.flush();
-        self.poller.engine.revoke_flows(read_clock(), |_, _| true);
+        self.poller.engine.abandon_flows(read_clock());
     }
 
     /// Returns the endpoint's incarnation.
