@@ -1,6 +1,5 @@
 //! One engine's queues on a port.
 
-use std::collections::VecDeque;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -31,8 +30,6 @@ pub struct DpdkDevice {
     /// Not yet taken by the driver.
     unsent: Vec<*mut Mbuf>,
     unsent_bytes: usize,
-    /// The latest mbufs, up to a ring of them. It is only a hint for prefetching.
-    sent: VecDeque<*mut Mbuf>,
     /// Since when the driver has taken none of them.
     refused_since: Option<u64>,
     is_interrupt_enabled: bool,
@@ -94,7 +91,6 @@ impl DpdkDevice {
             received: Vec::with_capacity(RECEIVE_BATCH),
             unsent: Vec::with_capacity(TRANSMIT_BATCH),
             unsent_bytes: 0,
-            sent: VecDeque::new(),
             refused_since: None,
             is_interrupt_enabled: false,
             counters: DeviceCounters::default(),
@@ -195,13 +191,6 @@ impl DpdkDevice {
         }
         self.unsent.push(mbuf);
         self.unsent_bytes += length;
-        // A driver frees an mbuf when it needs the descriptor again.
-        if self.sent.len() + 2 * TRANSMIT_BATCH > queue.transmit_descriptor_count
-            && let Some(oldest) = self.sent.pop_front()
-        {
-            tframe_io::prefetch_range_for_write(oldest.cast(), size_of::<Mbuf>());
-        }
-        self.sent.push_back(mbuf);
         Some(())
     }
 
@@ -238,7 +227,8 @@ impl Device for DpdkDevice {
         };
         let prefetch_frame = |index: usize| {
             if let Some((frame, _)) = get_frame(index) {
-                tframe_io::prefetch(frame);
+                // The buffer is next used for transmission.
+                tframe_io::prefetch_for_write(frame);
             }
         };
         (0..PREFETCH_DISTANCE).for_each(prefetch_frame);

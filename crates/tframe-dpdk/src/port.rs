@@ -25,7 +25,6 @@ const MAX_FRAMING_BYTES: usize = 26;
 /// What belongs to one receive and one transmit queue.
 pub struct QueuePair {
     pub index: u16,
-    pub transmit_descriptor_count: usize,
     pub frames: Pool,
     /// Present with TSO.
     pub bursts: Option<Pool>,
@@ -215,7 +214,6 @@ fn start_queues(
             let frame_bytes = (mtu + MAX_FRAMING_BYTES).next_multiple_of(1024).max(2048);
             queues.push(QueuePair {
                 index,
-                transmit_descriptor_count: transmit_count.into(),
                 frames: create_pool("frames", frame_count, frame_bytes)?,
                 bursts: has_tso
                     .then(|| create_pool("bursts", burst_count, BURST_FRAME_BYTES))
