@@ -191,8 +191,13 @@ const _: () = assert!(MAX_DIAL_BACKOFF_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < UNAVA
 pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
 /// During a burst of dials, one side of a new pair waits this long for the other's connection.
 pub const YIELDED_DIAL_DELAY_NS: Nanos = 20 * MILLISECOND;
-/// A dial counts against the limit of concurrent dials for at most this long.
+/// A dial counts against the limit of concurrent dials for this long, or for four times the duration
+/// of recent handshakes.
 pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
+/// Handshakes that all take longer than this lower that limit in proportion.
+pub const SLOW_HANDSHAKE_NS: Nanos = 25 * MILLISECOND;
+/// Their durations are forgotten after this long without another.
+pub const HANDSHAKE_SAMPLE_LIFETIME_NS: Nanos = 2 * SECOND;
 /// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to
 /// a dead peer, until its messages time out.
 pub const FLOW_BUDGET_WAIT_NS: Nanos = 200 * MILLISECOND;

@@ -121,6 +121,11 @@ impl Engine {
     }
 
     pub(super) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
+        if binding.admission.dialer.is_some() {
+            self.handshakes
+                .dial_limiter
+                .record_handshake(now, now.saturating_sub(binding.started_at));
+        }
         let id = binding.admission.subflow;
         let is_local = self.subflows.find(id).is_some();
         // A flow can also wait in this engine's hand-off queue for a subflow that is on its way here.
