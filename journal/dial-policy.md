@@ -14,6 +14,8 @@ Only a framed failure directly after a success of kernel TCP counts. That replac
 | **A stall and one failed verification, or two** | 636 ms simulated |
 | A replacement flow that is damaged at once counts too | Fixed a simulated 1.14 s, where GRO merged a split record during the verification only |
 | Wait eight round trips, and allow six slow handshakes | 1.31 s behind a proxy with 5 ms of delay. Now three and three |
+| One attempt above a round trip of 15 ms, and a round trip before the 4-tuple is reused | Two or three attempts took 3 s with 15 ms of delay. After 3 ms, the kernel answered an old ACK with a RST, which ended the new conntrack entry in 3 of 64 runs |
+| No attempt if, on such a path, the offer takes three of the kernel's round trips | With 20 ms of delay, a short first message fell from 1.04 to 1.12 s to 0.43 and 0.48 |
 | The decision lapses after 2 s | Fixed dials that started on TCP minutes after a block |
 
 ## Source ports

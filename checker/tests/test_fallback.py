@@ -262,7 +262,7 @@ def test_operator_forces_tcp_and_releases_it(lab: Lab) -> None:
 
 
 @pytest.mark.benchmark
-@pytest.mark.parametrize("delay_ms", [0, 5])
+@pytest.mark.parametrize("delay_ms", [0, 5, 15])
 @pytest.mark.parametrize("length", [1000, 300_000], ids=["short", "long"])
 def test_first_message_through_a_remote_proxy(lab: Lab, length: int, delay_ms: int) -> None:
     """Each endpoint's device sees its socket's own bytes, but no framed segment reaches the peer."""

@@ -29,6 +29,8 @@ struct TcpInfo {
     window_scales: u8,
     _timeouts: [u8; 9],
     send_segment_size: u32,
+    _counters: [u32; 12],
+    rtt_us: u32,
 }
 
 /// Bits of `TcpInfo::options`.
@@ -75,6 +77,7 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
         segment_size: info.send_segment_size as usize,
         send_window_scale,
         receive_window_scale,
+        rtt_ns: u64::from(info.rtt_us) * 1000,
         has_sack: info.options & HAS_SACK != 0,
         has_timestamps: info.options & HAS_TIMESTAMPS != 0,
         has_ipsec_policy: false,

@@ -80,6 +80,8 @@ pub struct TcpParameters {
     pub send_window_scale: u8,
     /// The scale of this side's window field.
     pub receive_window_scale: u8,
+    /// The kernel's round trip, which includes no delay of a process. 0 if unknown.
+    pub rtt_ns: u64,
     /// Whether SACK is permitted.
     pub has_sack: bool,
     /// Whether segments carry timestamps.
@@ -96,6 +98,7 @@ impl TcpParameters {
             segment_size: usize::MAX,
             send_window_scale: 14,
             receive_window_scale: 14,
+            rtt_ns: 0,
             has_sack: true,
             has_timestamps: false,
             has_ipsec_policy: false,

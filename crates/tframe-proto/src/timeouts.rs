@@ -150,6 +150,8 @@ pub const OFFER_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
 pub const OFFER_PROMPT_NS: Nanos = 20 * MILLISECOND;
 /// The shortest wait for the first framed records.
 pub const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+/// Above this round trip, a second framed attempt would make the fallback too slow.
+pub const DISTANT_PEER_RTT_NS: Nanos = 15 * MILLISECOND;
 /// A responder waits this long for each step of the initiator.
 pub const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
 /// The shortest wait for the answer to a FIN or a last frame.

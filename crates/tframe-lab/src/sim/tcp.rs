@@ -137,6 +137,7 @@ impl Connection {
                 - TIMESTAMP_OPTION.len() * usize::from(self.uses_timestamps),
             send_window_scale: self.peer_scale.unwrap_or(0),
             receive_window_scale: self.peer_scale.map_or(0, |_| WINDOW_SCALE),
+            rtt_ns: self.rtt_ns,
             has_sack: self.permits_sack,
             has_timestamps: self.uses_timestamps,
             has_ipsec_policy: false,

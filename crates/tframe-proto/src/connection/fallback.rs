@@ -115,7 +115,12 @@ impl FallbackPolicy {
     }
 
     /// Returns whether a segment size remains to be tried.
-    pub(super) fn handle_dial_failed(&mut self, now: Nanos, failure: DialFailure) -> bool {
+    pub(super) fn handle_dial_failed(
+        &mut self,
+        now: Nanos,
+        failure: DialFailure,
+        is_distant: bool,
+    ) -> bool {
         if matches!(
             failure,
             DialFailure::SegmentTooLarge
@@ -137,14 +142,19 @@ impl FallbackPolicy {
             }
             DialFailure::FramingBlocked => {
                 self.block_score = self.block_score.saturating_add(
-                    BLOCKED_HANDSHAKE_SCORE * (1 + u8::from(self.is_flow_failure_unexplained)),
+                    BLOCKED_HANDSHAKE_SCORE
+                        * (1 + u8::from(self.is_flow_failure_unexplained || is_distant)),
                 );
                 self.set_degradation(
                     "kernel TCP passes, and a firewall or a proxy stops framed segments",
                 );
             }
             DialFailure::SlowVerification => {
-                self.block_score = self.block_score.saturating_add(SLOW_HANDSHAKE_SCORE);
+                self.block_score = self.block_score.saturating_add(if is_distant {
+                    MAX_BLOCK_SCORE
+                } else {
+                    SLOW_HANDSHAKE_SCORE
+                });
                 self.set_degradation("the framed handshake takes longer than a lease");
             }
             // Kernel TCP fails too, which explains the last flow's end.

@@ -4,6 +4,7 @@
 //! NAT. The segment that carries the peer's offer shows both to the device.
 
 use crate::path::{FlowKey, FlowSetup};
+use crate::timeouts::DISTANT_PEER_RTT_NS;
 use crate::wire::offer::Offer;
 use crate::wire::packet::{Segment, TIMESTAMP_OPTION_BYTES, Timestamps};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
@@ -63,6 +64,15 @@ impl Takeover {
 
     pub fn set_parameters(&mut self, parameters: TcpParameters) {
         self.parameters = parameters;
+    }
+
+    /// Declines framing if the first offer's arrival at `now` suggests a distant proxy, behind which a
+    /// failed attempt is slow. Without a proxy the offer takes two of the kernel's round trips.
+    pub fn decline_behind_distant_proxy(&mut self, now: Nanos) {
+        let rtt_ns = self.parameters.rtt_ns;
+        if rtt_ns > DISTANT_PEER_RTT_NS && now > self.started_at + 3 * rtt_ns {
+            self.decline_framing();
+        }
     }
 
     pub fn decline_framing(&mut self) {

@@ -15,10 +15,10 @@ use super::fallback::FallbackPolicy;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
-    CONNECT_TIMEOUT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS,
-    FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS,
-    MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS,
-    MIN_FLOW_LIFETIME_NS, NAT_REDIAL_NS, REDIAL_NS, RESPONDER_DELAY_NS,
+    CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS,
+    FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS,
+    MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS,
+    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, NAT_REDIAL_NS, REDIAL_NS, RESPONDER_DELAY_NS,
     RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
@@ -118,6 +118,8 @@ pub struct Dialer {
     /// How long the last answered dial from an ephemeral port took.
     connect_rtt_ns: Option<Nanos>,
     dialled_at: Nanos,
+    /// The round trip of the handshake whose failure is reported next, or 0.
+    handshake_rtt_ns: Nanos,
     /// Whether the peer opened the last path.
     was_responder: bool,
 }
@@ -133,6 +135,7 @@ impl Dialer {
             ports: PortSelector::new(random.usize(..1 << 16)),
             availability: Availability::default(),
             dialled_at: now,
+            handshake_rtt_ns: 0,
             was_responder: false,
             connect_rtt_ns: None,
             unanswered_count: 0,
@@ -416,6 +419,10 @@ impl Dialer {
         (MILLISECOND + 2 * self.last_rtt_ns.unwrap_or(MILLISECOND)).min(MIN_DIAL_BACKOFF_NS)
     }
 
+    pub fn set_handshake_rtt(&mut self, rtt_ns: Nanos) {
+        self.handshake_rtt_ns = rtt_ns;
+    }
+
     /// Plans the next attempt.
     pub fn handle_failure(
         &mut self,
@@ -424,7 +431,10 @@ impl Dialer {
         has_path: bool,
         random: &mut fastrand::Rng,
     ) -> Option<MessageFailure> {
-        let has_smaller_size = self.fallback.handle_dial_failed(now, failure);
+        let rtt_ns = std::mem::take(&mut self.handshake_rtt_ns);
+        let has_smaller_size =
+            self.fallback
+                .handle_dial_failed(now, failure, rtt_ns > DISTANT_PEER_RTT_NS);
         let is_newly_reachable =
             failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
         match failure {
@@ -444,7 +454,7 @@ impl Dialer {
         } else {
             0
         };
-        self.schedule_dial(now + self.get_reuse_delay());
+        self.schedule_dial(now + self.get_reuse_delay().max(rtt_ns.min(CONNECT_TIMEOUT_NS)));
         if has_path {
             if !has_smaller_size && !is_newly_reachable {
                 self.ports.finish_series();

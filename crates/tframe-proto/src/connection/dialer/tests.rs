@@ -305,3 +305,16 @@ fn stalled_handshakes_cycle_through_four_ports() {
     let ports = [(); 20].map(|()| fixture.plan_after(PathLoss::Stalled.into()).local_port);
     assert_eq!(std::collections::BTreeSet::from_iter(ports).len(), 4);
 }
+
+#[test]
+fn a_distant_peer_gets_one_framed_attempt_and_a_round_trip_for_its_resets() {
+    for failure in [DialFailure::FramingBlocked, DialFailure::SlowVerification] {
+        let mut fixture = Fixture::new();
+        fixture.dialer.set_handshake_rtt(40 * MILLISECOND);
+        assert_eq!(fixture.plan_after(failure).segment_limit, None);
+        assert_eq!(
+            fixture.dialer.get_deadline(),
+            fixture.now + 40 * MILLISECOND
+        );
+    }
+}

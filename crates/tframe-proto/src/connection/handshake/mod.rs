@@ -144,6 +144,11 @@ impl Handshake {
         &mut self.path
     }
 
+    /// Returns the duration of the shortest step, once one has finished.
+    pub fn get_rtt(&self) -> Option<Nanos> {
+        Some(self.rtt_ns).filter(|&rtt_ns| rtt_ns != Nanos::MAX)
+    }
+
     pub fn is_connecting(&self) -> bool {
         self.state == State::Connecting
     }
@@ -161,6 +166,11 @@ impl Handshake {
     /// Keeps the path on kernel TCP. This must precede `send_hello`.
     pub fn decline_framing(&mut self) {
         self.takeover.decline_framing();
+    }
+
+    /// The same, if the first offer's arrival at `now` suggests a distant proxy.
+    pub fn decline_behind_distant_proxy(&mut self, now: Nanos) {
+        self.takeover.decline_behind_distant_proxy(now);
     }
 
     /// Returns the path and when this side's hello was queued.

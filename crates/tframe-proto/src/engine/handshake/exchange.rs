@@ -152,6 +152,10 @@ impl Engine {
                     }
                     check_probe(opening)?;
                     if let Some(dial) = opening.dial {
+                        // Messages wait for this dial. A probe tries framing afterwards.
+                        if dial.plan.purpose == DialPurpose::Session {
+                            opening.handshake.decline_behind_distant_proxy(now);
+                        }
                         let hello = self.build_hello(dial.peer, dial.address);
                         self.send_hello(now, index, hello);
                     }

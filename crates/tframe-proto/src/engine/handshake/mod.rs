@@ -216,6 +216,11 @@ impl Engine {
                 None
             }
             Entry::Opening(opening) => {
+                if let Some(rtt_ns) = opening.handshake.get_rtt()
+                    && let Some(peer) = opening.dial.and_then(|dial| self.subflows.find(dial.peer))
+                {
+                    peer.dialer.set_handshake_rtt(rtt_ns);
+                }
                 let abandoned = opening.handshake.abandon();
                 self.final_packets
                     .extend(abandoned.reset.filter(|_| loss != PathLoss::Displaced));
