@@ -13,7 +13,7 @@ use super::Measurement;
 use super::call_loop::Totals;
 use super::host::plan_interval;
 use super::peers::PeerGroup;
-use super::trial::{HOST_ADDRESS, Trial, convert_to_ipv4, run_pinned};
+use super::trial::{CALL_TIMEOUT, HOST_ADDRESS, Trial, convert_to_ipv4, run_pinned};
 use crate::workload::get_expected_content;
 
 const HEADER_BYTES: usize = 52;
@@ -120,6 +120,27 @@ fn get_octets(address: SocketAddr) -> [u8; 4] {
     convert_to_ipv4(address).ip().octets()
 }
 
+/// Sends packets until one returns. A new interface may lose its first ARP request, which costs a second.
+fn wait_for_link(
+    reflectors: &mut [Reflector],
+    create_packet: impl Fn() -> Reflection,
+) -> Result<()> {
+    let deadline = std::time::Instant::now() + CALL_TIMEOUT;
+    while reflectors
+        .iter_mut()
+        .all(|reflector| reflector.device.receive(|_, _| {}) == 0)
+    {
+        anyhow::ensure!(
+            std::time::Instant::now() < deadline,
+            "no packet returned within {CALL_TIMEOUT:?}"
+        );
+        reflectors[0].pending.push_back(create_packet());
+        reflectors[0].reflect_packets();
+        std::thread::sleep(std::time::Duration::from_nanos(LOSS_TIMEOUT_NS));
+    }
+    Ok(())
+}
+
 /// Keeps one packet of the mean message length, or one burst, in flight per call of the other trials.
 pub(super) fn measure_device(trial: &Trial) -> Result<Measurement> {
     let options = &trial.options;
@@ -153,9 +174,15 @@ pub(super) fn measure_device(trial: &Trial) -> Result<Measurement> {
         trial.dpdk.is_none() || length <= SEGMENT_BYTES,
         "the DPDK device receives single segments, so it cannot reflect bursts"
     );
+    let create_packet = |index| Reflection {
+        source: get_octets(HOST_ADDRESS),
+        destination: get_octets(trial.get_peer_address(index % options.peers)),
+        length,
+    };
+    let mut reflectors: Vec<_> = devices.into_iter().map(Reflector::new).collect();
+    wait_for_link(&mut reflectors, || create_packet(0))?;
     let interval = plan_interval(trial);
-    let run_core = |(core, device)| {
-        let mut reflector = Reflector::new(device);
+    let run_core = |(core, mut reflector): (u32, Reflector)| {
         let mut totals = Totals::default();
         let mut last_arrival_time = 0;
         loop {
@@ -175,19 +202,13 @@ pub(super) fn measure_device(trial: &Trial) -> Result<Measurement> {
             } else if now - last_arrival_time > LOSS_TIMEOUT_NS {
                 last_arrival_time = now;
                 let indexes = (core..window).step_by(options.cores as usize);
-                reflector.pending = indexes
-                    .map(|index| Reflection {
-                        source: get_octets(HOST_ADDRESS),
-                        destination: get_octets(trial.get_peer_address(index % options.peers)),
-                        length,
-                    })
-                    .collect();
+                reflector.pending = indexes.map(create_packet).collect();
             } else {
                 trial.yield_if_shared();
             }
         }
     };
-    let (results, ()) = run_pinned(&trial.host_cpus, (0..).zip(devices), run_core, || Ok(()))?;
+    let (results, ()) = run_pinned(&trial.host_cpus, (0..).zip(reflectors), run_core, || Ok(()))?;
     let mut totals = Totals::default();
     results.iter().for_each(|result| totals.merge(result));
     anyhow::ensure!(
