@@ -29,7 +29,14 @@ receive_long_bytes = 8388608
 def check_refusals(lab: Lab) -> None:
     """Checks that sends were refused, and without waiting in a queue."""
     record = lab.cluster.record
-    refused = [index for index in range(len(record)) if record.outcomes[index] == REFUSED]
+    # A message that was accepted has the same outcome when it is shed in the last eighth of its timeout.
+    refused = [
+        index
+        for index in range(len(record))
+        if record.outcomes[index] == REFUSED
+        and record.outcome_times[index] - record.submit_times[index]
+        < 7 / 8 * record.timeouts_ms[index] / 1000
+    ]
     delays = [record.outcome_times[index] - record.submit_times[index] for index in refused]
     assert delays, f"no send was refused: {lab.cluster.summarize()}"
     lab.figures.update(refused=len(delays), refusal_p50_ms=1000 * get_percentile(delays, 0.5))

@@ -45,7 +45,8 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second
     assert cluster.send_and_wait(pair.client, pair.to_server, MAX_BYTES).event == "confirmed"
     cluster.check_promises(allow_failures=True)
     cluster.check_confirmed(load.indices)
-    assert outcomes == {ending}
+    # The receiver may refuse a message that cannot finish just before it times out.
+    assert outcomes <= ({"timeout", "backpressure"} if ending == "timeout" else {ending})
 
     latencies = [
         latency
