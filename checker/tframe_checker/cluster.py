@@ -103,7 +103,7 @@ class Cluster:
             each for each in self.processes if each.name == name and (each.is_killed or not each.has_output)
         ]
         process = PipeProcess(command, incarnation, host, port, stem.with_suffix(".log"))
-        process.predecessors = predecessors
+        process.predecessors, process.is_example = predecessors, bool(example)
         with self._lock:
             self.processes.append(process)
             self._open_processes.append(process)
@@ -174,6 +174,8 @@ class Cluster:
         with self._lock:
             process.is_terminating = True
         self.wait_until(process.has_consumed_input, 5, "consumption of input")
+        if process.is_example:
+            self.close_input(process)
         process.child.terminate()
         self.wait_until(lambda: not process.has_output, 10, "exit after SIGTERM")
         return process.child.wait()

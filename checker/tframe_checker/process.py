@@ -46,6 +46,8 @@ class PipeProcess:
         self.events: list[dict[str, Any]] = []
         # The explanation of the latest failed send.
         self.last_error = ""
+        # An example drains only once its input has ended, so that it answers every line.
+        self.is_example = False
         self.is_reading = True
         self.is_stopped = False
         self.is_closing = False

@@ -35,9 +35,10 @@ fn main() -> anyhow::Result<()> {
         runtime.handle().clone(),
         unresolved.clone(),
     );
-    std::thread::spawn(move || submit_lines(&arguments.0, &arguments.1, &arguments.2));
+    let reader = std::thread::spawn(move || submit_lines(&arguments.0, &arguments.1, &arguments.2));
     runtime.block_on(runtime.spawn_blocking(move || {
         signals.forever().next();
+        reader.join().expect("a panic ends the process");
         endpoint.shut_down_blocking(DRAIN_TIMEOUT);
         while Arc::strong_count(&unresolved) > 2 {
             std::thread::sleep(Duration::from_millis(1));

@@ -25,7 +25,7 @@ fn main() -> anyhow::Result<()> {
     let wakers: Vec<_> = pollers.iter().map(Poller::get_waker).collect();
     let (senders, receivers): (Vec<_>, Vec<_>) = pollers.iter().map(|_| channel()).unzip();
     let queues: Vec<_> = senders.into_iter().zip(wakers.clone()).collect();
-    std::thread::spawn(move || {
+    let reader = std::thread::spawn(move || {
         for (line, (sender, waker)) in common::read_lines().zip(queues.iter().cycle()) {
             sender.send(line).expect("input ends before SIGTERM");
             waker.wake_by_ref();
@@ -37,6 +37,7 @@ fn main() -> anyhow::Result<()> {
             scope.spawn(move || run_poller(poller, &lines, is_terminating));
         }
         signals.forever().next();
+        reader.join().expect("a panic ends the process");
         is_terminating.store(true, Ordering::Release);
         wakers.into_iter().for_each(Waker::wake);
     });

@@ -1,7 +1,8 @@
 //! The part of the `tframe pipe` interface that the outside checker's applications share.
 //!
 //! They read and write its send, `ready`, `received` and outcome lines. Half of the sends are calls,
-//! which the receiver echoes; their `confirmed` line has the path `reply`. SIGTERM drains the endpoint.
+//! which the receiver echoes; their `confirmed` line has the path `reply`. SIGTERM drains the endpoint
+//! once the input has ended.
 
 use std::io::Write;
 use std::net::SocketAddr;
