@@ -150,6 +150,8 @@ def test_killed_application_is_reported_to_peers_and_freed(lab: Lab, role: str) 
         victim.kill()
         assert cluster.wait_for_outcome(unconfirmed).delivery == "unknown"
         delays_s.append(cluster.record.outcome_times[unconfirmed] - kill_time)
+    # A responder that expects a redial waits 0.3 s.
+    assert min(delays_s) < 0.25
     assert max(delays_s) < 1
     lab.check_target("median_notice_ms", 1000 * sorted(delays_s)[2], 5)
     cluster.wait_until(lambda: daemon.get_descriptor_count() <= descriptor_count, 2, "release of descriptors")
