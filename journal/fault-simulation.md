@@ -57,7 +57,7 @@ One earlier seed (98054: a firewall that queues 3 segments, a priority switch an
 
 After later changes, seed 29215 stalled all long messages of a pair for 10 s. The receiver had acknowledged segment 31 of a 4 MiB message without placing it; LRO had probably merged it with segments of a cancelled message, whose slot discards its bytes. A query detects such a hole, but only after the last byte, and grants stop 512 segments past the hole. A repeated announcement now serves as the same evidence, and the path restarts with chunks. This needs 160 ms without long data from that peer; under continuous long traffic the message fails at its timeout instead.
 
-Seeds 0 to 199,999 then passed, except 165145. It reports a 53 µs timeout 52 µs early, where the check allows 50, just after a process with three engines resumes. It passes with `--engines 1`, so the likely cause is the skew between simulated cores. The check was left as it is.
+Seeds 0 to 199,999 then passed, except 165145. It reports a 53 µs timeout 52 µs early, where the check allows 50, just after a process with three engines resumes. It passes with `--engines 1`, so the likely cause is the skew between simulated cores. The check was left as it is; [identity-faults.md](identity-faults.md) has the fix.
 
 ## Checks that were wrong
 

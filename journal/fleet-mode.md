@@ -23,3 +23,13 @@ All in namespaces on one machine, wall-clock.
 - With 600 endpoints on one kernel, 71% of the baseline's short calls failed. Opening or closing a packet device took about 30 ms, one at a time for the whole kernel, so endpoints reached the baseline phase up to 20 s late. The framed endpoint now closes on another thread; with 240 endpoints the baseline then lost no call. Such runs also need an earlier start.
 - Faults that touch more than 1% of the calls make p99 infinite for both transports, so the report also gives the p99 of the calls that got a reply.
 - Sparse all-to-all traffic measures handshakes more than transport: at 30 calls/s over 150 peers for 8 s, a session carries about three calls. `--fan-out` sets the traffic per pair.
+
+## One generator
+
+Fleet mode had its own schedule and payload format. It now uses those of `sim` and `bench`, so it can
+run their workloads. One-way messages become calls with a 20-byte reply, because only a round trip is on
+one clock. `rate` is a closed loop with no schedule, and shares only the payload pattern.
+
+Each phase opens a new transport and writes its own file, so the order can alternate, no idle packet socket
+taxes the baseline, and the record format is unchanged. A baseline that runs first sizes its buffers from the
+time of a TCP connect.

@@ -101,3 +101,31 @@ for two reasons:
   sessions on two cores and redials from both sides, while kernel TCP keeps its connections.
 - A killed process sends no FIN on a flow. A caller learns of the restart from its next call, which
   fails with `peer_restarted`: 1,398 calls, up to 6 s after the restart.
+
+## With the kernel's handshake
+
+100 machines with two cores, `--endpoints 10 --duration-s 20 --timeout-ms 3000 --baseline-first`.
+`tframe fleet merge` found no broken promise. **Framed is worse than `tcp-tuned` in these runs, and
+much worse than the mesh row above**, which ran on other machines. Cells are short calls in each
+phase: the failed share, and the p99 of replied calls in ms.
+
+| Run | Framed | `tcp-tuned` |
+|---|---|---|
+| `--rate 50 --rounds 3`, commit `0a4d7d5`, all phases | 47%, 2,884 | 0.04%, 36 |
+| The same with the adaptive dial limit | 15%, 2,769; 0%, 141; 16%, 2,753 | 0.02%, 32; 0%, 23; 0.33%, 1,212 |
+| `--rate 40 --fan-out 200 --rounds 2`, that limit, faults | 1.6%, 232; 1.5%, 346 | 0.42%, 84; 1.4%, 39 |
+
+In each phase with faults, two machines were killed and restarted after 1 s, two were paused for 4 s
+and 1 s, and three were partitioned for 2 s. The last `tcp-tuned` phase's partition took 2 s longer to heal.
+
+Every phase starts with no connections, so the mesh opens up to 500 pairs a second from each machine.
+A machine then sent about 12,000 packets a second, 24 per call, and had almost no idle time. Once
+handshakes took longer than their timeouts, every waiting peer retried, because a dial held its slot
+for only 4 ms: one endpoint sent 3,919 SYNs and opened 98 paths. Slots now last longer and are fewer
+while the eight latest handshakes were all slow. That cut the failed share from 47% to 10%.
+
+In both runs the framed phase that followed another framed phase did not collapse on the endpoints that
+were inspected, and in the second the one bad `tcp-tuned` phase also followed a `tcp-tuned` phase. So the
+closing of the baseline's connections, 1 to 2 s earlier, probably starts the overload. That was not tested.
+
+The limit does not remove the cost. Next: fewer packets per handshake, and a longer gap between phases.
