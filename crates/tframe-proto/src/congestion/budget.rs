@@ -7,13 +7,14 @@
 use super::state::LinkState;
 use super::tuning::CongestionControl;
 use crate::Nanos;
-use crate::timeouts::LINK_MEMBER_TIMEOUT_NS;
+use crate::timeouts::{LASTING_BACKLOG_NS, LINK_MEMBER_TIMEOUT_NS};
 
 /// The slack, and how many times unused capacity is granted, since senders may be busy with other
 /// receivers. Each pair is for a short backlog and for a lasting one, which needs throughput most.
 const SLACK_BURSTS: [f64; 2] = [2.0, 2.5];
 const OVERCOMMITMENT: [f64; 2] = [2.0, 6.0];
-/// A backlog is lasting once the link has received this many bytes since it was last empty.
+/// A backlog is lasting once the link has received this many bytes since it was last empty, and
+/// what it can carry in `LASTING_BACKLOG_NS`.
 const LASTING_BACKLOG_BYTES: f64 = 64e6;
 /// The utilization is also averaged over this many bursts. A receiver that sleeps
 /// sees gaps of a round trip between batches, and must not take them for an empty queue.
@@ -82,7 +83,9 @@ impl GrantBudget {
         } else {
             0.0
         };
-        let index = usize::from(self.backlog_bytes > LASTING_BACKLOG_BYTES);
+        let index = usize::from(
+            self.backlog_bytes > LASTING_BACKLOG_BYTES.max(capacity * LASTING_BACKLOG_NS as f64),
+        );
         let slack_bytes = SLACK_BURSTS[index] * (burst.bytes * link.get_bulk_factor(now)) as f64;
         (self.rate, self.slack_bytes) = match link.get_congestion_control() {
             CongestionControl::DelayWindow => (
@@ -138,14 +141,14 @@ mod tests {
         let mut link = LinkState::new(&Link::new(Some(8_000_000_000)), &Tuning::default());
         link.read_other_grants(0, 3);
         let mut budget = GrantBudget::default();
-        let rooms: Vec<usize> = (1..200)
+        let rooms: Vec<usize> = (1..400)
             .map(|step| {
                 link.add_received_bytes(800_000);
                 budget.update_rates(step * 1_000_000, 20_000, &mut link);
                 budget.compute_room(0.0, 20_000)
             })
             .collect();
-        assert!(rooms[150] > rooms[50] + 16_000);
+        assert!(rooms[350] > rooms[50] + 16_000);
     }
 
     #[test]

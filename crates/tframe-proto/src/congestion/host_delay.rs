@@ -71,8 +71,8 @@ impl InterruptDelay {
         let lower_quartile =
             Nanos::from(*sorted.select_nth_unstable(INTERRUPT_SAMPLE_COUNT / 4 - 1).1);
         // On a slow link, the slack covers the interrupts.
-        let is_detected = self.is_slow(lower_quartile, threshold_ns)
-            && threshold_ns <= MAX_INTERRUPT_DELAY_NS / 2;
+        let is_detected =
+            lower_quartile > threshold_ns && threshold_ns <= MAX_INTERRUPT_DELAY_NS / 2;
         // The lower quartile waits for one interrupt, and a whole window for two or three.
         self.tolerance_ns = if is_detected {
             (4 * lower_quartile).min(MAX_INTERRUPT_DELAY_NS)
@@ -81,19 +81,10 @@ impl InterruptDelay {
         };
     }
 
-    #[inline(always)]
-    fn is_slow(&self, delay: Nanos, threshold_ns: Nanos) -> bool {
-        delay > threshold_ns >> u32::from(self.tolerance_ns > 0)
-    }
-
     /// Adds the excess of any round trip over its path's minimum.
     #[inline(always)]
     pub fn add_round_trip(&mut self, delay: Nanos, threshold_ns: Nanos) {
-        let step = if self.is_slow(delay, threshold_ns) {
-            1
-        } else {
-            -1
-        };
+        let step = if delay > threshold_ns { 1 } else { -1 };
         self.slow_round_trip_count = self.slow_round_trip_count.saturating_add(step);
     }
 

@@ -251,8 +251,10 @@ impl LinkState {
     pub fn add_round_trip(&mut self, rtt_ns: Nanos, min_rtt_ns: Nanos) {
         self.min_rtt_ns = min_rtt_ns;
         let queue_delay = rtt_ns.saturating_sub(min_rtt_ns + self.arrival.delay_ns);
-        self.interrupt_delay
-            .add_round_trip(queue_delay, self.get_drain_threshold());
+        self.interrupt_delay.add_round_trip(
+            rtt_ns.saturating_sub(min_rtt_ns),
+            self.get_drain_threshold(),
+        );
         let queue_delay = queue_delay.saturating_sub(self.interrupt_delay.get_tolerance() / 2);
         for traffic in [&mut self.uplink.traffic, &mut self.downlink.traffic] {
             traffic.min_queue_delay_ns = traffic.min_queue_delay_ns.min(queue_delay);

@@ -46,10 +46,14 @@ pub struct TransferTime {
 }
 
 impl TransferTime {
-    /// A measurement may extrapolate a short stall, so it claims at most half of a message's time.
-    pub fn estimate_duration(&self, bytes: usize, times: QueueTimes) -> Nanos {
+    /// A measurement may extrapolate a short stall, so it claims at most half of a message's time. A
+    /// message that has started may only be waiting for shorter ones, so only the capacity counts for it.
+    pub fn estimate_duration(&self, bytes: usize, has_started: bool, times: QueueTimes) -> Nanos {
         let [minimum, measured] =
             [self.at_capacity, self.measured].map(|ns| (bytes as f64 * ns) as Nanos);
+        if has_started {
+            return minimum;
+        }
         minimum.max(measured.min(times.refuse_at.saturating_sub(times.queued_at) / 2))
     }
 }

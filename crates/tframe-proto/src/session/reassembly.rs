@@ -172,8 +172,12 @@ impl Reassembly {
             } else {
                 0
             };
-            let refuse_at = (message.times.refuse_at + margin_ns)
-                .saturating_sub(transfer.estimate_duration(remaining_bytes, message.times));
+            let refuse_at =
+                (message.times.refuse_at + margin_ns).saturating_sub(transfer.estimate_duration(
+                    remaining_bytes,
+                    message.granted_bytes > 0,
+                    message.times,
+                ));
             if now >= refuse_at {
                 if !has_margin || transfer.is_link_saturated {
                     late_numbers.push(number);
