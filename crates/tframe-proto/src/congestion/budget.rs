@@ -9,10 +9,9 @@ use super::tuning::CongestionControl;
 use crate::Nanos;
 use crate::timeouts::{LASTING_BACKLOG_NS, LINK_MEMBER_TIMEOUT_NS};
 
-/// The slack, and how many times unused capacity is granted, since senders may be busy with other
-/// receivers. Each pair is for a short backlog and for a lasting one, which needs throughput most.
-const SLACK_BURSTS: [f64; 2] = [2.0, 2.5];
-const OVERCOMMITMENT: [f64; 2] = [2.0, 6.0];
+const SLACK_BURSTS: f64 = 2.0;
+/// Unused capacity is granted this many times, because senders may be busy with other receivers.
+const OVERCOMMITMENT: f64 = 2.0;
 /// A backlog is lasting once the link has received this many bytes since it was last empty, and
 /// what it can carry in `LASTING_BACKLOG_NS`.
 const LASTING_BACKLOG_BYTES: f64 = 64e6;
@@ -83,15 +82,14 @@ impl GrantBudget {
         } else {
             0.0
         };
-        let index = usize::from(
+        link.set_lasting_backlog(
             self.backlog_bytes > LASTING_BACKLOG_BYTES.max(capacity * LASTING_BACKLOG_NS as f64),
         );
-        let slack_bytes = SLACK_BURSTS[index] * (burst.bytes * link.get_bulk_factor(now)) as f64;
+        let slack_bytes = SLACK_BURSTS * (burst.bytes * link.get_bulk_factor(now)) as f64;
         (self.rate, self.slack_bytes) = match link.get_congestion_control() {
             CongestionControl::DelayWindow => (
                 long_rate
-                    + OVERCOMMITMENT[index]
-                        * (link.get_receive_rates().probed_capacity - rate).max(0.0),
+                    + OVERCOMMITMENT * (link.get_receive_rates().probed_capacity - rate).max(0.0),
                 slack_bytes,
             ),
             CongestionControl::GrantsOnly => (capacity, slack_bytes),
