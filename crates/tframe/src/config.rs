@@ -97,7 +97,7 @@ pub struct Config {
     /// The core of each engine thread of an [`Endpoint`](crate::Endpoint). Empty leaves the
     /// threads unpinned.
     pub cores: Vec<usize>,
-    /// Link rate in Gb/s. By default it is read from the interface.
+    /// Upper bound on the link rate in Gb/s, by default the interface's. The capacity is measured.
     pub link_gbps: Option<f64>,
     /// Never sleep. It saves the wake-up latency after an idle period, and is off because it
     /// occupies a core per engine: turn it on where engines have dedicated cores. See

@@ -9,9 +9,14 @@ use super::tuning::CongestionControl;
 use crate::Nanos;
 use crate::timeouts::{LASTING_BACKLOG_NS, LINK_MEMBER_TIMEOUT_NS};
 
-const SLACK_BURSTS: f64 = 2.0;
+const SLACK_BURSTS: f64 = 1.25;
+const LASTING_SLACK_BURSTS: f64 = 2.5;
 /// Unused capacity is granted this many times, because senders may be busy with other receivers.
 const OVERCOMMITMENT: f64 = 2.0;
+const LASTING_OVERCOMMITMENT: f64 = 6.0;
+/// Where a round trip holds fewer bursts than this, unused capacity adds little, so the slack is larger.
+const SHORT_PATH_BURSTS: u64 = 4;
+const SHORT_PATH_SLACK_BURSTS: f64 = 2.0;
 /// A backlog is lasting once the link has received this many bytes since it was last empty, and
 /// what it can carry in `LASTING_BACKLOG_NS`.
 const LASTING_BACKLOG_BYTES: f64 = 64e6;
@@ -82,14 +87,25 @@ impl GrantBudget {
         } else {
             0.0
         };
-        link.set_lasting_backlog(
-            self.backlog_bytes > LASTING_BACKLOG_BYTES.max(capacity * LASTING_BACKLOG_NS as f64),
-        );
-        let slack_bytes = SLACK_BURSTS * (burst.bytes * link.get_bulk_factor(now)) as f64;
+        let is_lasting =
+            self.backlog_bytes > LASTING_BACKLOG_BYTES.max(capacity * LASTING_BACKLOG_NS as f64);
+        let overcommitment = if is_lasting {
+            LASTING_OVERCOMMITMENT
+        } else {
+            OVERCOMMITMENT
+        };
+        let is_short_path = round_trip_ns < SHORT_PATH_BURSTS * burst.duration_ns;
+        link.set_double_grants(is_lasting && !is_short_path);
+        let slack_bursts = match (is_lasting, is_short_path) {
+            (true, _) => LASTING_SLACK_BURSTS,
+            (false, true) => SHORT_PATH_SLACK_BURSTS,
+            (false, false) => SLACK_BURSTS,
+        };
+        let slack_bytes = slack_bursts * (burst.bytes * link.get_bulk_factor(now)) as f64;
         (self.rate, self.slack_bytes) = match link.get_congestion_control() {
             CongestionControl::DelayWindow => (
                 long_rate
-                    + OVERCOMMITMENT * (link.get_receive_rates().probed_capacity - rate).max(0.0),
+                    + overcommitment * (link.get_receive_rates().probed_capacity - rate).max(0.0),
                 slack_bytes,
             ),
             CongestionControl::GrantsOnly => (capacity, slack_bytes),
@@ -150,7 +166,7 @@ mod tests {
     }
 
     #[test]
-    fn unused_capacity_is_granted_twice() {
+    fn unused_capacity_is_overcommitted() {
         assert!(compute_budget(600, 100).abs_diff(2000 + 2 * 6000 + 12_000) < 10);
     }
 }
