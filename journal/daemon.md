@@ -58,6 +58,7 @@ copying long payloads without the queue's intermediate buffer.
 - The full load without faults on DPDK's `af_packet` driver failed 2 of 200,000 messages, both over 2 MB, at a load
   average of 80. Embedded endpoints were as slow there (median for such messages 6.1 s, attached 5.5 s), and on free cores both took 0.1 s.
   That test needs its cores.
+- The `client_memory` fuzz target ran 71,585 inputs in two minutes, with overflow checks, and found nothing.
 - Loom first reported a lost wake-up. It leaves a store and a concurrent swap unordered, which the memory model
   does not, so the model turns stores into swaps. Removing the producer's fence or its release ordering fails the check.
   Weakening its load of the consumer's position does not, presumably because that fence follows before any reuse.

@@ -1,6 +1,6 @@
 //! An endpoint whose engine runs in `tframe daemon`. See `journal/daemon.md`.
 //!
-//! The two processes exchange the records of [`crate::interface`] in shared memory, and descriptors
+//! The two processes exchange the records of `crate::interface` in shared memory, and descriptors
 //! and wake-ups on a Unix socket. The public items are the daemon's side, for `tframe-daemon`.
 
 mod bulk;
