@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::find_cached;
 use crate::path::FlowKey;
 
 const SHARD_COUNT: usize = 256;
@@ -50,7 +49,8 @@ impl FlowCache {
         if std::mem::replace(cached_version, version) != version {
             owners.clear();
         }
-        find_cached(owners, key, find)
+        let cached = owners.get(&key).copied();
+        cached.or_else(|| find().inspect(|&owner| _ = owners.insert(key, owner)))
     }
 }
 
