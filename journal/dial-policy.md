@@ -55,3 +55,5 @@ peer get no answer.
 not help, because its slots expire while the process waits for a core. Each pass started more handshakes than its
 receive batch could finish, so they timed out behind each other. A pass now starts two dials and two accepts, and
 after an outage the former responder waits 200 ms. Together these gave 1.4 and 1.8 s with no fallback, on cores shared with compilers.
+
+Judging distance by the handshake's duration alone then put 4,985 messages on TCP again, so the kernel's round trip bounds it.

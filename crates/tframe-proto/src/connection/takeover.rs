@@ -62,6 +62,10 @@ impl Takeover {
         }
     }
 
+    pub fn get_kernel_rtt(&self) -> Nanos {
+        self.parameters.rtt_ns
+    }
+
     pub fn set_parameters(&mut self, parameters: TcpParameters) {
         self.parameters = parameters;
     }

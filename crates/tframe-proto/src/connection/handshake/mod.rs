@@ -144,9 +144,10 @@ impl Handshake {
         &mut self.path
     }
 
-    /// Returns the duration of the shortest step, once one has finished.
+    /// Returns the duration of the shortest step, once one has finished. Beyond four of the kernel's
+    /// round trips, it shows a busy process and not the distance.
     pub fn get_rtt(&self) -> Option<Nanos> {
-        Some(self.rtt_ns).filter(|&rtt_ns| rtt_ns != Nanos::MAX)
+        (self.rtt_ns != Nanos::MAX).then(|| self.rtt_ns.min(4 * self.takeover.get_kernel_rtt()))
     }
 
     pub fn is_connecting(&self) -> bool {

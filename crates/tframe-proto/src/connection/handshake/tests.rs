@@ -332,6 +332,7 @@ fn a_slow_handshake_is_weak_evidence_of_a_block() {
         ..Pair::new()
     };
     assert_eq!(pair.run(|_, _| false), Err(DialFailure::SlowVerification));
+    assert_eq!(pair.sides[0].get_rtt(), Some(0));
 }
 
 #[test]
