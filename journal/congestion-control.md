@@ -6,6 +6,8 @@ simulated unless marked. Two setups were used for tuning, both with `lanmark` an
 - **Edge:** 12 hosts in racks of two with an uncongested core, 200 ms. Only the host links queue.
 - **Core:** 64 hosts with 2:1 oversubscription, 40 or 60 ms. ECMP overloads some uplinks for good.
 
+[capacity-measurement.md](capacity-measurement.md) replaces the stated rate and the corrections for slow hosts below.
+
 A *burst* is 2 µs of the link, and at least 6,000 bytes. Other parameters are multiples of it.
 
 ## The three designs (edge)
