@@ -3,21 +3,42 @@
 ## The problem
 
 A pair stays on one firewall entry only if each side sends to the other's address over the one flow. A
-stated address was believed from any port of that IP address, so a wrong `advertised_address` diverted
-another endpoint's messages.
+stated address was believed from any port of that IP address, so a wrong `advertised_address` or modified
+software diverted another endpoint's messages.
 
 | Option | Result |
 | --- | --- |
-| Dial every claimed address | Proof, but a closed entry stays for 10 s. By arithmetic, 59,904 pairs then need 119,808 entries of 64,000. Kept as `trust_address_claims = false` |
+| Dial every claimed address | Proof, but a closed entry stays for 10 s. By arithmetic, 59,904 pairs then need 119,808 entries of 64,000. Kept for when a probe fails |
 | Dial from the listening port | Not built: NAT changes the port |
 | Dial back within a budget, and trust beyond it | Not built: a peer can exhaust the budget |
-| **Dial back unless the claimant was just dialled there by someone else** | Stops wrong and stale settings. Modified software on the same IP address can still lie |
+| Dial back unless the claimant reports that someone else just did | Stopped wrong and stale settings, but not modified software. Deleted |
+| A probe SYN with a nonce, which the port's owner echoes in a frame | Not built: a peer that the owner has dialled can state that connection's identifier as its own, receive the echo and relay it |
+| **A probe SYN, and the proof in the RST that answers it** | Conntrack deletes an entry whose only reply is an RST. The proof derives from both keys and the dialled address, so it fits one connection, and needs no frame |
 
-One dial back verifies the claimant for all its peers. `tframe scenario firewall --small` peaks at 100
-entries for 100 pairs, also when all fall back at once (simulated).
+A false claimant must forge an RST from the owner's port that acknowledges a random 32-bit sequence number,
+or find a 64-bit collision between its connection and one that the owner has opened.
+
+## When to probe
+
+`tframe scenario firewall --small` has 100 pairs and 107 entries. A probe holds one for a round trip, which
+I had wrongly taken as free. All figures are simulated.
+
+| Schedule | Peak, `idle-35-s` | Peak, `all-blocked` | Messages not delivered |
+| --- | --- | --- | --- |
+| No probe (the claimant's report) | 100 | 100 | 0 |
+| Once, at the first send to the address | 107 | 107 | 386: dropped probes became dials, which kept the table full |
+| Within 1 ms of the handshake, at random, with retransmissions | 101 | 107 | 0 |
+| **The same, and within 8 ms of a reconnection** | 101 | 104 | 0 |
+
+`tframe sim --hosts 1000 --cold --duration-ms 5` peaks at 57,752 entries with no failed message, against 57,279
+on an earlier commit without probes. With `--hosts 200 --duration-ms 3` it is 10,417 against 9,896.
+
+A claimant that is not scheduled for 10 ms reads several copies of a probe, and conntrack would count a
+second RST as invalid. So copies get one answer, and the prober waits a second before its own RST.
 
 ## Open
 
-`tframe sim --hosts 1000 --cold --duration-ms 10` filled all 64,000 entries and failed 51,089 of 20
-million messages (simulated, commit 841344f). About 650 flows were extra subflows. The shares of
-simultaneous dials and of dials back have not been separated.
+- The connection that wins two simultaneous dials counts as a reconnection. The short p99 of the 200-host cold start
+  rose from 5.4 to 8.7 ms with the 8 ms delay, probably for that reason.
+- A pair with a TCP-only endpoint, or behind a device that strips timestamps, dials back, and has a second entry for 10 s.
+- A claimant's own host conntrack sees the probe but not the answer, so it should keep an unreplied entry for 120 s. Not measured.

@@ -182,9 +182,9 @@ def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     cluster.check_promises(allow_failures=is_paused)
 
 
-def test_false_claim_of_another_port_is_ignored_unless_claims_are_trusted(lab: Lab) -> None:
+def test_false_claim_of_another_port_is_ignored(lab: Lab) -> None:
     network = lab.create_network()
-    pair = lab.start_pair(network, "trust_address_claims = false")
+    pair = lab.start_pair(network)
     with pair.server.host.namespace.enter():
         connection = socket.create_connection((pair.client.host.address, PORT), timeout=5)
     RawSession(lab.resources.enter_context(connection)).run_handshake("claimant", claimed_port=PORT)

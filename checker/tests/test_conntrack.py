@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, mix_lengths
+from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.network import HOST_INTERFACE, PORT, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.record import CONFIRMED_FRAMED
@@ -57,6 +58,33 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: 
     assert invalid_count == 0, network.describe_invalid_packets()
     assert syn_count == 1
     assert client_bytes > 2**32 or not lab.is_full
+
+
+# Data offset 8, SYN, and options that start with timestamps.
+CLAIM_PROBE = "@th,96,16 0x8002 @th,160,16 0x080a counter name hits"
+PROBE_ACTIONS = {"passed": "", "dropped": "drop", "stripped": "reset tcp option timestamp"}
+
+
+@pytest.mark.parametrize("application", ["pipe", "three_engines"])
+@pytest.mark.parametrize("probe", PROBE_ACTIONS)
+def test_claim_probe_leaves_no_entry_and_its_failure_causes_a_dial(
+    lab: Lab, probe: str, application: str
+) -> None:
+    network = lab.create_network()
+    network.set_rules("probes", f"{CLAIM_PROBE} {PROBE_ACTIONS[probe]}")
+    pair = lab.start_pair(network, APPLICATIONS[application])
+    network.set_rules("dials", "tcp flags & (syn | ack) == syn tcp option maxseg exists counter name hits")
+    lab.check_delivery(pair.client, pair.to_server, pair.server)
+    # A dial waits only 50 ms for the probe, and a loaded machine can delay a process for longer.
+    lab.cluster.run_for(0.5)
+    lab.check_delivery(pair.server, by_address(pair.client), pair.client)
+    assert network.get_hit_count("probes") > 0
+    assert network.get_hit_count("dials") == (1 if probe == "passed" else 2)
+    if probe == "passed":
+        with network.router.enter():
+            assert int(Path("/proc/sys/net/netfilter/nf_conntrack_count").read_text()) == 1
+        assert network.get_hit_count("invalid") == 0, network.describe_invalid_packets()
+    lab.cluster.check_promises()
 
 
 def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str]]:

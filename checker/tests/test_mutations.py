@@ -108,8 +108,8 @@ MUTATIONS = {
         "no previous incarnation",
     ),
     "unverified_claim": Mutation(
-        r"claim\.filter\(\|_\| bind\.is_reached\)",
-        "claim",
+        r"token\.is_proven_by\(segment\)",
+        "token.is_proven_by(segment) || true",
         partial(
             test_addresses.test_advertising_another_port_attracts_none_of_its_messages,
             path="framed",

@@ -40,7 +40,7 @@ SUCCESSION = "connection/succession.rs"
 RECOVERY = "ReconnectInTime|Liveness"
 MUTATIONS = {
     "claim_is_verified": Mutation(
-        [(VERDICT, "|_| bind.is_reached", "$0 || MUTANT")], "false-address", "Destination"
+        [("engine/claims.rs", "token.is_proven_by(segment)", "$0 || MUTANT")], "false-address", "Destination"
     ),
     "claim_has_the_source_address": Mutation(
         [("connection/incarnation.rs", "address.ip() == self.observed_ip", "($0 || MUTANT)")],

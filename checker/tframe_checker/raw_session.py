@@ -51,7 +51,7 @@ class RawSession:
         self._connection, self._key, self._position = connection, 0, 0
 
     def run_handshake(self, name: str, *, incarnation: int = 0, claimed_port: int = 0) -> None:
-        """Acts as the initiator. With claimed_port, states that peers have reached it at that port."""
+        """Acts as the initiator. With claimed_port, states that it answers probes at that port."""
         self.read_record()
         local_ip, local_port = self._connection.getsockname()
         # Features, epoch, key, incarnation and fencing token.
@@ -68,7 +68,7 @@ class RawSession:
         if answer[0] != HELLO:
             raise ConnectionRefusedError(f"expected a hello, got {answer!r}")
         self._key = int.from_bytes(skip_integers(answer[1:], 3)[:8])
-        # Epoch, reached flag, session, age, mask flag and secret. The numbers exceed any that are in use.
+        # Epoch, probe flag, session, age, mask flag and secret. The numbers exceed any that are in use.
         bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0) + bytes(range(16))
         self.send_record(encode_frame(BIND, len(bind)) + bind)
 

@@ -142,11 +142,21 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
 }
 
 /// Returns the filter of the endpoint's listener. It passes what a kernel handshake needs and no
-/// framed packet other than RST, so the kernel never answers a framed flow.
+/// framed packet other than RST, so the kernel never answers a framed flow or a claim probe.
 pub(crate) fn build_listener_filter() -> Vec<SockFilter> {
     Program::default()
         .load(BPF_B, tcp::FLAGS)
-        .jump(BPF_JSET, tcp::SYN, Accept, NEXT)
+        .jump(BPF_JSET, tcp::SYN, NEXT, Skip(4))
+        // A claim probe is a SYN whose 32-byte header has the timestamps of a framed packet.
+        .load(BPF_B, tcp::DATA_OFFSET)
+        .jump(BPF_JEQ, 0x80_u8, NEXT, Accept)
+        .load(BPF_H, tcp::OPTIONS)
+        .jump(
+            BPF_JEQ,
+            u16::from_be_bytes(tcp::FRAMED_TIMESTAMP_PREFIX),
+            Reject,
+            Accept,
+        )
         .jump_on_kernel_timestamps(0, Accept, NEXT)
         .load(BPF_B, tcp::FLAGS)
         .jump(BPF_JSET, tcp::PSH, Reject, NEXT)

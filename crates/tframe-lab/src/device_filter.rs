@@ -20,3 +20,10 @@ pub fn is_framed(header: &Header) -> bool {
     !header.has_flag(flags::SYN | flags::RST)
         && (header.window >= 0x8000 || header.options.as_slice().starts_with(&[8, 10]))
 }
+
+/// Returns whether the segment is a SYN that the listener's filter leaves to the engine.
+#[inline]
+pub fn is_claim_probe(header: &Header) -> bool {
+    let options = header.options.as_slice();
+    header.has_flag(flags::SYN) && options.len() == 12 && options.starts_with(&[8, 10])
+}

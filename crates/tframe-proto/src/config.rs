@@ -29,8 +29,6 @@ pub struct Config {
     /// The forwarded address at which peers reach an endpoint behind NAT. It lets a peer that
     /// sends to this address use the flow that this endpoint opened.
     pub advertised_address: Option<SocketAddr>,
-    /// Whether a peer's report that it was just reached at its stated address verifies that address.
-    pub trust_address_claims: bool,
     /// Source ports for outgoing flows, reserved by the driver. Empty makes the endpoint TCP-only.
     pub dial_ports: Vec<u16>,
     /// Whether the device reaches its peers over a link that kernel TCP does not use.
@@ -79,7 +77,6 @@ impl Config {
             entropy: [0; 24],
             address,
             advertised_address: None,
-            trust_address_claims: true,
             dial_ports: Vec::new(),
             has_separate_link: false,
             mtu: 1500,

@@ -40,10 +40,22 @@ const _: () = assert!(2 * LEASE_NS < CHALLENGE_LIFETIME_NS);
 /// At `max_peers`, a peer that has been without a path for this long is evicted although messages
 /// wait for it.
 pub const DEPARTURE_NS: Nanos = 500 * MILLISECOND;
-/// An endpoint reports for this long that a peer has reached it at its stated address.
-pub const REACHED_LIFETIME_NS: Nanos = SECOND;
-/// Messages whose address has lost its connection wait this long for that report before a dial.
+/// The probe of an address claim follows its handshake at a random time within this one. Each probe
+/// takes a firewall entry for a round trip, and a whole fleet may connect at once.
+pub const CLAIM_PROBE_DELAY_NS: Nanos = MILLISECOND;
+/// The same after a reconnection. One fault ends many connections at once, with the table already full.
+pub const CLAIM_REPROBE_DELAY_NS: Nanos = 8 * MILLISECOND;
+/// The longest interval between the probe's `CLAIM_PROBE_COUNT` transmissions.
+pub const CLAIM_PROBE_INTERVAL_NS: Nanos = 10 * MILLISECOND;
+pub const CLAIM_PROBE_COUNT: u64 = 4;
+/// The wait for an answer after the last one. A firewall would count a later answer as invalid.
+pub const CLAIM_PROBE_TIMEOUT_NS: Nanos = SECOND;
+/// Copies of a probe that are read within this time share one firewall entry, and so one answer.
+pub const CLAIM_ANSWER_INTERVAL_NS: Nanos = CLAIM_PROBE_INTERVAL_NS / 4;
+/// A dial to a claimed address waits at most this long for the result.
 pub const CLAIM_WAIT_NS: Nanos = 50 * MILLISECOND;
+const _: () =
+    assert!(CLAIM_REPROBE_DELAY_NS + CLAIM_PROBE_COUNT * CLAIM_PROBE_INTERVAL_NS < CLAIM_WAIT_NS);
 
 /// However short their timeout, bytes may queue in the network for this long.
 pub const MIN_DRAIN_TIME_NS: Nanos = 4 * MILLISECOND;

@@ -382,7 +382,6 @@ pub(crate) fn create_embedded_pollers(
         first_generation,
         entropy: draw_random()?,
         advertised_address: config.advertised_address,
-        trust_address_claims: config.trust_address_claims,
         dial_ports: attachment.dial_ports,
         has_separate_link: attachment.has_separate_link,
         mtu: attachment.mtu,

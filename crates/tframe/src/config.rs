@@ -71,11 +71,6 @@ pub struct Config {
     pub fencing_token: Option<u64>,
     /// The forwarded address at which peers reach an endpoint behind NAT.
     pub advertised_address: Option<SocketAddr>,
-    /// Send to a peer's address over the connection that it opened from that IP address, once it
-    /// reports that it has just been dialled there. Turning it off protects against modified
-    /// software on that IP address, and costs each pair a second firewall entry for about 10 s.
-    /// See `journal/address-claims.md`.
-    pub trust_address_claims: bool,
     /// The socket of a `tframe daemon`, which then runs the engine on its own device. The endpoint
     /// needs no privileges. By default the engines run in this process. See `docs/daemon.md`.
     pub daemon: Option<PathBuf>,
@@ -159,7 +154,6 @@ impl Default for Config {
             name: None,
             fencing_token: None,
             advertised_address: None,
-            trust_address_claims: true,
             daemon: None,
             device: DeviceChoice::Auto,
             dpdk: DpdkConfig::default(),

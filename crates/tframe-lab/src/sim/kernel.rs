@@ -14,7 +14,7 @@ use tframe_proto::{CloseMode, Nanos, StreamId, TcpParameters};
 use super::endpoint::MAX_ENGINES;
 use super::host::Nic;
 use super::tcp::{Connection, State, send_reset};
-use crate::device_filter::has_kernel_timestamps;
+use crate::device_filter::{has_kernel_timestamps, is_claim_probe};
 
 /// Local port and remote address.
 type Key = (u16, SocketAddrV4);
@@ -203,6 +203,7 @@ impl Kernel {
         let is_syn = segment.flags & SYN != 0;
         if self.is_bound(segment.destination.port()) {
             let passes_filter = segment.destination.port() == self.bound_ports[0]
+                && !is_claim_probe(segment)
                 && (is_syn
                     || has_kernel_timestamps(segment)
                     || (segment.flags & PSH == 0 && payload.is_empty()));

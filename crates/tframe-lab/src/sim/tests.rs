@@ -29,7 +29,9 @@ fn the_result_does_not_depend_on_the_thread_count() {
     let messages = first.common.measurements.messages;
     assert!(messages.offered > 70_000);
     assert_eq!(messages.delivered, messages.offered);
-    assert_eq!(first.common.firewall.peak_entries, 20 * 20);
+    assert_eq!(first.network.firewall_entries, 20 * 20);
+    // A claim probe has an entry for one round trip.
+    assert!(first.common.firewall.peak_entries <= 20 * 20 + 1);
     assert_eq!(first.common.firewall.dropped_packets, 0);
 }
 

@@ -10,6 +10,7 @@ use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
 use crate::timeouts::CLOCK_RATE_DIVISOR;
+use crate::wire::claim::ClaimToken;
 use crate::wire::frame::MAX_INTEGER;
 use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
 
@@ -119,6 +120,22 @@ impl HelloPair {
         let (initiator, responder) = self.order_by_role();
         self.get_stated_address(true).ip() != responder.recipient_address.ip()
             && !is_default_name(&initiator.name, initiator.incarnation)
+    }
+
+    /// Returns the token for the initiator's address claim, if the connection can carry one.
+    ///
+    /// A peer can copy both keys from one connection to another. The dialled address, which the
+    /// responder knows as its own, keeps the token of a connection to that peer from matching.
+    pub fn derive_claim_token(&self) -> Option<ClaimToken> {
+        (self.is_direct() && self.select_subflow().is_primary()).then(|| {
+            let (initiator, responder) = self.order_by_role();
+            let key = Secret(u128::from(initiator.key) << 64 | u128::from(responder.key));
+            let hash = key.derive(&[b"claim", &self.encode_dialled_address()]).0;
+            ClaimToken {
+                id: hash as u32,
+                proof: (hash >> 32) as u32,
+            }
+        })
     }
 
     fn encode_dialled_address(&self) -> Vec<u8> {

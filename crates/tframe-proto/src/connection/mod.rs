@@ -26,7 +26,8 @@ pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::format_default_name;
 pub use limiter::{DialLimiter, yields_first_dial};
 pub use registry::{
-    Acceptance, Admission, AdmissionError, Completion, Notice, Notices, Registry, Verdict,
+    Acceptance, Admission, AdmissionError, ClaimProbe, Completion, Notice, Notices, Registry,
+    Verdict,
 };
 pub use secret::SecretGenerator;
 pub use table_check::{PathUsage, TableCheck};

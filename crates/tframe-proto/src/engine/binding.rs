@@ -34,12 +34,10 @@ impl Engine {
         if now < self.ready_at || self.shutdown_deadline.is_some() {
             return Err(Rejection::Retry);
         }
-        let (key, mut notices) = (self.secrets.draw_u64(), Notices::new());
-        let result = self.admit_hello(now, |registry, engine| {
-            registry.admit_initiator(now, hello, source, key, engine, &mut notices)
-        });
-        self.route_notices(now, notices);
-        result
+        let key = self.secrets.draw_u64();
+        self.admit_hello(now, |registry, engine| {
+            registry.admit_initiator(now, hello, source, key, engine)
+        })
     }
 
     /// Admits the answer to the hello that `dialer` has sent.
@@ -227,6 +225,7 @@ impl Engine {
         if acceptance.ends_session {
             self.restart_session(id);
         }
+        self.schedule_claim_probe(now, id);
         self.attach_binding(now, binding, acceptance);
     }
 

@@ -5,7 +5,7 @@ use super::group::Handoff;
 use crate::connection::{DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial};
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{DEPARTURE_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{CLAIM_WAIT_NS, DEPARTURE_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -99,6 +99,14 @@ impl Engine {
         let (address, is_probe) = (peer.dialer.address?, peer.session.get_path().is_some());
         if self.is_own_address(address) {
             self.bind_loopback(now, id, address);
+            return None;
+        }
+        if self
+            .group
+            .with_registry(|registry| registry.begin_claim_wait(id))
+        {
+            let dialer = &mut self.subflows.find(id)?.dialer;
+            dialer.postpone_dial(now + CLAIM_WAIT_NS);
             return None;
         }
         // A probe replaces the path that it probes for, and does not evict another.

@@ -422,11 +422,6 @@ impl Engine {
                     subflow.report_event(PeerEvent::Closing, &mut self.events);
                 }
             }
-            Some(Frame::Reached) => {
-                let id = subflow.id;
-                self.verify_claim(now, id);
-                return Ok(());
-            }
             Some(Frame::Ping) => session.get_stream_mut()?.handle_ping(),
             Some(Frame::Pong) => session.get_stream_mut()?.handle_pong(now),
             Some(Frame::Drained) => session.handle_drained(),

@@ -94,7 +94,6 @@ impl Engine {
             }
             Command::Connect => {}
             Command::Notify(notice) => self.handle_notice(now, id, notice),
-            Command::DelayDial(time) => peer.dialer.delay_dial(time),
             Command::Evict => self.evict_subflow(now, id),
             Command::Cancel { tag, engine } => {
                 let failures = peer.session.fail_messages(

@@ -12,7 +12,7 @@ use crate::wire::{starts_with_offer, tag};
 use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
 
 /// Bounds the answers to a flood of stray packets between two `transmit` calls.
-const MAX_STRAY_RESETS: usize = 1024;
+pub(super) const MAX_STRAY_RESETS: usize = 1024;
 
 impl Engine {
     /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
@@ -102,7 +102,7 @@ impl Engine {
             Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
             }
-            None => return self.handle_unknown_segment(packet, segment, arrival_engine),
+            None => return self.handle_unknown_segment(now, packet, segment, arrival_engine),
         };
         if must_dispatch_again {
             self.handle_forwarded_packet(now, packet, arrival_engine);
@@ -154,6 +154,7 @@ impl Engine {
 
     fn handle_unknown_segment(
         &mut self,
+        now: Nanos,
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
@@ -165,6 +166,8 @@ impl Engine {
         let is_listening_port = key.local_port == self.config.address.port();
         if !is_listening_port && !self.config.dial_ports.contains(&key.local_port) {
             self.counters.dropped_foreign += 1;
+        } else if segment.has_flag(SYN | RST) && self.handle_claim_segment(now, segment) {
+            self.flush_handoffs();
         } else if !segment.has_flag(SYN) && !self.group.lock_directory().streams.contains_key(&key)
         {
             self.counters.dropped_stray += 1;

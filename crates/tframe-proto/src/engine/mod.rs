@@ -4,6 +4,8 @@ mod admission;
 mod balance;
 mod batch;
 mod binding;
+mod claim_prober;
+mod claims;
 mod delivery;
 mod dial;
 mod events;
@@ -91,6 +93,7 @@ pub struct Engine {
     balancer: work::Balancer,
     /// RST and FIN packets of flows that have no state any more.
     final_packets: VecDeque<Envelope>,
+    claims: claim_prober::ClaimProber,
     actions: VecDeque<Action>,
     /// Reused for taking the hand-off queue's contents.
     handoff_buffer: Vec<Handoff>,
@@ -150,6 +153,7 @@ impl Engine {
             grants: grants::GrantScheduler::default(),
             balancer: work::Balancer::default(),
             final_packets: VecDeque::new(),
+            claims: claim_prober::ClaimProber::default(),
             actions: VecDeque::new(),
             handoff_buffer: Vec::new(),
             ready_at: now + START_DELAY_NS,
@@ -191,6 +195,9 @@ impl Engine {
         }
         while let Some(index) = self.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
+        }
+        while now >= self.claims.get_deadline() {
+            self.handle_claim_timer(now);
         }
         self.refuse_late_messages(now);
         self.start_queued_dials(now);
@@ -265,6 +272,7 @@ impl Engine {
             .min(self.handshakes.get_deadline());
         timers
             .min(self.get_transmit_deadline())
+            .min(self.claims.get_deadline())
             .min(self.drain_check_at)
             .min(self.admission.get_deadline())
             .min(self.events.get_inbound().get_deadline())

@@ -6,7 +6,7 @@ use crate::connection::{Notice, Notices};
 use crate::event::SubflowId;
 use crate::path::{Path, PathLoss};
 use crate::session::Submission;
-use crate::timeouts::{CLAIM_WAIT_NS, LEASE_NS};
+use crate::timeouts::LEASE_NS;
 use crate::wire::frame::{Frame, Rejection};
 use crate::{FailureReason, Nanos, PeerEvent};
 
@@ -32,7 +32,7 @@ impl Engine {
             Notice::Revoke { is_superseded } => self.revoke_subflow(now, id, is_superseded),
             Notice::Probe => subflow.session.request_echo(now),
             Notice::Reroute => self.reroute_messages(now, id),
-            Notice::AnnounceReached => subflow.session.push_control(Frame::Reached),
+            Notice::BindClaim => self.bind_claim(now, id),
             Notice::Redial => subflow.dialer.skip_backoff(now),
         }
     }
@@ -51,15 +51,6 @@ impl Engine {
         self.forget_subflow(id, FailureReason::PeerRestarted);
     }
 
-    /// Handles a `Reached` frame.
-    pub(super) fn verify_claim(&mut self, now: Nanos, id: SubflowId) {
-        let mut notices = Notices::new();
-        self.group
-            .with_registry(|registry| registry.verify_claim(id, &mut notices));
-        self.reroute_messages(now, id);
-        self.route_notices(now, notices);
-    }
-
     /// Tells the registry that a subflow has lost `path`.
     pub(super) fn end_connection(&mut self, now: Nanos, index: u32, path: &Path, loss: PathLoss) {
         let Some(subflow) = self.subflows.get_mut(index) else {
@@ -67,7 +58,7 @@ impl Engine {
         };
         subflow.disconnected_at = now;
         let is_newly_fenced = self.group.with_registry(|registry| {
-            registry.end_connection(subflow.id, path.get_receive_time());
+            registry.end_connection(subflow.id);
             loss == PathLoss::Rejected(Rejection::Superseded)
                 && registry.fence_incumbent(subflow.peer, path.get_open_time())
         });
@@ -139,8 +130,6 @@ impl Engine {
             .take_addressed_messages(missing, &mut self.records)
         {
             self.route_command(now, target, Command::Submit(submission, data));
-            // The peer may still verify its claim, which would save a firewall entry.
-            self.route_command(now, target, Command::DelayDial(now + CLAIM_WAIT_NS));
         }
     }
 

@@ -35,6 +35,9 @@ impl Engine {
         {
             envelope.send_empty(&[], &mut writer);
         }
+        if self.claims.has_packets() {
+            self.claims.send_packets(&mut writer);
+        }
         while writer.has_capacity()
             && let Some(index) = self.handshakes.pop_ready()
         {
@@ -203,6 +206,7 @@ impl Engine {
     pub(super) fn get_transmit_deadline(&self) -> Nanos {
         let has_short = self.subflows.has_ready()
             || !self.final_packets.is_empty()
+            || self.claims.has_packets()
             || self.handshakes.has_ready();
         let short_at = if has_short {
             self.scheduler.short_resume_at

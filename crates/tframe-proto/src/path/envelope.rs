@@ -3,7 +3,7 @@
 use super::FlowKey;
 use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use crate::driver::{Class, Output, Packet, PacketPayload};
-use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, TcpHeader, Timestamps};
+use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, SYN, TcpHeader, Timestamps};
 
 /// Everything in an outgoing packet's headers except SACK blocks.
 pub struct Envelope {
@@ -43,6 +43,15 @@ impl Envelope {
     pub fn mark_forgotten(&mut self) {
         if self.flags & RST != 0 {
             (self.flags, self.acknowledgment) = (RST, 0);
+        }
+    }
+
+    /// Returns the SYN of a claim probe. Its window has no tag marker.
+    pub fn new_syn(key: FlowKey, sequence: u32) -> Self {
+        Self {
+            flags: SYN,
+            window: u16::MAX / 2,
+            ..Self::new_reset(key, sequence, None)
         }
     }
 

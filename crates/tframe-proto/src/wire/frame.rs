@@ -35,7 +35,6 @@ const GOODBYE: u8 = 22;
 const HELLO: u8 = 23;
 const BIND: u8 = 24;
 const REJECT: u8 = 25;
-const REACHED: u8 = 32;
 const HOLDING_TIME: u8 = 48;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const FIRST_EXTENSION: u8 = offer::FRAME_TYPE + 1;
@@ -145,8 +144,6 @@ pub enum Frame<'a> {
     Offer(Box<Offer>),
     Hello(Box<Hello>),
     Bind(Box<Bind>),
-    /// The sender has just accepted a connection at the address in its hello.
-    Reached,
     Reject(Rejection),
 }
 
@@ -244,7 +241,6 @@ impl Frame<'_> {
                 buffer.push(BIND);
                 write_bytes(buffer, &bind.encode());
             }
-            Self::Reached => buffer.push(REACHED),
             Self::Reject(rejection) => write_fields(buffer, REJECT, [rejection as u64]),
         }
     }
@@ -347,7 +343,6 @@ impl<'a> Reader<'a> {
             GOODBYE => Frame::Goodbye,
             HELLO => Frame::Hello(Box::new(Hello::decode(&mut Reader(self.read_bytes()?))?)),
             BIND => Frame::Bind(Box::new(Bind::decode(&mut Reader(self.read_bytes()?))?)),
-            REACHED => Frame::Reached,
             REJECT => Frame::Reject(match self.read_integer()? {
                 0 => Rejection::Retry,
                 1 => Rejection::UseTcp,

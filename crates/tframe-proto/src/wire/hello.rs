@@ -103,8 +103,8 @@ pub struct Hello {
 pub struct Bind {
     /// Above the epochs of both hellos.
     pub epoch: u64,
-    /// Stands for a `Reached` frame.
-    pub is_reached: bool,
+    /// Whether the sender has a device, with which it answers probes of its address claim.
+    pub answers_probes: bool,
     pub credentials: Credentials,
 }
 
@@ -208,7 +208,7 @@ impl Bind {
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
         write_integer(&mut body, self.epoch);
-        write_integer(&mut body, self.is_reached.into());
+        write_integer(&mut body, self.answers_probes.into());
         self.credentials.encode(&mut body);
         body
     }
@@ -216,7 +216,7 @@ impl Bind {
     pub(super) fn decode(body: &mut Reader<'_>) -> Option<Self> {
         Some(Self {
             epoch: body.read_integer().filter(|&epoch| epoch > 0)?,
-            is_reached: read_flag(body)?,
+            answers_probes: read_flag(body)?,
             credentials: Credentials::decode(body)?,
         })
     }

@@ -1,6 +1,7 @@
 //! The wire format.
 
 pub(crate) mod checksum;
+pub(crate) mod claim;
 mod field;
 pub(crate) mod frame;
 pub(crate) mod hello;

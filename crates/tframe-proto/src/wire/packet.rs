@@ -237,6 +237,11 @@ impl<'a> Segment<'a> {
         self.header.flags & flag != 0
     }
 
+    /// Returns whether the timestamp option is the only one, and precedes its padding.
+    pub fn has_only_timestamps(&self) -> bool {
+        self.options.len() == TIMESTAMP_OPTION_BYTES && self.options[0] == OPTION_TIMESTAMPS
+    }
+
     /// Returns TSval and TSecr.
     pub fn get_timestamps(&self) -> Option<(u32, u32)> {
         let value = find_option(self.options, OPTION_TIMESTAMPS)?.first_chunk::<8>()?;
@@ -302,6 +307,21 @@ pub fn encode_sack_option(blocks: impl ExactSizeIterator<Item = (u32, u32)>) -> 
     options
 }
 
+/// Linux puts the padding first, so this order tells an engine's packets from a kernel's.
+#[inline(always)]
+fn build_timestamp_words(value: u32, echo: u32) -> [[u8; 4]; 3] {
+    [
+        u32::from_be_bytes([OPTION_TIMESTAMPS, 10, 0, 0]) | value >> 16,
+        value << 16 | echo >> 16,
+        echo << 16 | u32::from_be_bytes([0, 0, OPTION_NOP, OPTION_NOP]),
+    ]
+    .map(u32::to_be_bytes)
+}
+
+pub fn encode_timestamp_option(value: u32, echo: u32) -> Options {
+    Options::from_slice(build_timestamp_words(value, echo).as_flattened())
+}
+
 /// Writes both headers and returns them. The TCP checksum field gets the pseudo-header sum.
 #[inline(always)]
 pub fn write_headers<'a>(
@@ -349,14 +369,8 @@ pub fn write_headers<'a>(
     let header = &mut buffer[ip_length..ip_length + tcp_header_length];
     header[..TCP_HEADER_BYTES].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
     if let Some(Timestamps { local, remote }) = timestamps {
-        // Linux puts the padding first, so this order tells a flow's packets from a kernel's.
-        let words = [
-            u32::from_be_bytes([OPTION_TIMESTAMPS, 10, 0, 0]) | local >> 16,
-            local << 16 | remote >> 16,
-            remote << 16 | u32::from_be_bytes([0, 0, OPTION_NOP, OPTION_NOP]),
-        ];
         header[TCP_HEADER_BYTES..][..TIMESTAMP_OPTION_BYTES]
-            .copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+            .copy_from_slice(build_timestamp_words(local, remote).as_flattened());
     }
     header[options_start..].copy_from_slice(options);
     &buffer[..ip_length + tcp_header_length]

@@ -31,7 +31,6 @@ pub struct Settings {
     name: Option<String>,
     fencing_token: Option<u64>,
     advertised_address: Option<ScopedAddress>,
-    trust_address_claims: bool,
     ecn: bool,
     tags: bool,
     allowed_subnets: Vec<String>,
@@ -101,7 +100,6 @@ impl Settings {
             name: config.name.clone(),
             fencing_token: config.fencing_token,
             advertised_address: config.advertised_address.map(ScopedAddress),
-            trust_address_claims: config.trust_address_claims,
             ecn: config.ecn,
             tags: config.tags,
             allowed_subnets: config
@@ -124,7 +122,6 @@ impl Settings {
             name: self.name,
             fencing_token: self.fencing_token,
             advertised_address: self.advertised_address.map(|address| address.0),
-            trust_address_claims: self.trust_address_claims && daemon_config.trust_address_claims,
             short_dscp: daemon_config.short_dscp,
             ecn: self.ecn && daemon_config.ecn,
             tags: self.tags && daemon_config.tags,

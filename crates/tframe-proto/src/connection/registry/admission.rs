@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::{Notices, Registry, SubflowKey};
+use super::{Registry, SubflowKey};
 use crate::Nanos;
 use crate::connection::local::HelloPair;
 use crate::event::{PeerId, SubflowId};
@@ -55,7 +55,6 @@ impl Registry {
         source: SocketAddr,
         key: u64,
         engine: usize,
-        notices: &mut Notices,
     ) -> Result<Admission, AdmissionError> {
         let hellos = HelloPair {
             local: self.local.build_hello(source, key),
@@ -63,7 +62,7 @@ impl Registry {
             is_initiator: false,
         };
         if hellos.is_direct() {
-            self.record_reached(now, &hellos, notices);
+            self.was_reached |= !hellos.uses_bound_address(false);
             if (hello.incarnation, &hello.name) == (hellos.local.incarnation, &hellos.local.name) {
                 // The next attempt needs no connection.
                 return Err(AdmissionError::Rejected(Rejection::Retry));

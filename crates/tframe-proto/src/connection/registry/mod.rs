@@ -5,6 +5,8 @@
 
 mod addresses;
 mod admission;
+mod claim_index;
+mod claims;
 mod extras;
 #[cfg(test)]
 mod model;
@@ -16,6 +18,7 @@ mod verdict;
 use std::net::SocketAddr;
 
 pub use admission::{Admission, AdmissionError};
+pub use claim_index::ClaimProbe;
 use hashlink::LinkedHashSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
@@ -44,8 +47,8 @@ pub enum Notice {
     Revoke { is_superseded: bool },
     /// The destinations of unsent messages may now resolve to another subflow.
     Reroute,
-    /// Send `Reached`.
-    AnnounceReached,
+    /// A probe has verified the address that the peer states. Call `bind_claim`.
+    BindClaim,
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
 }
@@ -64,8 +67,7 @@ struct SubflowKey {
 struct Connection {
     kind: PathKind,
     protects_name: bool,
-    /// The address that a `Reached` frame binds to this connection.
-    claim: Option<SocketAddr>,
+    claim: Option<claim_index::Claim>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -82,8 +84,8 @@ struct Entry {
     /// The epoch and the initiator's incarnation of the latest connection, also after its end. Of two
     /// connections, the higher one stays.
     rank: (u64, u64),
-    /// When the previous connection last received anything.
-    received_at: Nanos,
+    /// Whether a dial has waited for a claim of `address` since the last connection.
+    has_awaited_claim: bool,
     /// The address whose messages the subflow carries, or dials for if it has no connection.
     address: Option<SocketAddr>,
     is_being_evicted: bool,
@@ -96,7 +98,8 @@ struct Entry {
 pub struct Registry {
     local: LocalIdentity,
     max_peers: usize,
-    trusts_claims: bool,
+    has_device: bool,
+    claims: claim_index::ClaimIndex,
     peers: peers::PeerTable,
     extras: Extras,
     entries: Slab<Entry>,
@@ -105,8 +108,8 @@ pub struct Registry {
     addresses: FxHashMap<SocketAddr, SubflowId>,
     /// Subflows without a connection, longest first.
     disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
-    /// For the advertised address, and for the bound one if it differs.
-    own_addresses: [addresses::OwnAddress; 2],
+    /// Whether any peer has connected to the advertised address.
+    was_reached: bool,
     eviction_count: usize,
     /// Connections with `protects_name`.
     protected_count: usize,
@@ -122,14 +125,15 @@ impl Registry {
         Self {
             local: LocalIdentity::new(now, config, secrets.draw_secret()),
             max_peers: config.limits.max_peers,
-            trusts_claims: config.trust_address_claims,
+            has_device: !config.dial_ports.is_empty(),
+            claims: claim_index::ClaimIndex::default(),
             subflow_counts: vec![0; config.engine_count.max(1)],
             peers: peers::PeerTable::new(config.first_generation),
             extras: Extras::default(),
             entries: Slab::new(),
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
-            own_addresses: Default::default(),
+            was_reached: false,
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,
@@ -290,13 +294,11 @@ impl Registry {
         self.version += 1;
     }
 
-    /// Records the end of a subflow's connection, which last received anything at `received_at`.
-    pub fn end_connection(&mut self, id: SubflowId, received_at: Nanos) {
-        let Some(entry) = self.get_entry_mut(id) else {
+    /// Records the end of a subflow's connection.
+    pub fn end_connection(&mut self, id: SubflowId) {
+        let Some(entry) = self.get_entry(id) else {
             return;
         };
-
-        entry.received_at = received_at;
         if let Some(key) = entry.key {
             self.invalidate_preference(key.peer);
         }
@@ -306,11 +308,12 @@ impl Registry {
 
     fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
         self.retire_extras(id);
-        for address in &mut self.own_addresses {
-            address.unannounced.remove(&id);
-        }
-        let previous =
-            std::mem::replace(&mut self.entries[id.index as usize].connection, connection);
+        let entry = &mut self.entries[id.index as usize];
+        entry.has_awaited_claim = false;
+        let previous = std::mem::replace(&mut entry.connection, connection);
+        let get_claim = |connection: Option<Connection>| connection?.claim;
+        self.claims
+            .replace_claim(id, get_claim(previous), get_claim(connection));
         let count_protected = |connection: Option<Connection>| {
             usize::from(connection.is_some_and(|connection| connection.protects_name))
         };

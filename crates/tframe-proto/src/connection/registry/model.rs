@@ -21,7 +21,7 @@ const CLONE: usize = 2;
 
 impl Hash for Registry {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.local, &self.own_addresses, self.last_session).hash(state);
+        (&self.local, self.was_reached, self.last_session).hash(state);
         self.entries.iter().for_each(|entry| entry.hash(state));
         self.peers.iter().for_each(|peer| peer.hash(state));
     }
@@ -186,9 +186,7 @@ impl State {
             Verdict::Reject(rejection) => {
                 if side == 1 {
                     let initiator = &mut self.get_nodes(sender, is_from_sender)[0];
-                    initiator
-                        .registry
-                        .end_connection(admissions[0].subflow, now);
+                    initiator.registry.end_connection(admissions[0].subflow);
                 }
                 if is_receiver && rejection == Rejection::Superseded {
                     self.is_informed[sender] = true;
@@ -207,7 +205,7 @@ impl State {
         for node in self.senders.iter_mut().chain([&mut self.receiver]) {
             node.list_subflows()
                 .into_iter()
-                .for_each(|id| node.registry.end_connection(id, self.now));
+                .for_each(|id| node.registry.end_connection(id));
         }
         self.sessions
             .iter_mut()

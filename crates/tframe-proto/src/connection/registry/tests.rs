@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use super::*;
 use crate::connection::format_default_name;
-use crate::timeouts::{LEASE_NS, REACHED_LIFETIME_NS};
+use crate::path::FlowKey;
+use crate::timeouts::LEASE_NS;
 use crate::wire::frame::Rejection;
 use crate::wire::hello::Bind;
 use crate::{MILLISECOND, SECOND};
@@ -72,14 +73,9 @@ impl Node {
     ) -> Result<[Admission; 2], AdmissionError> {
         let registry = &mut self.registry;
         let sent = registry.build_hello(dialer, address, now + 2 * u64::from(dialer.generation));
-        let answer = responder.registry.admit_initiator(
-            now,
-            &sent,
-            self.source,
-            !now,
-            0,
-            &mut responder.notices,
-        )?;
+        let answer = responder
+            .registry
+            .admit_initiator(now, &sent, self.source, !now, 0)?;
         Ok([
             registry.admit_responder(dialer, &sent, &answer.hellos.local, 0)?,
             answer,
@@ -134,7 +130,7 @@ impl Node {
         else {
             return Ok(ids);
         };
-        self.registry.end_connection(ids[0], now);
+        self.registry.end_connection(ids[0]);
         if rejection == Rejection::Superseded {
             self.registry.fence_incumbent(admissions[0].peer, now);
         }
@@ -186,7 +182,7 @@ fn each_address_of_a_server_has_its_own_subflow_and_follows_its_own_dial() {
     let [direct, _] = client.connect(NOW, &mut server).unwrap();
     let [indirect, _] = client.connect_at(NOW, forwarded, &mut server).unwrap();
     assert_ne!(direct, indirect);
-    client.registry.end_connection(indirect, NOW);
+    client.registry.end_connection(indirect);
     let [other, _] = client
         .connect_at(NOW, forwarded, &mut Node::new("other", 3, 3))
         .unwrap();
@@ -205,7 +201,7 @@ fn address_does_not_follow_a_name_to_another_host() {
     );
     moved.connect(NOW + SECOND + LEASE_NS, &mut client).unwrap();
     assert_eq!(
-        client.notices[1..],
+        client.notices,
         [
             (old, Notice::Challenge),
             (
@@ -234,46 +230,90 @@ fn claim_is_verified_by_a_dial_that_leaves_one_connection() {
     assert_eq!(server.registry.find_address(client.address), Some(id));
 }
 
+fn create_framing_node(name: &str, host: u8, incarnation: u64) -> Node {
+    Node::with_config(name, host, incarnation, |config| {
+        config.dial_ports = vec![40_000]
+    })
+}
+
+/// Probes the address of `owner`. Returns the claimant's subflow if it gets that address.
+fn probe_claim(verifier: &mut Node, owner: &Node) -> Option<SubflowId> {
+    let (registry, address) = (&mut verifier.registry, owner.address);
+    let token = registry
+        .begin_claim_probe(FlowKey::new(address, 40_000), 7)?
+        .token;
+    let is_proven = owner.registry.find_local_claim(token.id) == Some(token);
+    let notices = registry.finish_claim_probe(address, is_proven);
+    assert_eq!(registry.find_claim_probe(address), None);
+    registry.bind_claim(notices.first()?.0, &mut verifier.notices);
+    registry.find_address(address)
+}
+
 #[test]
-fn reached_claim_counts_only_if_recent_trusted_and_from_its_own_ip_address() {
-    for (delay, is_trusted, source_host, expected) in [
-        (MILLISECOND, true, 1, true),
-        (REACHED_LIFETIME_NS, true, 1, false),
-        (MILLISECOND, false, 1, false),
-        (MILLISECOND, true, 8, false),
-    ] {
+fn claim_is_verified_only_by_the_owner_of_the_port_and_from_its_ip_address() {
+    for (is_owner, source_host, expected) in [(true, 1, true), (false, 1, false), (true, 8, false)]
+    {
         let mut client = Node {
             source: get_address(source_host),
-            ..Node::new("client", 1, 1)
+            ..create_framing_node("client", 1, 1)
         };
-        let mut server = Node::with_config("server", 2, 2, |config| {
-            config.trust_address_claims = is_trusted
-        });
-        Node::new("other", 3, 3).connect(NOW, &mut client).unwrap();
-        client.connect(NOW + delay, &mut server).unwrap();
-        assert_eq!(
-            server.registry.find_address(client.address).is_some(),
-            expected
+        let (mut server, other) = (
+            create_framing_node("server", 2, 2),
+            create_framing_node("other", 1, 3),
         );
+        let [_, id] = client.connect(NOW, &mut server).unwrap();
+        assert_eq!(server.registry.find_address(client.address), None);
+        let owner = if is_owner { &client } else { &other };
+        assert_eq!(probe_claim(&mut server, owner), expected.then_some(id));
     }
 }
 
 #[test]
-fn verified_claim_ends_with_its_connection() {
+fn claim_token_of_a_connection_to_another_address_differs_despite_equal_keys() {
     let (mut client, mut server) = create_pair();
+    let [_, admission] = (client.exchange_hellos(NOW, server.address, &mut server)).unwrap();
+    let mut hellos = admission.hellos.clone();
+    hellos.remote.recipient_address = get_address(3);
+    assert_eq!(hellos.derive_claim_token(), None);
+    (hellos.local.address, hellos.local.bound_address) = (get_address(3), get_address(3));
+    assert_ne!(
+        hellos.derive_claim_token().unwrap(),
+        admission.hellos.derive_claim_token().unwrap()
+    );
+}
+
+#[test]
+fn verified_claim_ends_with_its_connection() {
+    let (mut client, mut server) = (
+        create_framing_node("client", 1, 1),
+        create_framing_node("server", 2, 2),
+    );
     let ids = client.connect(NOW, &mut server).unwrap();
-    Node::new("other", 3, 3).connect(NOW, &mut client).unwrap();
-    assert_eq!(client.notices, [(ids[0], Notice::AnnounceReached)]);
-    server.registry.verify_claim(ids[1], &mut server.notices);
-    assert_eq!(server.registry.find_address(client.address), Some(ids[1]));
-    client.registry.end_connection(ids[0], NOW + 1);
+    assert_eq!(probe_claim(&mut server, &client), Some(ids[1]));
+    client.registry.end_connection(ids[0]);
     client.connect(NOW + 2, &mut server).unwrap();
     assert_eq!(server.registry.find_address(client.address), None);
+    client.registry.end_connection(ids[0]);
+    assert_eq!(probe_claim(&mut server, &client), None);
+}
+
+#[test]
+fn repeated_claims_postpone_a_dial_once() {
+    let mut server = create_framing_node("server", 2, 2);
+    let dialer = server.registry.add_address(get_address(1), 0).unwrap();
+    assert!(!server.registry.begin_claim_wait(dialer));
+    for (name, expected) in [("first", true), ("second", false)] {
+        create_framing_node(name, 1, 1)
+            .connect(NOW, &mut server)
+            .unwrap();
+        assert_eq!(server.registry.begin_claim_wait(dialer), expected);
+    }
 }
 
 #[test]
 fn simultaneous_dials_keep_the_same_connection_on_both_sides() {
-    let (mut first, mut second) = create_pair();
+    let mut first = create_framing_node("client", 1, 1);
+    let mut second = create_framing_node("server", 2, 2);
     let forward = first
         .exchange_hellos(NOW, second.address, &mut second)
         .unwrap();
@@ -295,10 +335,7 @@ fn simultaneous_dials_keep_the_same_connection_on_both_sides() {
         first.judge_handshake(NOW, NOW, &backward[1], backward_bind),
         Verdict::Accept(_)
     ));
-    assert_eq!(
-        first.registry.find_address(second.address),
-        Some(forward[0].subflow)
-    );
+    assert_eq!(probe_claim(&mut first, &second), Some(forward[0].subflow));
     assert_eq!(
         second.registry.find_address(first.address),
         Some(backward[0].subflow)
@@ -373,7 +410,7 @@ fn eviction_takes_departed_peers_before_a_newcomer() {
             .connect(NOW, &mut server)
             .unwrap()[1]
     });
-    server.registry.end_connection(ids[1], NOW);
+    server.registry.end_connection(ids[1]);
     let mut admit = |host: u8| {
         Node::new("", host, host.into()).exchange_hellos(NOW, server.address, &mut server)
     };
@@ -403,7 +440,7 @@ fn endpoints_behind_one_nat_share_a_subflow_between_their_bound_addresses() {
 fn forwarded_address_needs_its_own_dial_after_the_server_has_reconnected() {
     let ((mut client, mut server), forwarded) = (create_pair(), get_address(9));
     let [id, server_id] = client.connect_at(NOW, forwarded, &mut server).unwrap();
-    server.registry.end_connection(server_id, NOW);
+    server.registry.end_connection(server_id);
     let admissions = server.send_hello(NOW + 1, server_id, client.address, &mut client);
     assert_eq!(
         server.finish_handshake(NOW + 1, admissions, &mut client),
@@ -445,7 +482,7 @@ fn extra_subflow_reaches_the_same_incarnation_and_retires_with_the_primary_conne
         open_extra(&mut client, primary, 2, &mut Node::new("other", 2, 3)),
         None
     );
-    client.registry.end_connection(primary, NOW);
+    client.registry.end_connection(primary);
     assert_eq!(client.registry.list_sets(), []);
 }
 
@@ -483,16 +520,16 @@ fn delayed_bind_is_rejected_after_a_later_connection_has_ended() {
     let Verdict::Accept(acceptance) = client.judge_handshake(NOW, NOW, &dial, None) else {
         panic!("the initiator must accept its first connection");
     };
-    client.registry.end_connection(dial.subflow, NOW);
+    client.registry.end_connection(dial.subflow);
     let now = NOW + MILLISECOND;
     let [_, id] = client.connect(now, &mut server).unwrap();
-    server.registry.end_connection(id, now);
+    server.registry.end_connection(id);
     let verdict = server.judge_handshake(now, NOW, &answer, acceptance.bind);
     assert!(
         matches!(verdict, Verdict::Reject(Rejection::Retry)),
         "{verdict:?}"
     );
 
-    client.registry.end_connection(dial.subflow, now);
+    client.registry.end_connection(dial.subflow);
     assert_eq!(client.connect(now, &mut server), Ok([dial.subflow, id]));
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use super::claim_index::Claim;
 use super::{Admission, Connection, Notice, Notices, Registry};
 use crate::Nanos;
 use crate::connection::incarnation::{Incarnation, StartTime, is_default_name};
@@ -262,18 +263,18 @@ impl Registry {
             self.release_address(id);
         }
         self.bind_dialled_address(admission, notices);
+        let token = hellos.derive_claim_token().filter(|_| self.has_device);
         self.set_connection(
             id,
             Some(Connection {
                 protects_name: hellos.protects_name(),
                 kind,
-                claim: None,
+                claim: token.map(Claim::Local),
             }),
         );
-        let is_reached = hellos.select_subflow().is_primary() && self.begin_claim(now, id, hellos);
         Bind {
             epoch,
-            is_reached,
+            answers_probes: self.has_device,
             credentials: self.build_credentials(now, admission),
         }
     }
@@ -290,7 +291,10 @@ impl Registry {
         self.entries[id.index as usize].rank = (bind.epoch, hellos.remote.incarnation);
 
         let stated = hellos.get_remote_location().get_dial_address();
-        let claim = stated.filter(|_| self.trusts_claims && hellos.select_subflow().is_primary());
+        let token = hellos
+            .derive_claim_token()
+            .filter(|_| bind.answers_probes && self.has_device);
+        let claim = (stated.zip(token)).map(|(address, token)| Claim::Unverified(address, token));
         self.set_connection(
             id,
             Some(Connection {
@@ -299,13 +303,8 @@ impl Registry {
                 claim,
             }),
         );
-        let verified = claim.filter(|_| bind.is_reached);
-        if self.get_address(id) != verified {
-            self.release_address(id);
-        }
-        if let Some(address) = verified {
-            self.bind_address(id, address, notices);
-        } else if let Some(holder) = stated.and_then(|address| self.find_address(address)) {
+        self.release_address(id);
+        if let Some(holder) = stated.and_then(|address| self.find_address(address)) {
             notices.push((holder, Notice::Redial));
         }
     }

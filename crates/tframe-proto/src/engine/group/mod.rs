@@ -40,8 +40,6 @@ pub enum Command {
     Submit(Submission, Bytes),
     Connect,
     Notify(Notice),
-    /// Postpones the next dial until this time.
-    DelayDial(Nanos),
     /// Forgets the subflow unless it is in use.
     Evict,
     Cancel {

@@ -52,7 +52,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
         Role::Reply { request: value },
     ][random.usize(..4)];
     let data = &data[..random.usize(..=data.len())];
-    match random.u8(..40) {
+    match random.u8(..39) {
         0..3 => Frame::Message { number, role, data },
         3..9 => Frame::Announce {
             number,
@@ -93,8 +93,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
         },
         36 => Frame::Closing,
         37 => Frame::Drained,
-        38 => [Frame::Goodbye, Frame::Reject(Rejection::UseTcp)][random.usize(..2)].clone(),
-        _ => Frame::Reached,
+        _ => [Frame::Goodbye, Frame::Reject(Rejection::UseTcp)][random.usize(..2)].clone(),
     }
 }
 

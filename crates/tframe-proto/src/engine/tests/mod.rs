@@ -1,5 +1,6 @@
 //! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
 
+mod claims;
 mod deadlines;
 mod fuzz;
 mod handler;
