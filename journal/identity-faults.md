@@ -40,6 +40,7 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 | `2c6e55f` | 26 of 100,000 |
 | `ef57d1b` | 1 of 200,000 |
 | `0a4d7d5` | 0 of 200,000 |
+| `50e5d53`, with other timing | 1 of 200,000 |
 
 | Defect | Effect |
 |---|---|
@@ -55,9 +56,10 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 | A falsely stated address was taken for a restart | Needless failures |
 | Forced TCP outlived its address; a decision to fall back never lapsed | Permanent fallback |
 | Streams closed behind a firewall that had forgotten them kept their dial ports | Fallback for minutes |
+| Probes under lasting loss kept a half-open entry alive on every dial port | Fallback 15 s after the loss ended |
 | Without SACK, one segment was repaired per timeout | A 2 s delay |
 
-A wrong guess: the last failing seed, 8267, forces TCP and ends that 33 µs later, so two commands that overtake each other looked like the cause. That race is closed, but the cause was the dial ports.
+A wrong guess: seed 8267 forces TCP and ends that 33 µs later, so two commands that overtake each other looked like the cause. That race is closed, but the cause was the dial ports.
 
 The simulator missed a duplicate delivery on a retired extra subflow, which the outside checker found.
 

@@ -205,6 +205,10 @@ pub const UNAVAILABLE_NS: Nanos = SECOND;
 const _: () = assert!(MAX_DIAL_BACKOFF_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < UNAVAILABLE_NS);
 /// A firewall may keep the entry of an unanswered SYN for this long. Linux conntrack does for 120 s.
 pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
+/// Once half of the dial ports may have such an entry, probes change port at this interval.
+/// They rotate over four ports, so each stays unused for the firewall timeout.
+pub const FRESH_PORT_INTERVAL_NS: Nanos = 10 * SECOND;
+const _: () = assert!(3 * FRESH_PORT_INTERVAL_NS >= FIREWALL_IDLE_NS);
 /// During a burst of dials, one side of a new pair waits this long for the other's connection.
 pub const YIELDED_DIAL_DELAY_NS: Nanos = 20 * MILLISECOND;
 /// A dial counts against the limit of concurrent dials for this long, or for four times the duration

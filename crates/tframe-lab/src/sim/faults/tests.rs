@@ -17,8 +17,9 @@ fn seeded_schedules_keep_every_promise() {
     // 94086: a successor completes the handshake of an extra subflow first.
     // 134290: TCP is forced for a peer that has two addresses.
     // 136890: a backend in a container advertises the load balancer, and connects directly.
+    // 181590: minutes of loss behind a firewall that keeps half-open entries.
     for seed in (0..300).chain([
-        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
+        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890, 181_590,
     ]) {
         let result = run_seed(seed, &FaultOptions::default());
         assert!(

@@ -5,7 +5,7 @@
 //! outage is waited out on ephemeral ports, and a dial port that got no answer is left unused.
 
 use crate::Nanos;
-use crate::timeouts::HALF_OPEN_ENTRY_NS;
+use crate::timeouts::{FRESH_PORT_INTERVAL_NS, HALF_OPEN_ENTRY_NS};
 
 /// Dial ports to try once the peer is known to be reachable, before settling for a stream.
 const MAX_UNANSWERED_PORTS: u8 = 3;
@@ -20,6 +20,8 @@ pub struct PortSelector {
     stall_start: Option<usize>,
     /// The dial ports that may have a half-open entry, and until when, oldest first.
     unanswered_ports: Vec<(u16, Nanos)>,
+    /// When the newest of `unanswered_ports` last changed.
+    marked_at: Nanos,
     /// Dial ports in a row that got no answer.
     unanswered_count: u8,
     /// Whether the last dial from an ephemeral port was answered.
@@ -33,6 +35,7 @@ impl PortSelector {
             selected_port: None,
             stall_start: None,
             unanswered_ports: Vec::new(),
+            marked_at: 0,
             unanswered_count: 0,
             is_reachable: false,
         }
@@ -69,8 +72,16 @@ impl PortSelector {
             .clone()
             .skip(skipped_count)
             .find(|&port| is_free(port));
-        self.selected_port = next
-            .map(|(_, port)| port)
+        // Lasting loss would otherwise use up the ports faster than their entries expire.
+        let is_rationed = is_probe
+            && 2 * unanswered_ports.len() >= dial_ports.len()
+            && now < self.marked_at + FRESH_PORT_INTERVAL_NS;
+        let newest = unanswered_ports
+            .clone()
+            .next_back()
+            .filter(|&port| is_rationed && is_free(port));
+        self.selected_port = newest
+            .or(next.map(|(_, port)| port))
             .or(oldest)
             .filter(|_| self.unanswered_count < limit);
         self.selected_port
@@ -96,6 +107,13 @@ impl PortSelector {
             self.is_reachable = false;
             return;
         };
+        if self
+            .unanswered_ports
+            .last()
+            .is_none_or(|&(other, _)| other != port)
+        {
+            self.marked_at = now;
+        }
         self.unanswered_ports.retain(|&(other, _)| other != port);
         self.unanswered_ports.push((port, now + HALF_OPEN_ENTRY_NS));
         self.unanswered_count += 1;

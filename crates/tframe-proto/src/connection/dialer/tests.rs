@@ -289,10 +289,11 @@ fn wait_for_the_flow_budget_is_bounded_once_per_path() {
 #[test]
 fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
     let mut selector = PortSelector::new(0);
-    let ports = [(); 40].map(|()| {
+    let ports = std::array::from_fn::<_, 13, _>(|step| {
+        let now = step as Nanos * crate::timeouts::FRESH_PORT_INTERVAL_NS;
         selector.handle_ephemeral_answer();
-        let port = selector.select_port(0, true, &PORTS, |_| true);
-        selector.handle_unanswered(0);
+        let port = selector.select_port(now, true, &PORTS, |_| true);
+        selector.handle_unanswered(now);
         port.unwrap()
     });
     let count_distinct = |ports: &[u16]| std::collections::BTreeSet::from_iter(ports).len();
@@ -316,5 +317,22 @@ fn a_distant_peer_gets_one_framed_attempt_and_a_round_trip_for_its_resets() {
             fixture.dialer.get_deadline(),
             fixture.now + 40 * MILLISECOND
         );
+    }
+}
+
+#[test]
+fn unanswered_probes_keep_trying_ports_without_a_half_open_entry() {
+    let mut selector = PortSelector::new(0);
+    let (mut used_times, mut fresh_at) = ([0; 9], 0);
+    for now in (50..400).map(|step| step * 2 * SECOND) {
+        selector.finish_series();
+        selector.handle_ephemeral_answer();
+        let port = selector.select_port(now, true, &PORTS, |_| true).unwrap();
+        selector.handle_unanswered(now);
+        let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
+        if now >= used_at + 30 * SECOND {
+            fresh_at = now;
+        }
+        assert!(now < 300 * SECOND || now <= fresh_at + 12 * SECOND, "{now}");
     }
 }
