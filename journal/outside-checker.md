@@ -148,3 +148,57 @@ Setting `link_gbps` on one side at a time located the cause in the sender's pace
 `congestion-control.md` has the fix. With it no message timed out, but 2 of 8 runs still failed: waiting for a
 core gives short messages a median of 26 to 40 ms, and the bound is 37.5 ms. Without the ten busy loops the
 quick run passes on two cores. The test was left unchanged.
+
+## Identity, host policy and recovery
+
+The checker had passed a transport that confirmed messages at the wrong server. It compared the receiver's
+name with the expected name, so it made the transport's own mistake, and it expected nothing of a load
+balancer. It now keeps its own ground truth:
+
+| Truth | Source | Violation |
+|---|---|---|
+| Owner of an address | The routes and translations that the test installs, as intervals | The receiver owned the address at no time between the send and the delivery |
+| Order of incarnations | Fencing tokens, or else "ready or killed before the other was spawned" | A receiver delivers from a predecessor after a successor |
+| Host policy | A kernel `connect` under the same rules | Any delivery where it fails |
+
+With these, version 1 delivers to the wrong receiver in the directed cases of moved addresses and clones, and one quick
+randomized run has 756 to 952 such violations. Eight of 18 host policies did not stop it. Real Suricata 7 and
+pasta reproduce their lockouts; CI uses a model of Suricata's half-open entries. Eleven mutants are caught.
+
+### What it found in version 2
+
+| Finding | Cause | Fix |
+|---|---|---|
+| 70 to 94 messages sent after an address moved were confirmed by its former owner | They were transmitted on the dead connection, and resent when the former owner redialled | Such a message moves to the address's session once it is reported missing |
+| Four duplicates, and four deliveries of messages that failed with `no` | That fix took every `Missing` as proof, but a second one can cross the resend | Only a message that was not sent on the current path moves |
+| Two more duplicates, with a flow budget of four | Probably a delayed `Bind` whose messages a later connection had reported missing | A finished connection still outranks it; five reruns were clean |
+| On kernel TCP for good after four outages behind Suricata | Every dial port had a stale entry, which the probes refreshed | Unanswered ports are skipped |
+| Failover took 213 to 289 ms | A dying process's listener stays open for 90 to 160 ms, and accepts | Fail-fast sends no longer wait for that dial |
+| Unreachable behind Linux's SYN proxy, in about one run of eight | Redials reused a 4-tuple that the proxy held half-open | Stalled handshakes change port |
+| 2.9 s to the first message through a proxy 15 ms away | Framing was verified several times | 0.49 s |
+| `pipe` exited without answering lines that it had read | The reader thread was still parsing | The drain waits for it |
+
+The first attempt at the crossed resend failed those messages instead of querying them again. The fault simulator
+showed a needless failure in fallback within 3,000 seeds. The duplicates appeared only in full-size runs, of
+190,000 to 360,000 messages; the quick runs of the same tests passed.
+
+### Where the checker was wrong this time
+
+- **`conntrack --delete` stops early** if an entry expires meanwhile, so a former backend kept its connections.
+  The deletion is now repeated until a dump shows none.
+- **A paused peer's name is not its session.** An impostor may succeed it like any process. The test now requires
+  a `restarted` event, and that no message of the old session reaches the impostor.
+- **`backpressure` has two meanings** since messages are shed near their deadline. The bound on the refusal
+  delay now excludes the last eighth of the timeout, and a message that cannot finish may end either way.
+- **One SYN per failed send** stopped being true with background dials. A repeated closed port now has a bound
+  on its median, which version 1 misses by a factor of six.
+- **The first hole behind a queueing firewall** may delay short messages, as documented, and did on a busy
+  machine. The measurement starts at the second.
+- **Two cores ran the whole network.** On veth a sender's core also runs the router and the receiver's packet
+  sockets: 57% of the two cores' time in the recovery of 3,600 sessions was softirq. With RPS moving that work away, and
+  10 peers per host instead of 30, version 1 went from 1.9 s to 0.80 s. Version 2 takes 2.95 s in that rig, whose
+  360 peers share six cores.
+
+Left open: that regression; the two late deliveries and the second connection that `docs/guarantees.md` lists;
+and, at four runnable threads per core, timeouts without faults in the handler runs, refused 4 MB messages
+under a closed-loop load, and `unknown` outcomes in a rolling restart. The soak has not been run on version 2.
