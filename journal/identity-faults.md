@@ -41,6 +41,7 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 | `ef57d1b` | 1 of 200,000 |
 | `0a4d7d5` | 0 of 200,000 |
 | `50e5d53`, with other timing | 1 of 200,000 |
+| `baa7e0f`, with probed claims and rationed dial ports | 2 of 200,000, open |
 
 | Defect | Effect |
 |---|---|
@@ -60,6 +61,8 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 | Without SACK, one segment was repaired per timeout | A 2 s delay |
 
 A wrong guess: seed 8267 forces TCP and ends that 33 µs later, so two commands that overtake each other looked like the cause. That race is closed, but the cause was the dial ports.
+
+Each change of timing draws new rare cases. In open seed 95280, two starts 13 ms apart are probably within the error of their measurements, and the tie goes against the true successor. In 189946, several subflows leave half-open entries that the others do not know of, and rationing keeps a probe on one such port for 10 s. Marks of unanswered ports should belong to the address instead of the subflow.
 
 The simulator missed a duplicate delivery on a retired extra subflow, which the outside checker found.
 
