@@ -40,6 +40,19 @@ disagreed. All of those examined had a stray answer to the SYN before the real S
 
 A kernel without that rule will fail the verdict test.
 
+A later build of Linux 7.3 disagreed in 72 conversations, each with a RST.
+
+| Hypothesis | Conversations that disagree |
+|---|---|
+| A RST beyond the window never advances its sender | 250 |
+| No untracked packet counts as a reply | 1,651 |
+| An untracked RST does not count as a reply | 65 |
+| Also, in SYN_RECV the responder's RST is untracked | 204 |
+| The same unless its sequence number or its acknowledgment is exact | 0 |
+
+The last rule is inferred from verdicts, not from source. It is the setting `ignore_stray_resets`, which
+the test takes from a probe of four packets, so every verdict must be equal on either kernel.
+
 ## Not covered
 
 - `strict` mode, because current kernels have no such mode. It turns the kernel's "pass untracked"

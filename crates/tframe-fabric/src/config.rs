@@ -179,6 +179,9 @@ section! {
         /// Keep an unfinished handshake's entry and its first sequence number for as long as SYNs
         /// arrive, as Suricata 7 does inline. No later connection can use that 4-tuple.
         keep_half_open: bool = false,
+        /// Pass without tracking a responder's RST that does not match the handshake, as the newest
+        /// Linux builds do.
+        ignore_stray_resets: bool = false,
         /// Size of the connection table.
         max_entries: usize = 64_000,
         /// An entry expires after this long without an accepted packet.

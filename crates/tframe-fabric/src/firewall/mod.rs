@@ -275,10 +275,9 @@ impl<P: Payload> Firewall<P> {
                     }
                 }
             }
-            let outcome =
-                connection
-                    .tracker
-                    .track(header, kind, end, is_reply, self.config.strict)?;
+            let outcome = connection
+                .tracker
+                .track(header, kind, end, is_reply, &self.config)?;
             match (outcome, kind) {
                 (Outcome::Refresh, Kind::Rst) => {
                     entry.expiry_ns = now + get_reset_timeout_ns(&self.config);

@@ -3,7 +3,7 @@
 
 use super::window::{Segment, Side, SynOptions, WindowCheck, is_before};
 use crate::flags::{ACK, FIN, RST, SYN, URG};
-use crate::{DropReason, Header};
+use crate::{DropReason, FirewallConfig, Header};
 
 /// A valid combination of flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,10 +157,12 @@ impl Tracker {
         kind: Kind,
         end: u32,
         is_reply: bool,
-        is_strict: bool,
+        config: &FirewallConfig,
     ) -> Result<Outcome, DropReason> {
-        let outcome = self.apply_segment(header, kind, end, is_reply, is_strict)?;
-        self.has_reply |= is_reply;
+        let outcome = self.apply_segment(header, kind, end, is_reply, config)?;
+        let is_ignored =
+            config.ignore_stray_resets && kind == Kind::Rst && outcome == Outcome::Pass;
+        self.has_reply |= is_reply && !is_ignored;
         Ok(outcome)
     }
 
@@ -171,7 +173,7 @@ impl Tracker {
         kind: Kind,
         end: u32,
         is_reply: bool,
-        is_strict: bool,
+        config: &FirewallConfig,
     ) -> Result<Outcome, DropReason> {
         let follows_syn = self.last.kind == Kind::Syn && self.last.is_reply != is_reply;
         let mut previous = self.state;
@@ -213,7 +215,16 @@ impl Tracker {
             _ => {}
         }
         if needs_window_check {
-            match self.check_window(header, kind, end, is_reply, is_strict) {
+            let saved_sides = (config.ignore_stray_resets
+                && kind == Kind::Rst
+                && is_reply
+                && self.is_stray_reset(header))
+            .then_some(self.sides);
+            match self.check_window(header, kind, end, is_reply, config.strict) {
+                WindowCheck::Inside | WindowCheck::Tolerated if let Some(sides) = saved_sides => {
+                    self.sides = sides;
+                    return Ok(Outcome::Pass);
+                }
                 WindowCheck::Inside => {}
                 WindowCheck::Tolerated => return Ok(Outcome::Pass),
                 WindowCheck::Outside => {
@@ -235,6 +246,14 @@ impl Tracker {
             self.is_handshake_complete = true;
         }
         Ok(Outcome::Refresh)
+    }
+
+    /// Returns whether a responder's RST follows its SYN-ACK and matches neither side's numbers.
+    fn is_stray_reset(&self, header: &Header) -> bool {
+        let [initiator, responder] = &self.sides;
+        let is_ack_exact = header.has_flag(ACK)
+            && (header.ack == initiator.end || Some(header.ack) == responder.get_max_ack());
+        self.state == State::SynReceived && header.seq != responder.end && !is_ack_exact
     }
 
     /// Restarts the connection from an unexpected SYN that the responder has accepted.

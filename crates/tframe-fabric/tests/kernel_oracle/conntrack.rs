@@ -58,12 +58,30 @@ impl Router {
         );
         header.tos == 0
     }
+
+    /// Returns whether the entry is still unreplied after a stray RST, so that the next RST removes it.
+    fn ignores_stray_resets(&mut self) -> bool {
+        let endpoints = get_endpoints(60_000);
+        let script = [
+            (0, SYN, 0),
+            (1, RST | ACK, !1_000_000),
+            (1, RST, 0),
+            (1, SYN | ACK, 1001),
+        ];
+        let [.., is_last_passed] = script.map(|(side, flags, ack)| {
+            let mut header = Header::new_tcp(endpoints[side], endpoints[1 - side], flags);
+            (header.seq, header.ack, header.window) = (1000, ack, 1000);
+            self.is_passed(&build_packet(header, 0))
+        });
+        !is_last_passed
+    }
 }
 
-fn create_firewall(strict: bool) -> Firewall {
+fn create_firewall(strict: bool, ignore_stray_resets: bool) -> Firewall {
     Firewall::new(
         FirewallConfig {
             strict,
+            ignore_stray_resets,
             randomize_isn: false,
             ..FirewallConfig::default()
         },
@@ -220,8 +238,9 @@ fn seeded_conversations_get_the_kernels_verdicts() {
     let mut router = Router::create();
     let mut stats = Stats::default();
     let mut passed_count = 0;
+    let ignore_stray_resets = router.ignores_stray_resets();
     for index in 1..=20_000 {
-        let mut firewall = create_firewall(false);
+        let mut firewall = create_firewall(false, ignore_stray_resets);
         let mut conversation = Conversation::new(index);
         let mut history = String::new();
         for _ in 0..50 {
@@ -280,7 +299,7 @@ fn kernel_passes_as_much_of_each_encoding_as_the_model() {
         return;
     }
     let mut router = Router::create();
-    let mut firewall = create_firewall(false);
+    let mut firewall = create_firewall(false, false);
     for (index, (encoding, expected_count)) in (1..).zip(ENCODINGS) {
         let passed_count = count_passed_segments(encoding, index, |packet| {
             let expected = router.is_passed(packet);
