@@ -33,6 +33,8 @@ fn wait_until_received(endpoint: &Endpoint, expected_count: u64) {
             .sum::<u64>()
             >= expected_count
     });
+    // The next snapshot follows the pass that hands those messages to the endpoint.
+    endpoint.get_status();
 }
 
 /// One client dequeues none of its replies, which fill the server's budget for it.
