@@ -32,3 +32,21 @@ three alternating runs of 10 s (wall-clock):
 
 Short p99 at 1 Gb/s got 5% worse: 272, 276 and 281 µs against 291, 287 and 293, while long slowdown at
 p50 fell from 4.2 to 3.6. Four cores reach 5.9 million with 12 peer threads, which became the default.
+
+## With wire version 2
+
+Three alternating runs each. The host of the runs against 571d58f was busy at first.
+
+| Case | Earlier commit | Version 2 |
+| --- | --- | --- |
+| Ring, million calls/s, baseline against d89a4b4 | 1.11, 1.17, 1.17 | 1.78, 1.62, 1.78 |
+| Default device on veth, thousands, the same | 290, 337, 343 | 205, 276, 287 |
+| Ring, millions, 571d58f against 7af0675 | 1.33, 1.50, 1.96 | 1.13, 1.68, 1.74 |
+| Default device, thousands, the same | 263, 283, 312 | 179, 236, 288 |
+| `--device packet`, thousands, the same | 207, 209, 289 | 183, 227, 287 |
+| With 10,000 peers | 180, 87, 222 | 86, 116, 182 |
+| With one peer and 4 MiB, calls/s | 453, 378, 692 | 306, 569, 572 |
+| `demo`, short p99 in µs, the same | 291, 289, 283 | 285, 281, 283 |
+| 800 hosts with ring costs, simulated, short p99 in µs, 571d58f against d89a4b4 | 22.9 | 27.0 |
+
+The default device lost its `AF_XDP` transmit path, which worked only on veth.
