@@ -130,7 +130,7 @@ impl Record {
                     5,
                     &[
                         age.into(),
-                        get_code(&REASONS, reason),
+                        get_code(&REASONS.map(FailureReason::as_str), reason.as_str()),
                         get_code(&DELIVERIES, delivery),
                     ],
                 );
@@ -326,5 +326,23 @@ impl Reader {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
             Err(error) => bail!("invalid record after {} ms: {error}", self.time_ms),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_mismatch_is_recorded_as_rejected() {
+        let create_record = |reason| Record::Failed {
+            age: 1,
+            reason,
+            delivery: Delivery::No,
+        };
+        let mut buffer = Vec::new();
+        create_record(FailureReason::VersionMismatch { peer_version: 1 }).encode(0, &mut buffer);
+        let (_, record) = Record::decode(&mut buffer.as_slice()).unwrap();
+        assert_eq!(record, create_record(FailureReason::Rejected));
     }
 }
