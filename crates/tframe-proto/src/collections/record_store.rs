@@ -2,7 +2,11 @@
 //!
 //! A short message is copied once, into the record that carries it. The record lives until TCP has
 //! acknowledged it and each of its messages has an outcome.
+//!
+//! A record is checksummed when it is sent, so the peer could not detect that a stale handle had
+//! selected another record's bytes. Every access therefore checks the handle, in every build.
 
+use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
@@ -15,13 +19,21 @@ const MAX_TRIMMED_RECORDS: usize = 8192;
 const BUFFER_BYTES: usize = 1460;
 /// How much of the next free buffer is prefetched: enough for most short messages.
 const PREFETCH_BYTES: usize = 896;
+/// The low byte of a generation identifies the store, and is never zero.
+const GENERATION_STEP: u32 = 1 << 8;
 
+/// Using it after the record's last release, or with another store, panics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RecordId(u32);
+pub struct RecordId {
+    index: u32,
+    generation: NonZeroU32,
+}
 
 pub struct StoredRecord {
     pub bytes: Vec<u8>,
-    pub reference_count: u32,
+    /// Changes when the record is freed.
+    generation: NonZeroU32,
+    pub reference_count: u16,
     pub ack_policy: AckPolicy,
     /// Whether more frames may be appended.
     pub is_open: bool,
@@ -31,9 +43,10 @@ pub struct StoredRecord {
 }
 
 impl StoredRecord {
-    fn new(bytes: Vec<u8>, ack_policy: AckPolicy) -> Self {
+    fn new(bytes: Vec<u8>, generation: NonZeroU32, ack_policy: AckPolicy) -> Self {
         Self {
             bytes,
+            generation,
             reference_count: 1,
             ack_policy,
             is_open: true,
@@ -60,47 +73,70 @@ impl StoredRecord {
     }
 }
 
-#[derive(Default)]
 pub struct RecordStore {
     records: Vec<StoredRecord>,
-    free: Vec<RecordId>,
+    /// Indices of the free records.
+    free: Vec<u32>,
+    first_generation: NonZeroU32,
     /// How many of the first free records have not been used since the last trim.
     unused_count: usize,
     trim_at: Nanos,
 }
 
 /// Records in transit to another engine's store, by their old identifiers.
-#[derive(Default)]
 pub struct ExportedRecords {
     records: FxHashMap<RecordId, StoredRecord>,
     imported: FxHashMap<RecordId, RecordId>,
 }
 
+#[cfg(test)]
+impl Default for RecordStore {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
 impl RecordStore {
+    pub fn new(engine_index: usize) -> Self {
+        Self {
+            records: Vec::new(),
+            free: Vec::new(),
+            first_generation: NonZeroU32::MIN
+                .saturating_add(engine_index as u32 % (GENERATION_STEP - 1)),
+            unused_count: 0,
+            trim_at: 0,
+        }
+    }
+
     /// Begins a record with one reference.
     #[inline(always)]
     pub fn allocate(&mut self, ack_policy: AckPolicy) -> RecordId {
-        let id = self.free.pop().unwrap_or_else(|| {
-            self.records.push(StoredRecord::new(Vec::new(), ack_policy));
-            RecordId(self.records.len() as u32 - 1)
+        let index = self.free.pop().unwrap_or_else(|| {
+            let record = StoredRecord::new(Vec::new(), self.first_generation, ack_policy);
+            self.records.push(record);
+            self.records.len() as u32 - 1
         });
         self.unused_count = self.unused_count.min(self.free.len());
         if let Some(&next) = self.free.last() {
-            super::prefetch_bytes(self[next].bytes.as_ptr(), PREFETCH_BYTES);
+            super::prefetch_bytes(self.records[next as usize].bytes.as_ptr(), PREFETCH_BYTES);
         }
-        let mut bytes = std::mem::take(&mut self[id].bytes);
+        let record = &mut self.records[index as usize];
+        let (mut bytes, generation) = (std::mem::take(&mut record.bytes), record.generation);
         bytes.clear();
         bytes.reserve(BUFFER_BYTES);
         record::begin(&mut bytes);
-        self[id] = StoredRecord::new(bytes, ack_policy);
-        id
+        *record = StoredRecord::new(bytes, generation, ack_policy);
+        RecordId { index, generation }
     }
 
     #[inline(always)]
     pub fn release(&mut self, id: RecordId) {
-        self[id].reference_count -= 1;
-        if self[id].reference_count == 0 {
-            self.free.push(id);
+        let record = &mut self[id];
+        record.reference_count -= 1;
+        if record.reference_count == 0 {
+            record.generation = NonZeroU32::new(id.generation.get().wrapping_add(GENERATION_STEP))
+                .unwrap_or(NonZeroU32::MAX);
+            self.free.push(id.index);
         }
     }
 
@@ -112,54 +148,125 @@ impl RecordStore {
         self.trim_at = now + super::message_buffer::TRIM_INTERVAL_NS;
         let unused = &self.free[..std::mem::replace(&mut self.unused_count, self.free.len())];
         let mut freed_count = 0;
-        for id in unused {
+        for &index in unused {
             freed_count +=
-                usize::from(std::mem::take(&mut self.records[id.0 as usize].bytes).capacity() > 0);
+                usize::from(std::mem::take(&mut self.records[index as usize].bytes).capacity() > 0);
             if freed_count == MAX_TRIMMED_RECORDS {
                 break;
             }
         }
     }
 
-    /// Moves a record out. Every reference to it must move as well.
-    pub fn export_record(&mut self, id: RecordId, exported: &mut ExportedRecords) {
-        exported.records.entry(id).or_insert_with(|| {
-            self.free.push(id);
-            std::mem::replace(
-                &mut self[id],
-                StoredRecord::new(Vec::new(), AckPolicy::Immediate),
-            )
-        });
+    /// Moves out the references that `visit_references` visits. A record that has other references,
+    /// such as a closing path's, is copied and stays valid for them.
+    pub fn export_records(
+        &mut self,
+        visit_references: impl FnOnce(&mut dyn FnMut(&mut RecordId)),
+    ) -> ExportedRecords {
+        let mut reference_counts = FxHashMap::<RecordId, u16>::default();
+        visit_references(&mut |id| *reference_counts.entry(*id).or_default() += 1);
+        let export_record = |(id, reference_count): (RecordId, u16)| {
+            let bytes = std::mem::take(&mut self[id].bytes);
+            let record = StoredRecord {
+                bytes,
+                reference_count,
+                ..self[id]
+            };
+            if self[id].reference_count > reference_count {
+                self[id].bytes = record.bytes.clone();
+            }
+            (0..reference_count).for_each(|_| self.release(id));
+            (id, record)
+        };
+        ExportedRecords {
+            records: reference_counts.into_iter().map(export_record).collect(),
+            imported: FxHashMap::default(),
+        }
     }
 
     /// Moves a record in, unless that has happened already, and updates `id`.
     pub fn import_record(&mut self, id: &mut RecordId, exported: &mut ExportedRecords) {
         if let Some(record) = exported.records.remove(id) {
             let new_id = self.allocate(record.ack_policy);
-            self[new_id] = record;
+            self[new_id] = StoredRecord {
+                generation: new_id.generation,
+                ..record
+            };
             exported.imported.insert(*id, new_id);
         }
         *id = exported.imported[id];
     }
 }
 
+#[cold]
+#[inline(never)]
+fn panic_on_stale_id(id: RecordId) -> ! {
+    panic!("{id:?} was freed, or belongs to another engine's store")
+}
+
 impl Index<RecordId> for RecordStore {
     type Output = StoredRecord;
 
+    #[inline(always)]
     fn index(&self, id: RecordId) -> &StoredRecord {
-        &self.records[id.0 as usize]
+        match self.records.get(id.index as usize) {
+            Some(record) if record.generation == id.generation => record,
+            _ => panic_on_stale_id(id),
+        }
     }
 }
 
 impl IndexMut<RecordId> for RecordStore {
+    #[inline(always)]
     fn index_mut(&mut self, id: RecordId) -> &mut StoredRecord {
-        &mut self.records[id.0 as usize]
+        match self.records.get_mut(id.index as usize) {
+            Some(record) if record.generation == id.generation => record,
+            _ => panic_on_stale_id(id),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "was freed")]
+    fn id_of_a_reused_record_is_rejected() {
+        let mut store = RecordStore::new(0);
+        let stale_id = store.allocate(AckPolicy::Prompt);
+        store.release(stale_id);
+        store.allocate(AckPolicy::Prompt);
+        let _ = store[stale_id].get_sealed_length();
+    }
+
+    #[test]
+    #[should_panic(expected = "another engine's store")]
+    fn id_of_another_store_is_rejected() {
+        let mut stores = [RecordStore::new(0), RecordStore::new(1)];
+        let ids = stores
+            .each_mut()
+            .map(|store| store.allocate(AckPolicy::Prompt));
+        stores[1].release(ids[0]);
+    }
+
+    #[test]
+    fn export_keeps_a_record_for_the_references_that_stay() {
+        let (mut source, mut target) = (RecordStore::new(0), RecordStore::new(1));
+        let staying_id = source.allocate(AckPolicy::Prompt);
+        source[staying_id].bytes.extend(b"data");
+        source[staying_id].reference_count = 3;
+        let mut moving_ids = [staying_id; 2];
+        let mut exported = source.export_records(|visit| moving_ids.iter_mut().for_each(visit));
+        for id in &mut moving_ids {
+            target.import_record(id, &mut exported);
+        }
+        source.allocate(AckPolicy::Prompt);
+        for (record, reference_count) in [(&source[staying_id], 1), (&target[moving_ids[1]], 2)] {
+            assert!(record.bytes.ends_with(b"data"));
+            assert_eq!(record.reference_count, reference_count);
+        }
+    }
 
     #[test]
     fn only_unused_buffers_are_freed() {

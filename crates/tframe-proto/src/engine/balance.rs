@@ -199,9 +199,9 @@ impl Engine {
         let Some(mut peer) = self.detach_peer(index) else {
             return;
         };
-        let mut records = ExportedRecords::default();
-        peer.session
-            .visit_records(|id| self.records.export_record(*id, &mut records));
+        let records = self
+            .records
+            .export_records(|visit| peer.session.visit_records(visit));
         peer.session.prepare_move();
         peer.account_received(false, &mut self.receive_budget);
         self.group

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use super::group::{Command, Handoff, Target};
 use super::{Engine, Route};
-use crate::collections::ExportedRecords;
 use crate::connection::{
     Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult,
     ExtraMonitor, Notices, Registry, Verdict,
@@ -134,10 +133,9 @@ impl Engine {
             None => self.bind_path(now, binding),
             Some(owner) => {
                 self.transfer_path(&binding.path, owner);
-                let mut records = ExportedRecords::default();
-                binding
-                    .path
-                    .visit_records(&mut |id| self.records.export_record(*id, &mut records));
+                let records = self
+                    .records
+                    .export_records(|mut visit| binding.path.visit_records(&mut visit));
                 self.group
                     .post_handoff(owner, Handoff::Binding(Box::new((binding, records))));
                 self.flush_handoffs();

@@ -240,7 +240,12 @@ impl Engine {
             ConfirmedBody::Long => self.latencies.long.add_sample(latency),
             // The receipt of a reply is delayed on purpose.
             ConfirmedBody::Unsampled => {}
-            ConfirmedBody::Short { record, length } => {
+            ConfirmedBody::Short {
+                first_sent_at,
+                last_sent_at,
+                acknowledged_at,
+                length,
+            } => {
                 self.latencies.short.add_sample(latency);
                 if latency > SLOW_MESSAGE_NS
                     && self.latencies.accepts_slow_message(now)
@@ -249,16 +254,15 @@ impl Engine {
                         .get(index)
                         .and_then(|subflow| subflow.identity.clone())
                 {
-                    let record = &self.records[record];
-                    let first_sent_at = record.first_sent_at.unwrap_or(now);
-                    let acknowledged_at = record.acknowledged_at.unwrap_or(now);
+                    let first_sent_at = first_sent_at.unwrap_or(now);
+                    let acknowledged_at = acknowledged_at.unwrap_or(now);
                     self.latencies.add_slow_message(SlowMessage {
                         peer,
                         length: length.into(),
                         confirmed_at: now,
                         send_queue_ns: first_sent_at.saturating_sub(confirmation.accepted_at),
-                        retransmission_ns: record.last_sent_at.saturating_sub(first_sent_at),
-                        network_ns: acknowledged_at.saturating_sub(record.last_sent_at),
+                        retransmission_ns: last_sent_at.saturating_sub(first_sent_at),
+                        network_ns: acknowledged_at.saturating_sub(last_sent_at),
                         reader_ns: now.saturating_sub(acknowledged_at),
                     });
                 }

@@ -137,7 +137,7 @@ impl Engine {
             admission: admission::LongAdmission::default(),
             send_budget: SendBudget::new(config.limits.clone()),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
-            records: RecordStore::default(),
+            records: RecordStore::new(index),
             arena: Arena::default(),
             write_buffer: Vec::new(),
             link_state: LinkState::new(&config.link, &config.tuning),

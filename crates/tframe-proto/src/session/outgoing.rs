@@ -62,9 +62,11 @@ pub enum ConfirmedBody {
     Long,
     /// A short message whose receipt gives no latency sample.
     Unsampled,
-    /// `record` keeps its transmission times until the store's next allocation.
+    /// The times are those of its record, which may be freed by now.
     Short {
-        record: RecordId,
+        first_sent_at: Option<Nanos>,
+        last_sent_at: Nanos,
+        acknowledged_at: Option<Nanos>,
         length: u16,
     },
 }
@@ -179,7 +181,12 @@ impl Outgoing {
             Body::Withheld(ref data) if data.len() > SHORT_MESSAGE_BYTES => ConfirmedBody::Long,
             Body::Withheld(_) => ConfirmedBody::Unsampled,
             Body::Inline { .. } if submission.is_reply() => ConfirmedBody::Unsampled,
-            Body::Inline { record, length, .. } => ConfirmedBody::Short { record, length },
+            Body::Inline { record, length, .. } => ConfirmedBody::Short {
+                first_sent_at: records[record].first_sent_at,
+                last_sent_at: records[record].last_sent_at,
+                acknowledged_at: records[record].acknowledged_at,
+                length,
+            },
         };
         self.body.release(records);
         Confirmation {

@@ -106,7 +106,7 @@ impl FlowPair {
             delivered_counts: [0; 2],
             input_delay_ns: 0,
             counters: Counters::default(),
-            records: RecordStore::default(),
+            records: RecordStore::new(0),
             in_transit: BTreeMap::new(),
         }
     }
