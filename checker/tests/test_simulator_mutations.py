@@ -40,7 +40,9 @@ SUCCESSION = "connection/succession.rs"
 RECOVERY = "ReconnectInTime|Liveness"
 MUTATIONS = {
     "claim_is_verified": Mutation(
-        [("engine/claims.rs", "token.is_proven_by(segment)", "$0 || MUTANT")], "false-address", "Destination"
+        [("engine/control/claims.rs", "token.is_proven_by(segment)", "$0 || MUTANT")],
+        "false-address",
+        "Destination",
     ),
     "claim_has_the_source_address": Mutation(
         [("connection/incarnation.rs", "address.ip() == self.observed_ip", "($0 || MUTANT)")],
@@ -48,10 +50,12 @@ MUTATIONS = {
         "Destination",
     ),
     "own_claim_is_verified": Mutation(
-        [("engine/binding.rs", "registry.was_reached()", "$0 || MUTANT")], "false-address", "Destination"
+        [("engine/control/binding.rs", "registry.was_reached()", "$0 || MUTANT")],
+        "false-address",
+        "Destination",
     ),
     "binding_does_not_pass_to_another_connection": Mutation(
-        [("engine/notices.rs", "!submission.is_for_address", "($0 || MUTANT)")],
+        [("engine/control/notices.rs", "!submission.is_for_address", "($0 || MUTANT)")],
         "load-balancer,partition",
         "Destination",
     ),
@@ -145,7 +149,13 @@ MUTATIONS = {
         RECOVERY,
     ),
     "budget_wait_is_bounded": Mutation(
-        [("engine/dial.rs", "!self.subflows.find(id)?.dialer.may_exceed_budget(now)", "($0 || MUTANT)")],
+        [
+            (
+                "engine/control/dial.rs",
+                "!self.data.subflows.find(id)?.dialer.may_exceed_budget(now)",
+                "($0 || MUTANT)",
+            )
+        ],
         "name-collision,replacement,small-tables",
         RECOVERY,
     ),

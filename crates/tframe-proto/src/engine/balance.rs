@@ -4,9 +4,9 @@
 //! than the others. After that, an engine with more than its share of the work gives peers away.
 //! A saturated engine takes none: it does less work only because its core is slower.
 
+use super::data::subflow::Subflow;
 use super::group::Handoff;
 use super::scaling::{BusyTimes, Demand};
-use super::subflow::Subflow;
 use super::work::{CHECK_INTERVAL_NS, PACKET_WORK};
 use super::{Engine, Route};
 use crate::collections::ExportedRecords;
@@ -37,8 +37,9 @@ impl Engine {
         self.balancer.busy_ns = busy_ns;
     }
 
-    pub(super) fn place_peer(&mut self, id: SubflowId) {
+    pub(crate) fn place_peer(&mut self, id: SubflowId) {
         let Some(arrival_engine) = self
+            .data
             .subflows
             .find(id)
             .and_then(|peer| get_arrival_engine(peer))
@@ -60,7 +61,7 @@ impl Engine {
     }
 
     #[inline]
-    pub(super) fn balance_load(&mut self, now: Nanos) {
+    pub(crate) fn balance_load(&mut self, now: Nanos) {
         if self.group.get_engine_count() > 1 {
             self.group.publish_work(self.balancer.total_work);
             self.balancer
@@ -105,6 +106,7 @@ impl Engine {
                 .filter_map(|(index, work)| (std::mem::take(work) > 0).then_some(index));
             for index in Vec::from_iter(busy_peers.take(MAX_MOVES_PER_CHECK)) {
                 if self
+                    .data
                     .subflows
                     .get(index)
                     .and_then(get_arrival_engine)
@@ -163,6 +165,7 @@ impl Engine {
             .filter(|&(_, &peer_work)| (work / 256..=work).contains(&peer_work))
         {
             if let Some(arrival_engine) = self
+                .data
                 .subflows
                 .get_mut(index)
                 .and_then(|peer| get_arrival_engine(peer))
@@ -181,7 +184,7 @@ impl Engine {
             && let Some((_, _, peer_work, index)) = candidates.pop()
         {
             if let Some(remaining_work) = work.checked_sub(peer_work)
-                && let Some(id) = self.subflows.get(index).map(|subflow| subflow.id)
+                && let Some(id) = self.data.subflows.get(index).map(|subflow| subflow.id)
                 && self.count_parallel_siblings(id)[target] == 0
             {
                 work = remaining_work;
@@ -193,31 +196,32 @@ impl Engine {
     }
 
     fn move_peer(&mut self, index: u32, engine: usize) {
-        if engine == self.index || self.shutdown_deadline.is_some() {
+        if engine == self.index || self.control.shutdown_deadline.is_some() {
             return;
         }
         let Some(mut peer) = self.detach_peer(index) else {
             return;
         };
         let records = self
+            .data
             .records
             .export_records(|visit| peer.session.visit_records(visit));
         peer.session.prepare_move();
-        peer.account_received(false, &mut self.receive_budget);
+        peer.account_received(false, &mut self.delivery.receive_budget);
         self.group
             .with_registry(|registry| registry.set_engine(peer.id, engine));
         if let Some(path) = peer.session.get_path() {
             self.transfer_path(path, engine);
-            self.steer_path(path, Some(engine));
+            self.control.steer_path(path, Some(engine));
         }
         self.counters.peers_moved += 1;
-        self.grants.updates.push(index);
+        self.bulk.grants.updates.push(index);
         self.group
             .post_handoff(engine, Handoff::Peer(peer, Box::new(records)));
         self.flush_handoffs();
     }
 
-    pub(super) fn adopt_peer(
+    pub(crate) fn adopt_peer(
         &mut self,
         now: Nanos,
         mut peer: Box<Subflow>,
@@ -225,18 +229,18 @@ impl Engine {
     ) {
         let index = peer.id.index;
         peer.session
-            .visit_records(|id| self.records.import_record(id, &mut records));
-        peer.account_received(true, &mut self.receive_budget);
+            .visit_records(|id| self.data.records.import_record(id, &mut records));
+        peer.account_received(true, &mut self.delivery.receive_budget);
 
         if let Some(path) = peer.session.get_path() {
-            self.add_route(path, Route::Peer(index));
+            self.data.add_route(path, Route::Peer(index));
         }
-        if self.shutdown_deadline.is_some() {
+        if self.control.shutdown_deadline.is_some() {
             peer.session
                 .push_control(crate::wire::frame::Frame::Closing);
         }
-        self.grants.updates.push(index);
-        self.subflows.insert(peer);
+        self.bulk.grants.updates.push(index);
+        self.data.subflows.insert(peer);
         self.enforce_tcp(now, index);
     }
 }

@@ -10,9 +10,9 @@ use crate::{Delivery, FailureReason, Nanos, Payload};
 
 impl Engine {
     /// Runs a command if this engine owns the target, and forwards it otherwise.
-    pub(super) fn route_command(&mut self, now: Nanos, target: Target, command: Command) {
+    pub(crate) fn route_command(&mut self, now: Nanos, target: Target, command: Command) {
         let id = self.resolve_target(now, target).ok();
-        if let Some(id) = id.filter(|&id| self.subflows.find(id).is_some()) {
+        if let Some(id) = id.filter(|&id| self.data.subflows.find(id).is_some()) {
             return self.run_command(now, id, command);
         }
         // The owner may be this engine, if the peer is still in its hand-off queue.
@@ -23,7 +23,7 @@ impl Engine {
             (None, Command::Submit(submission, _)) => {
                 self.reject_submission(&submission, FailureReason::Unreachable)
             }
-            (None, Command::Requeue(held)) => self.events.report_failures(
+            (None, Command::Requeue(held)) => self.delivery.events.report_failures(
                 held.into_failure(FailureReason::Unreachable),
                 &mut self.counters,
             ),
@@ -32,7 +32,7 @@ impl Engine {
     }
 
     /// Routes a command to the target and to the other subflows of its peer.
-    pub(super) fn broadcast_command(
+    pub(crate) fn broadcast_command(
         &mut self,
         now: Nanos,
         target: Target,
@@ -56,14 +56,16 @@ impl Engine {
             reason,
             delivery: Delivery::No,
         };
-        self.events.report_failures([failure], &mut self.counters);
+        self.delivery
+            .events
+            .report_failures([failure], &mut self.counters);
     }
 
     /// Sends the queued hand-offs, and the outcomes of sends that other engines accepted.
     #[inline]
-    pub(super) fn flush_handoffs(&mut self) {
-        if self.events.has_remote_outcomes() {
-            for (ticket, event) in self.events.drain_remote_outcomes() {
+    pub(crate) fn flush_handoffs(&mut self) {
+        if self.delivery.events.has_remote_outcomes() {
+            for (ticket, event) in self.delivery.events.drain_remote_outcomes() {
                 self.group.post_handoff(
                     ticket.engine as usize,
                     Handoff::Outcome(event, ticket.charge),
@@ -74,7 +76,7 @@ impl Engine {
     }
 
     fn run_command(&mut self, now: Nanos, id: SubflowId, command: Command) {
-        let Some(peer) = self.subflows.activate(id) else {
+        let Some(peer) = self.data.subflows.activate(id) else {
             return;
         };
         match command {
@@ -83,9 +85,12 @@ impl Engine {
                     .session
                     .check_submission(submission.role, submission.session)
                 {
-                    Ok(()) => {
-                        peer.submit(now, submission, Payload::Shared(&data), &mut self.records)
-                    }
+                    Ok(()) => peer.submit(
+                        now,
+                        submission,
+                        Payload::Shared(&data),
+                        &mut self.data.records,
+                    ),
                     Err(error) => self.reject_submission(&submission, error.get_reason()),
                 }
             }
@@ -98,10 +103,12 @@ impl Engine {
             Command::Cancel { tag, engine } => {
                 let failures = peer.session.fail_messages(
                     FailureReason::Cancelled,
-                    &mut self.records,
+                    &mut self.data.records,
                     |submission| (submission.ticket.tag, submission.ticket.engine) == (tag, engine),
                 );
-                self.events.report_failures(failures, &mut self.counters);
+                self.delivery
+                    .events
+                    .report_failures(failures, &mut self.counters);
             }
             Command::Refuse(request, Refusal::ReplyTooLarge) => peer
                 .session
@@ -120,7 +127,7 @@ impl Engine {
     }
 
     #[inline]
-    pub(super) fn handle_handoffs(&mut self, now: Nanos) {
+    pub(crate) fn handle_handoffs(&mut self, now: Nanos) {
         if !self.group.has_handoffs() {
             return;
         }
@@ -132,7 +139,7 @@ impl Engine {
             match handoff {
                 Handoff::Command(target, command) => self.route_command(now, target, command),
                 Handoff::SubmitExtra(id, target, submission, data) => {
-                    let is_usable = self.subflows.find(id).is_some()
+                    let is_usable = self.data.subflows.find(id).is_some()
                         && self.group.find_containing_set(id).is_some();
                     let target = if is_usable {
                         Target::Subflow(id)
@@ -141,7 +148,7 @@ impl Engine {
                     };
                     self.route_command(now, target, Command::Submit(submission, data));
                 }
-                Handoff::Outcome(event, charge) => self.events.push_outcome(event, charge),
+                Handoff::Outcome(event, charge) => self.delivery.events.push_outcome(event, charge),
                 Handoff::Packet(packet, arrival_engine) => {
                     self.handle_forwarded_packet(now, &packet, arrival_engine)
                 }
@@ -152,7 +159,7 @@ impl Engine {
                     let (mut binding, mut records) = *transfer;
                     binding
                         .path
-                        .visit_records(&mut |id| self.records.import_record(id, &mut records));
+                        .visit_records(&mut |id| self.data.records.import_record(id, &mut records));
                     if binding.path.get_flow().is_some() {
                         self.route_binding(now, binding);
                     } else {

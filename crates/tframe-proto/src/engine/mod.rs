@@ -1,55 +1,30 @@
 //! One core's share of an endpoint.
 
-mod admission;
 mod balance;
-mod batch;
-mod binding;
-mod claim_prober;
-mod claims;
+mod bulk;
+mod control;
+mod data;
 mod delivery;
-mod dial;
-mod events;
-mod extras;
-mod flow_table;
-mod frames;
-mod grants;
 mod group;
-mod handler;
 mod handoff;
-mod handshake;
-mod held;
-mod input;
-mod messages;
-mod notices;
-mod paths;
-mod peers;
 mod scaling;
-mod scheduler;
-mod shutdown;
-mod subflow;
-mod table_check;
 #[cfg(test)]
 mod tests;
-mod transmit;
 mod work;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
-use rustc_hash::FxHashMap;
-
-use self::flow_table::Route;
+use self::bulk::BulkScheduler;
+use self::control::ControlPlane;
+use self::data::DataPath;
+use self::data::flow_table::Route;
+pub use self::data::handler::{Handler, MessageView, Replier};
+use self::delivery::DeliveryQueue;
 use self::group::{Group, Handoff};
-pub use self::handler::{Handler, MessageView, Replier};
-use crate::collections::{Arena, RecordStore, TimerHeap};
-use crate::congestion::LinkState;
 use crate::connection::{Registry, SecretGenerator};
-use crate::path::Envelope;
-use crate::session::{ReceiveBudget, SendBudget};
 use crate::stats::LatencyRecorder;
-use crate::timeouts::START_DELAY_NS;
-use crate::{Action, Config, Counters, Nanos, PathKind, PeerStatus, Status, StreamId};
+use crate::{Action, Config, Counters, Nanos, PathKind, PeerStatus, Status};
 
 /// Well below a driver's receive batch. Otherwise an engine with a backlog of acknowledgments would
 /// spend its time retransmitting what they acknowledge.
@@ -65,40 +40,18 @@ pub struct Engine {
     index: usize,
     config: Arc<Config>,
     group: Group,
+    data: DataPath,
+    bulk: BulkScheduler,
+    delivery: DeliveryQueue,
+    control: ControlPlane,
     /// For jitter alone.
     random: fastrand::Rng,
-    /// For every value that a peer must not predict.
-    secrets: SecretGenerator,
     counters: Counters,
     latencies: LatencyRecorder,
-    events: events::EventQueues,
-    lending: events::LendingPeriod,
-    admission: admission::LongAdmission,
-    send_budget: SendBudget,
-    receive_budget: ReceiveBudget,
-    records: RecordStore,
-    arena: Arena,
-    write_buffer: Vec<u8>,
-    link_state: LinkState,
-    is_forced_tcp: bool,
     is_fail_fast: bool,
-    shutdown_deadline: Option<Nanos>,
-    subflows: subflow::SubflowTable,
-    peer_timers: TimerHeap,
-    handshakes: handshake::HandshakeTable,
-    flows: flow_table::FlowTable,
-    streams: FxHashMap<StreamId, Route>,
-    scheduler: scheduler::Scheduler,
-    grants: grants::GrantScheduler,
     balancer: work::Balancer,
-    /// RST and FIN packets of flows that have no state any more.
-    final_packets: VecDeque<Envelope>,
-    claims: claim_prober::ClaimProber,
-    actions: VecDeque<Action>,
     /// Reused for taking the hand-off queue's contents.
     handoff_buffer: Vec<Handoff>,
-    ready_at: Nanos,
-    drain_check_at: Nanos,
     /// The time of the last `handle_timers`.
     polled_at: Nanos,
 }
@@ -128,36 +81,16 @@ impl Engine {
             index,
             config: config.clone(),
             group,
+            data: DataPath::new(index),
+            bulk: BulkScheduler::new(&config),
+            delivery: DeliveryQueue::new(index, &config),
+            control: ControlPlane::new(now, secrets.fork()),
             random: random.fork(),
-            secrets: secrets.fork(),
             counters: Counters::default(),
             latencies: LatencyRecorder::default(),
-            events: events::EventQueues::new(index),
-            lending: events::LendingPeriod::default(),
-            admission: admission::LongAdmission::default(),
-            send_budget: SendBudget::new(config.limits.clone()),
-            receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
-            records: RecordStore::new(index),
-            arena: Arena::default(),
-            write_buffer: Vec::new(),
-            link_state: LinkState::new(&config.link, &config.tuning),
-            is_forced_tcp: false,
             is_fail_fast: false,
-            shutdown_deadline: None,
-            subflows: subflow::SubflowTable::default(),
-            peer_timers: TimerHeap::default(),
-            handshakes: handshake::HandshakeTable::default(),
-            flows: flow_table::FlowTable::default(),
-            streams: FxHashMap::default(),
-            scheduler: scheduler::Scheduler::default(),
-            grants: grants::GrantScheduler::default(),
             balancer: work::Balancer::default(),
-            final_packets: VecDeque::new(),
-            claims: claim_prober::ClaimProber::default(),
-            actions: VecDeque::new(),
             handoff_buffer: Vec::new(),
-            ready_at: now + START_DELAY_NS,
-            drain_check_at: Nanos::MAX,
             polled_at: now,
         };
         Group::create_members(config.engine_count.max(1), registry)
@@ -173,7 +106,7 @@ impl Engine {
 
     /// Returns when the previous incarnation's lease has certainly ended.
     pub fn get_ready_time(&self) -> Nanos {
-        self.ready_at
+        self.control.ready_at
     }
 
     /// Sets the waker that other engines call after they have forwarded work to this one.
@@ -185,55 +118,55 @@ impl Engine {
     pub fn handle_timers(&mut self, now: Nanos) {
         self.polled_at = now;
         self.handle_handoffs(now);
-        let input_delay_ns = self.link_state.take_input_delay();
+        let input_delay_ns = self.bulk.link_state.take_input_delay();
         for _ in 0..MAX_PEER_TIMERS_PER_CALL {
-            let Some(index) = self.peer_timers.pop_expired(now) else {
+            let Some(index) = self.data.timers.pop_expired(now) else {
                 break;
             };
             self.counters.timers_expired += 1;
             self.handle_peer_timers(now, input_delay_ns, index);
         }
-        while let Some(index) = self.handshakes.timers.pop_expired(now) {
+        while let Some(index) = self.control.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
         }
-        while now >= self.claims.get_deadline() {
+        while now >= self.control.claims.get_deadline() {
             self.handle_claim_timer(now);
         }
         self.refuse_late_messages(now);
         self.start_queued_dials(now);
         self.balance_load(now);
-        if now >= self.drain_check_at {
+        if now >= self.control.drain_check_at {
             self.drain_peers(now);
         }
         self.flush_handoffs();
     }
 
     fn handle_peer_timers(&mut self, now: Nanos, input_delay_ns: Nanos, index: u32) {
-        let Some(peer) = self.subflows.get_mut(index) else {
+        let Some(peer) = self.data.subflows.get_mut(index) else {
             return;
         };
         let (id, deadline) = (peer.id, peer.get_deadline());
         if now < deadline {
-            return self.peer_timers.arm(index, deadline);
+            return self.data.timers.arm(index, deadline);
         }
         if now >= peer.held.get_deadline() {
             self.offer_held_messages(now, index);
-            if let Some(peer) = self.subflows.get_mut(index) {
+            if let Some(peer) = self.data.subflows.get_mut(index) {
                 peer.held.postpone_scan(now);
             }
         }
-        let Some(peer) = self.subflows.mark_ready(index) else {
+        let Some(peer) = self.data.subflows.mark_ready(index) else {
             return;
         };
-        self.events.report_failures(
-            peer.session.expire_messages(now, &mut self.records),
+        self.delivery.events.report_failures(
+            peer.session.expire_messages(now, &mut self.data.records),
             &mut self.counters,
         );
         if let Err(loss) = peer.session.handle_timers(
             now,
             input_delay_ns,
-            &self.records,
-            &self.receive_budget,
+            &self.data.records,
+            &self.delivery.receive_budget,
             &mut self.random,
             &mut self.counters,
         ) {
@@ -247,35 +180,28 @@ impl Engine {
 
     /// Frees buffers that have long been unused, and returns when to call this again.
     pub fn trim_buffers(&mut self, now: Nanos) -> Nanos {
-        self.records.trim_buffers(now);
+        self.data.records.trim_buffers(now);
         self.config.buffer_pool.trim_buffers(now)
     }
 
     /// Returns the next socket operation.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        self.control.actions.pop_front()
     }
 
     /// Returns when the driver must run the engine again if nothing arrives. A time that has
     /// passed means that work is pending.
     pub fn get_next_deadline(&self) -> Nanos {
-        if self.events.has_events()
-            || self.events.has_remote_outcomes()
-            || !self.actions.is_empty()
-            || self.group.has_handoffs()
-        {
+        if self.group.has_handoffs() {
             return 0;
         }
-        let timers = self
-            .peer_timers
+        self.data
+            .timers
             .get_next_deadline()
-            .min(self.handshakes.get_deadline());
-        timers
             .min(self.get_transmit_deadline())
-            .min(self.claims.get_deadline())
-            .min(self.drain_check_at)
-            .min(self.admission.get_deadline())
-            .min(self.events.get_inbound().get_deadline())
+            .min(self.bulk.get_deadline())
+            .min(self.delivery.get_deadline())
+            .min(self.control.get_deadline())
     }
 
     /// Returns the counters.
@@ -286,7 +212,8 @@ impl Engine {
     /// Returns a snapshot of the engine. The cost grows with the number of peers.
     pub fn get_status(&self) -> Status {
         let count_sessions = |kind| {
-            self.subflows
+            self.data
+                .subflows
                 .iter()
                 .filter(|peer| {
                     peer.session
@@ -299,18 +226,19 @@ impl Engine {
             counters: self.counters.clone(),
             short_latency: self.latencies.short.clone(),
             long_latency: self.latencies.long.clone(),
-            peer_count: self.subflows.iter().count(),
+            peer_count: self.data.subflows.iter().count(),
             framed_sessions: count_sessions(PathKind::Framed),
             fallback_sessions: count_sessions(PathKind::Tcp),
-            queued_short_messages: self.send_budget.get_usage().short_messages,
-            queued_long_bytes: self.send_budget.get_usage().long_bytes,
+            queued_short_messages: self.delivery.send_budget.get_usage().short_messages,
+            queued_long_bytes: self.delivery.send_budget.get_usage().long_bytes,
             slow_messages: self.latencies.slow_messages.iter().cloned().collect(),
         }
     }
 
     /// Returns a snapshot of each peer that this engine owns.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
-        self.subflows
+        self.data
+            .subflows
             .iter()
             .map(|peer| peer.get_status(self.polled_at))
             .collect()

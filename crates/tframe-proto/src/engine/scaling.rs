@@ -34,13 +34,13 @@ impl Sample {
 
 /// The busy times since the start.
 #[derive(Clone, Copy, Default)]
-pub(super) struct BusyTimes {
+pub(crate) struct BusyTimes {
     pub engine_ns: Nanos,
     pub endpoint_ns: Nanos,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Demand {
+pub(crate) enum Demand {
     /// This engine needs help from all others.
     Overloaded,
     /// This many engines suffice.
@@ -48,7 +48,7 @@ pub(super) enum Demand {
 }
 
 #[derive(Default)]
-pub(super) struct LoadMonitor {
+pub(crate) struct LoadMonitor {
     engine: Sample,
     endpoint: Sample,
 }

@@ -4,10 +4,10 @@ use super::scaling::LoadMonitor;
 use crate::{MILLISECOND, Nanos};
 
 /// Work is counted in units of about one byte's cost.
-pub(super) const PACKET_WORK: u64 = 2048;
+pub(crate) const PACKET_WORK: u64 = 2048;
 
 const FORWARDING_WORK: u64 = 768;
-pub(super) const CHECK_INTERVAL_NS: Nanos = MILLISECOND;
+pub(crate) const CHECK_INTERVAL_NS: Nanos = MILLISECOND;
 
 /// Fewer packets in a check interval are batches from a NIC that delays its interrupts.
 const MIN_BUSY_PACKETS: u64 = 128;
@@ -21,13 +21,13 @@ const BUSY_PACKETS: u64 = 2;
 
 /// The time between consecutive polls that both had at least `MIN_PACKETS`.
 #[derive(Default)]
-pub(super) struct BatchTime<const MIN_PACKETS: u64> {
-    pub(super) polled_at: Option<Nanos>,
-    pub(super) total_ns: Nanos,
+pub(crate) struct BatchTime<const MIN_PACKETS: u64> {
+    pub(crate) polled_at: Option<Nanos>,
+    pub(crate) total_ns: Nanos,
 }
 
 impl<const MIN_PACKETS: u64> BatchTime<MIN_PACKETS> {
-    pub(super) fn record_poll(&mut self, now: Nanos, batch_length: u64) {
+    pub(crate) fn record_poll(&mut self, now: Nanos, batch_length: u64) {
         let previous_time = self.polled_at.take();
         if batch_length >= MIN_PACKETS {
             self.total_ns += now.saturating_sub(previous_time.unwrap_or(now));
@@ -36,28 +36,28 @@ impl<const MIN_PACKETS: u64> BatchTime<MIN_PACKETS> {
     }
 
     /// Starts the next check interval, and returns whether the time was over half of the last.
-    pub(super) fn finish_interval(&mut self) -> bool {
+    pub(crate) fn finish_interval(&mut self) -> bool {
         std::mem::take(&mut self.total_ns) > CHECK_INTERVAL_NS / 2
     }
 }
 
 #[derive(Default)]
-pub(super) struct Balancer {
-    pub(super) busy_ns: Nanos,
-    pub(super) load_monitor: LoadMonitor,
-    pub(super) total_work: u64,
+pub(crate) struct Balancer {
+    pub(crate) busy_ns: Nanos,
+    pub(crate) load_monitor: LoadMonitor,
+    pub(crate) total_work: u64,
     /// Work by peer index during the current measurement.
-    pub(super) peer_work: Vec<u64>,
+    pub(crate) peer_work: Vec<u64>,
     /// Each engine's total at the start of the measurement.
-    pub(super) initial_totals: Vec<u64>,
-    pub(super) started_at: Nanos,
-    pub(super) check_at: Nanos,
+    pub(crate) initial_totals: Vec<u64>,
+    pub(crate) started_at: Nanos,
+    pub(crate) check_at: Nanos,
     /// Packets received up to the last poll.
-    pub(super) packet_count: u64,
+    pub(crate) packet_count: u64,
     /// Packets received up to the last check.
-    pub(super) checked_packet_count: u64,
-    pub(super) backlog_time: BatchTime<BACKLOG_PACKETS>,
-    pub(super) busy_time: BatchTime<BUSY_PACKETS>,
+    pub(crate) checked_packet_count: u64,
+    pub(crate) backlog_time: BatchTime<BACKLOG_PACKETS>,
+    pub(crate) busy_time: BatchTime<BUSY_PACKETS>,
 }
 
 impl Balancer {
@@ -76,21 +76,21 @@ impl Balancer {
         crate::collections::prefetch_element(&self.peer_work, index as usize);
     }
 
-    pub(super) fn record_poll(&mut self, now: Nanos, packet_count: u64) {
+    pub(crate) fn record_poll(&mut self, now: Nanos, packet_count: u64) {
         let batch_length = packet_count - std::mem::replace(&mut self.packet_count, packet_count);
         self.backlog_time.record_poll(now, batch_length);
         self.busy_time.record_poll(now, batch_length);
     }
 
     /// Starts the next check interval, and returns whether the engine was busy in the last.
-    pub(super) fn finish_busy_interval(&mut self) -> bool {
+    pub(crate) fn finish_busy_interval(&mut self) -> bool {
         let packet_count = self.packet_count
             - std::mem::replace(&mut self.checked_packet_count, self.packet_count);
         self.busy_time.finish_interval() && packet_count >= MIN_BUSY_PACKETS
     }
 
     /// Returns the peer that causes most of this engine's work, which no move can then relieve.
-    pub(super) fn find_dominant_peer(&self) -> Option<u32> {
+    pub(crate) fn find_dominant_peer(&self) -> Option<u32> {
         let (index, &work) = (0..).zip(&self.peer_work).max_by_key(|&(_, work)| work)?;
         (2 * work > self.peer_work.iter().sum()).then_some(index)
     }

@@ -14,8 +14,8 @@ pub use directory::Directory;
 use rustc_hash::FxHashMap;
 
 use self::flow_cache::{FlowCache, FlowVersions};
-use super::held::HeldMessage;
-use super::subflow::Subflow;
+use super::data::subflow::Subflow;
+use super::delivery::held::HeldMessage;
 use crate::collections::{ExportedRecords, Ipv4Key, Ipv4Map};
 use crate::connection::{Binding, DialResult, Notice, Registry, SubflowSet};
 use crate::event::SubflowId;

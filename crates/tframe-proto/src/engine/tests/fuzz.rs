@@ -156,7 +156,7 @@ proptest! {
         chunks.iter().for_each(|chunk| pair.engines[1].handle_stream_data(pair.now, stream, chunk));
         pair.run(2 * SECOND);
         assert!(pair.events[1].is_empty());
-        assert!(pair.engines[1].streams.is_empty());
+        assert!(pair.engines[1].data.streams.is_empty());
     }
 
     #[test]
@@ -194,7 +194,7 @@ proptest! {
             for _ in 0..8 {
                 pair.run(random.u64(..20_000));
                 let engine = &mut pair.engines[0];
-                if let Some(peer) = engine.subflows.mark_ready(0) && let Some(path) = peer.session.get_path_mut() {
+                if let Some(peer) = engine.data.subflows.mark_ready(0) && let Some(path) = peer.session.get_path_mut() {
                     path.push_handshake_frame(pick_frame(&mut random, &[7; 900]), 0);
 
                 }
@@ -202,6 +202,6 @@ proptest! {
         }
         pair.run(6 * SECOND);
         assert_eq!(list_outcome_tags(&pair.events[1]), Vec::from_iter(0..8));
-        assert!(pair.engines[1].receive_budget.get_usage().long_bytes <= pair.engines[1].config.limits.receive_long_bytes);
+        assert!(pair.engines[1].delivery.receive_budget.get_usage().long_bytes <= pair.engines[1].config.limits.receive_long_bytes);
     }
 }

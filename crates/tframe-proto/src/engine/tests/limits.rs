@@ -9,7 +9,7 @@ fn cancellations_are_bounded_while_delivery_is_paused() {
     pair.run(SECOND);
     pair.engines[1].set_delivery_paused(true);
     for _ in 0..100 {
-        let session = &mut pair.engines[0].subflows.mark_ready(0).unwrap().session;
+        let session = &mut pair.engines[0].data.subflows.mark_ready(0).unwrap().session;
         (0..1000).for_each(|_| session.push_control(Frame::Cancel { number: 0 }));
         for side in 0..2 {
             pair.now += MILLISECOND;

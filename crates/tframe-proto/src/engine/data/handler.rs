@@ -67,7 +67,7 @@ pub trait Replier {
     ) -> Result<(), SendError>;
 }
 
-pub(super) enum Origin<'a> {
+pub(crate) enum Origin<'a> {
     Engine(&'a mut Engine),
     Remote(&'a mut (dyn Replier + Send)),
 }
@@ -82,9 +82,9 @@ pub struct MessageView<'a> {
     /// See [`Message::valid_until`].
     pub valid_until: Nanos,
     /// `None` if `data` is lent from a packet.
-    pub(super) queued: Option<&'a Message>,
-    pub(super) origin: Origin<'a>,
-    pub(super) now: Nanos,
+    pub(crate) queued: Option<&'a Message>,
+    pub(crate) origin: Origin<'a>,
+    pub(crate) now: Nanos,
 }
 
 impl<'a> MessageView<'a> {
@@ -116,6 +116,7 @@ impl<'a> MessageView<'a> {
     pub fn get_sender(&self) -> &PeerIdentity {
         let identity = match (self.queued, &self.origin) {
             (None, Origin::Engine(engine)) => engine
+                .data
                 .subflows
                 .get(self.id.subflow.index)
                 .and_then(|subflow| subflow.identity.as_ref()),

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 
-use super::Engine;
-use super::group::{Command, Target};
-use super::handler::{Handler, MessageView};
 use super::held::HeldMessage;
 use crate::Nanos;
+use crate::engine::Engine;
+use crate::engine::data::handler::{Handler, MessageView};
+use crate::engine::group::{Command, Target};
 use crate::event::{Event, FailureReason, Message, MessageId, MessageKind};
 use crate::session::{Charge, QueueTimes, Ticket};
 use crate::wire::frame::Refusal;
@@ -27,7 +27,7 @@ impl Engine {
     /// Returns whether an event is queued.
     #[inline]
     pub fn has_events(&self) -> bool {
-        self.events.has_events()
+        self.delivery.events.has_events()
     }
 
     /// Passes the result of [`poll_event`](Self::poll_event) to `handler`, and returns whether there
@@ -46,7 +46,7 @@ impl Engine {
                     data: &message.data,
                     valid_until: message.valid_until,
                     queued: Some(&message),
-                    origin: super::handler::Origin::Engine(self),
+                    origin: crate::engine::data::handler::Origin::Engine(self),
                     now,
                 })
             }
@@ -64,8 +64,10 @@ impl Engine {
     #[inline(always)]
     pub fn poll_event_deferred(&mut self, now: Nanos) -> Option<Event> {
         loop {
-            let (mut event, charge, refuse_at) =
-                self.events.pop_event(now, &mut self.receive_budget)?;
+            let (mut event, charge, refuse_at) = self
+                .delivery
+                .events
+                .pop_event(now, &mut self.delivery.receive_budget)?;
             if let Event::Message(message) = &mut event {
                 if now >= refuse_at {
                     self.refuse_late_message(now, message.id);
@@ -79,7 +81,7 @@ impl Engine {
                 }
                 self.counters.messages_delivered += 1;
             }
-            self.send_budget.release(charge);
+            self.delivery.send_budget.release(charge);
             return Some(event);
         }
     }
@@ -89,7 +91,7 @@ impl Engine {
     #[cold]
     fn extend_validity(&mut self, now: Nanos, message: &mut Message) -> bool {
         let id = message.id;
-        if let Some(subflow) = self.subflows.find(id.subflow)
+        if let Some(subflow) = self.data.subflows.find(id.subflow)
             && !id.is_reply()
             && subflow.session.get_serial() == id.session
             && let Some(validity) = subflow.check_lease(now, id, None)
@@ -100,7 +102,7 @@ impl Engine {
     }
 
     /// Tells a message's sender that it was not delivered, because it could not finish in time.
-    pub(super) fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
+    pub(crate) fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
         self.counters.dropped_overload += 1;
         self.route_command(
             now,
@@ -110,23 +112,24 @@ impl Engine {
     }
 
     #[inline]
-    pub(super) fn refuse_late_messages(&mut self, now: Nanos) {
-        if now >= self.admission.get_deadline() {
-            let indices = self.admission.review(
+    pub(crate) fn refuse_late_messages(&mut self, now: Nanos) {
+        if now >= self.bulk.admission.get_deadline() {
+            let indices = self.bulk.admission.review(
                 now,
-                &self.link_state,
-                &mut self.subflows,
-                &mut self.receive_budget,
+                &self.bulk.link_state,
+                &mut self.data.subflows,
+                &mut self.delivery.receive_budget,
                 &mut self.counters,
             );
-            self.grants.updates.extend(indices);
+            self.bulk.grants.updates.extend(indices);
         }
-        if now < self.events.get_inbound().get_deadline() {
+        if now < self.delivery.events.get_inbound().get_deadline() {
             return;
         }
         for event in self
+            .delivery
             .events
-            .remove_late_inbound(now, &mut self.receive_budget)
+            .remove_late_inbound(now, &mut self.delivery.receive_budget)
         {
             if let Event::Message(message) = event {
                 self.refuse_late_message(now, message.id);
@@ -137,13 +140,15 @@ impl Engine {
     /// Returns whether a short message of the subflow at `index` may enter the full inbound queue. A peer
     /// with nothing queued always may, so that others cannot lock it out.
     #[cold]
-    pub(super) fn make_inbound_room(&mut self, now: Nanos, index: u32) -> bool {
-        let Some(evicted) = self
-            .events
-            .evict_inbound(now, index, &mut self.receive_budget)
+    pub(crate) fn make_inbound_room(&mut self, now: Nanos, index: u32) -> bool {
+        let Some(evicted) =
+            self.delivery
+                .events
+                .evict_inbound(now, index, &mut self.delivery.receive_budget)
         else {
-            return !self.events.get_inbound().has_messages_of(index)
+            return !self.delivery.events.get_inbound().has_messages_of(index)
                 && self
+                    .data
                     .subflows
                     .get(index)
                     .is_some_and(|subflow| subflow.held.is_empty());
@@ -157,7 +162,7 @@ impl Engine {
     /// Sends the receipt of a message from `poll_event_deferred`.
     #[inline(always)]
     pub fn confirm(&mut self, now: Nanos, message: MessageId) {
-        match self.subflows.activate(message.subflow) {
+        match self.data.subflows.activate(message.subflow) {
             Some(subflow) => subflow.confirm_message(now, message),
             None => self.route_command(
                 now,
@@ -207,48 +212,56 @@ impl Engine {
     /// Returns whether `message` names a current session that has never accepted it.
     #[inline(always)]
     pub fn is_forged(&mut self, message: MessageId) -> bool {
-        self.subflows.find(message.subflow).is_some_and(|subflow| {
-            subflow.session.get_serial() == message.session
-                && !subflow.session.has_accepted(message.number)
-        })
+        self.data
+            .subflows
+            .find(message.subflow)
+            .is_some_and(|subflow| {
+                subflow.session.get_serial() == message.session
+                    && !subflow.session.has_accepted(message.number)
+            })
     }
 
     /// Returns the short messages and the long bytes that count against the receive limits.
     pub fn get_receive_usage(&self) -> (usize, usize) {
-        let usage = self.receive_budget.get_usage();
+        let usage = self.delivery.receive_budget.get_usage();
         (usage.short_messages, usage.long_bytes)
     }
 
     /// Returns whether messages are waiting for a lease renewal, which takes one round trip.
     pub fn has_held_messages(&self) -> bool {
-        self.receive_budget.has_held_messages()
+        self.delivery.receive_budget.has_held_messages()
     }
 
     /// While delivery is paused, one-way messages and requests stay in the engine, where the
     /// receive limits bound them. Outcomes, replies and peer events are still returned.
     pub fn set_delivery_paused(&mut self, is_paused: bool) {
-        self.events.set_delivery_paused(is_paused);
+        self.delivery.events.set_delivery_paused(is_paused);
     }
 
     /// Like `set_delivery_paused`, for the messages with one [sender index](MessageId::get_sender_index).
     pub fn set_sender_paused(&mut self, sender_index: u32, is_paused: bool) {
-        self.events.set_sender_paused(sender_index, is_paused);
+        self.delivery
+            .events
+            .set_sender_paused(sender_index, is_paused);
     }
 
     /// Returns how many one-way messages and requests are queued, paused or not.
     #[inline]
     pub fn count_queued_messages(&self) -> usize {
-        self.events.get_inbound().get_length()
+        self.delivery.events.get_inbound().get_length()
     }
 
     /// Returns how many of them have `sender_index`.
     pub fn count_sender_messages(&self, sender_index: u32) -> usize {
-        self.events.get_inbound().count_messages_of(sender_index)
+        self.delivery
+            .events
+            .get_inbound()
+            .count_messages_of(sender_index)
     }
 
     /// Offers a newly accepted message. A reply has its call's `ticket`.
     #[inline(always)]
-    pub(super) fn queue_message(
+    pub(crate) fn queue_message(
         &mut self,
         now: Nanos,
         id: MessageId,
@@ -256,6 +269,7 @@ impl Engine {
         data: Bytes,
     ) {
         let Some(from) = self
+            .data
             .subflows
             .get(id.subflow.index)
             .and_then(|subflow| subflow.identity.clone())
@@ -275,49 +289,51 @@ impl Engine {
     /// Queues a message for the application if the sender's lease is valid, and holds it otherwise.
     /// Its subflow is on this engine and is ready.
     #[inline(always)]
-    pub(super) fn offer_message(&mut self, now: Nanos, mut held: HeldMessage) {
+    pub(crate) fn offer_message(&mut self, now: Nanos, mut held: HeldMessage) {
         let id = held.message.id;
-        let Some(subflow) = self.subflows.get_mut(id.subflow.index) else {
+        let Some(subflow) = self.data.subflows.get_mut(id.subflow.index) else {
             return;
         };
         if id.session != subflow.session.get_serial() {
-            return self.events.report_failures(
+            return self.delivery.events.report_failures(
                 held.into_failure(FailureReason::PeerRestarted),
                 &mut self.counters,
             );
         }
         let Some(validity) = subflow.check_lease(now, id, held.ticket) else {
-            subflow.held.push(held, &mut self.receive_budget);
+            subflow.held.push(held, &mut self.delivery.receive_budget);
             return subflow.session.request_echo(now);
         };
         held.message.kind = validity.kind;
         held.message.valid_until = validity.valid_until;
         match held.ticket {
             Some(ticket) => self
+                .delivery
                 .events
                 .report_outcome(ticket, Event::Message(held.message)),
-            None => self.events.push_inbound(
+            None => self.delivery.events.push_inbound(
                 id.subflow.index,
                 QueueTimes::new(now, validity.deadline),
                 Event::Message(held.message),
-                &mut self.receive_budget,
+                &mut self.delivery.receive_budget,
             ),
         }
     }
 
     /// Offers a ready subflow's held messages again, and refuses those that have expired.
-    pub(super) fn offer_held_messages(&mut self, now: Nanos, index: u32) {
+    pub(crate) fn offer_held_messages(&mut self, now: Nanos, index: u32) {
         let Some(subflow) = self
+            .data
             .subflows
             .get_mut(index)
             .filter(|subflow| !subflow.held.is_empty())
         else {
             return;
         };
-        let mut messages = subflow.held.take_all(&mut self.receive_budget);
+        let mut messages = subflow.held.take_all(&mut self.delivery.receive_budget);
         for held in messages.extract_if(.., |held| now >= held.expires_at) {
             subflow.refuse_message(held.message.id, Refusal::LeaseExpired);
-            self.events.report_failures(
+            self.delivery.events.report_failures(
                 held.into_failure(FailureReason::Timeout),
                 &mut self.counters,
             );

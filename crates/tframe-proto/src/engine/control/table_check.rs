@@ -1,27 +1,30 @@
 //! The test dials of `TableCheck`.
 
-use super::Engine;
-use super::subflow::{Subflow, SubflowTable};
 use crate::Nanos;
 use crate::connection::{DialFailure, DialPlan, DialPurpose, PathUsage};
+use crate::engine::Engine;
+use crate::engine::data::subflow::{Subflow, SubflowTable};
 use crate::event::SubflowId;
 use crate::timeouts::MAX_FIRST_CONNECT_TIMEOUT_NS;
 
 impl Engine {
-    pub(super) fn begin_table_check(&mut self, now: Nanos) {
-        let paths = self.subflows.iter().filter_map(get_idle_usage);
-        self.handshakes
+    pub(crate) fn begin_table_check(&mut self, now: Nanos) {
+        let paths = self.data.subflows.iter().filter_map(get_idle_usage);
+        self.control
+            .handshakes
             .table_check
             .handle_unanswered_dial(now, paths);
     }
 
-    pub(super) fn start_test_dial(&mut self, now: Nanos) {
+    pub(crate) fn start_test_dial(&mut self, now: Nanos) {
         let id = self
+            .control
             .handshakes
             .table_check
-            .begin_test(|usage| is_unused(&self.subflows, usage));
+            .begin_test(|usage| is_unused(&self.data.subflows, usage));
         if let Some(id) = id
             && let Some(address) = self
+                .data
                 .subflows
                 .get(id.index)
                 .and_then(|subflow| subflow.dialer.address)
@@ -37,12 +40,13 @@ impl Engine {
         }
     }
 
-    pub(super) fn finish_test_dial(&mut self, now: Nanos, result: DialFailure) {
+    pub(crate) fn finish_test_dial(&mut self, now: Nanos, result: DialFailure) {
         let usage = self
+            .control
             .handshakes
             .table_check
             .finish_test(now, result != DialFailure::Unanswered);
-        if let Some((id, _)) = usage.filter(|&usage| is_unused(&self.subflows, usage)) {
+        if let Some((id, _)) = usage.filter(|&usage| is_unused(&self.data.subflows, usage)) {
             self.close_idle_path(now, id.index);
         }
     }

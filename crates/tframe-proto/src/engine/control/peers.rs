@@ -2,10 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
-use super::Engine;
-use super::group::{Command, Target};
-use super::subflow::Subflow;
 use crate::connection::{Dialer, Registry};
+use crate::engine::Engine;
+use crate::engine::data::subflow::Subflow;
+use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
 use crate::timeouts::{DEPARTURE_NS, LEASE_NS};
@@ -15,19 +15,21 @@ use crate::{Destination, FailureReason, Nanos, SendError};
 const MAX_EVICTION_ATTEMPTS: usize = 16;
 
 impl Engine {
-    pub(super) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
-        if let Some(peer) = self.subflows.mark_ready(index) {
+    pub(crate) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
+        if let Some(peer) = self.data.subflows.mark_ready(index) {
             let failures = peer
                 .session
-                .fail_messages(reason, &mut self.records, |_| true);
-            self.events.report_failures(failures, &mut self.counters);
+                .fail_messages(reason, &mut self.data.records, |_| true);
+            self.delivery
+                .events
+                .report_failures(failures, &mut self.counters);
         }
     }
 
-    pub(super) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
-        if let Some(peer) = self.subflows.get_mut(index) {
-            let messages = peer.held.take_all(&mut self.receive_budget);
-            self.events.report_failures(
+    pub(crate) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
+        if let Some(peer) = self.data.subflows.get_mut(index) {
+            let messages = peer.held.take_all(&mut self.delivery.receive_budget);
+            self.delivery.events.report_failures(
                 messages
                     .into_iter()
                     .filter_map(|held| held.into_failure(reason)),
@@ -36,7 +38,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn is_ip_allowed(&self, ip: IpAddr) -> bool {
+    pub(crate) fn is_ip_allowed(&self, ip: IpAddr) -> bool {
         let config = &self.config;
         ip.is_ipv4() == config.address.is_ipv4()
             && !ip.is_unspecified()
@@ -49,7 +51,7 @@ impl Engine {
     }
 
     /// Repeats `add_subflow` after an eviction while it finds the registry full.
-    pub(super) fn retry_with_eviction<T>(
+    pub(crate) fn retry_with_eviction<T>(
         &mut self,
         now: Nanos,
         mut add_subflow: impl FnMut(&mut Registry) -> Option<T>,
@@ -71,8 +73,8 @@ impl Engine {
     }
 
     /// Forgets a subflow that is unused, or whose peer has been unreachable for a while.
-    pub(super) fn evict_subflow(&mut self, now: Nanos, id: SubflowId) {
-        let is_evictable = self.subflows.find(id).is_some_and(|subflow| {
+    pub(crate) fn evict_subflow(&mut self, now: Nanos, id: SubflowId) {
+        let is_evictable = self.data.subflows.find(id).is_some_and(|subflow| {
             let is_used = subflow.dialer.is_dialing() || subflow.session.has_unresolved_messages();
             let has_departed =
                 subflow.identity.is_some() && now >= subflow.disconnected_at + DEPARTURE_NS;
@@ -94,19 +96,20 @@ impl Engine {
     }
 
     /// Creates the state of a subflow that the registry has assigned to this engine.
-    pub(super) fn create_subflow(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn create_subflow(&mut self, now: Nanos, id: SubflowId) {
         let session = Session::new(SessionSettings {
-            unscheduled_bytes: self.link_state.get_unscheduled_bytes(),
-            age_priority: self.link_state.get_age_priority(),
+            unscheduled_bytes: self.bulk.link_state.get_unscheduled_bytes(),
+            age_priority: self.bulk.link_state.get_age_priority(),
         });
         let dialer = Dialer::new(now, &mut self.random);
-        self.subflows
+        self.data
+            .subflows
             .insert(Box::new(Subflow::new(now, id, session, dialer)));
     }
 
     /// Returns the subflow that a target refers to. An address gets one if it has none.
     #[inline(always)]
-    pub(super) fn resolve_target(
+    pub(crate) fn resolve_target(
         &mut self,
         now: Nanos,
         target: Target,
@@ -126,7 +129,7 @@ impl Engine {
 
     /// Like `resolve_target`, for an IPv4 address.
     #[inline(always)]
-    pub(super) fn resolve_ipv4_address(
+    pub(crate) fn resolve_ipv4_address(
         &mut self,
         now: Nanos,
         address: SocketAddrV4,
@@ -155,7 +158,7 @@ impl Engine {
         if is_new {
             self.create_subflow(now, id);
         }
-        if let Some(subflow) = self.subflows.find(id).filter(|_| is_new) {
+        if let Some(subflow) = self.data.subflows.find(id).filter(|_| is_new) {
             subflow.address = Some(address);
             subflow.dialer.address = Some(address);
         }
@@ -163,7 +166,7 @@ impl Engine {
     }
 
     #[inline(always)]
-    pub(super) fn convert_destination(
+    pub(crate) fn convert_destination(
         &self,
         destination: Destination<'_>,
     ) -> Result<Target, SendError> {
@@ -187,7 +190,7 @@ impl Engine {
         };
         if let Some(set) = self.group.find_set(id) {
             Some(set.select_engine())
-        } else if self.subflows.find(id).is_some() {
+        } else if self.data.subflows.find(id).is_some() {
             Some(self.index)
         } else {
             self.group.find_subflow_owner(id)
@@ -195,18 +198,18 @@ impl Engine {
     }
 
     /// Removes a peer from this engine's table and schedules.
-    pub(super) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
-        let mut peer = self.subflows.remove(index)?;
+    pub(crate) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
+        let mut peer = self.data.subflows.remove(index)?;
         if std::mem::take(&mut peer.is_sending) {
-            self.scheduler.remove_sender(index);
+            self.bulk.scheduler.remove_sender(index);
         }
-        self.grants.remove_peer(index);
+        self.bulk.grants.remove_peer(index);
         Some(peer)
     }
 
     /// Forgets a subflow of this engine that has no path and no dial, and fails its messages.
-    pub(super) fn forget_subflow(&mut self, id: SubflowId, reason: FailureReason) {
-        if self.subflows.find(id).is_none() {
+    pub(crate) fn forget_subflow(&mut self, id: SubflowId, reason: FailureReason) {
+        if self.data.subflows.find(id).is_none() {
             return;
         }
         self.fail_all_messages(id.index, reason);

@@ -1,8 +1,8 @@
 //! Opening paths to a peer's address.
 
-use super::Engine;
-use super::group::Handoff;
 use crate::connection::{DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial};
+use crate::engine::Engine;
+use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
 use crate::timeouts::{CLAIM_WAIT_NS, DEPARTURE_NS, RESOURCE_RETRY_NS};
@@ -13,13 +13,15 @@ use crate::{FailureReason, Nanos, PathKind};
 const MAX_DIALS_PER_CALL: usize = 2;
 
 impl Engine {
-    pub(super) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
+    pub(crate) fn handle_dial_timer(&mut self, now: Nanos, index: u32) {
         let due_failure = self
+            .data
             .subflows
             .get_mut(index)
             .and_then(|peer| peer.dialer.take_due_failure());
         self.apply_message_failure(index, due_failure);
         let Some(peer) = self
+            .data
             .subflows
             .get_mut(index)
             .filter(|peer| peer.dialer.is_dial_due(now))
@@ -36,7 +38,7 @@ impl Engine {
             }
             None => {
                 peer.session.has_unresolved_messages()
-                    || (peer.dialer.is_required(now) && self.shutdown_deadline.is_none())
+                    || (peer.dialer.is_required(now) && self.control.shutdown_deadline.is_none())
             }
         };
         if !is_needed || peer.dialer.address.is_none() {
@@ -49,11 +51,11 @@ impl Engine {
             }
             return;
         }
-        if now < self.ready_at {
-            peer.dialer.postpone_dial(self.ready_at);
+        if now < self.control.ready_at {
+            peer.dialer.postpone_dial(self.control.ready_at);
             return;
         }
-        let is_forced = peer.dialer.is_forced_tcp || self.is_forced_tcp;
+        let is_forced = peer.dialer.is_forced_tcp || self.control.is_forced_tcp;
         if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
@@ -68,22 +70,23 @@ impl Engine {
                 .dialer
                 .address
                 .is_some_and(|remote| yields_first_dial(local, remote));
-        self.handshakes
+        self.control
+            .handshakes
             .dial_limiter
             .request_slot(now, id, can_yield);
     }
 
     #[inline]
-    pub(super) fn start_queued_dials(&mut self, now: Nanos) {
-        if now >= self.handshakes.table_check.get_deadline() {
+    pub(crate) fn start_queued_dials(&mut self, now: Nanos) {
+        if now >= self.control.handshakes.table_check.get_deadline() {
             self.start_test_dial(now);
         }
         for _ in 0..MAX_DIALS_PER_CALL {
-            let Some(id) = self.handshakes.dial_limiter.assign_slot(now) else {
+            let Some(id) = self.control.handshakes.dial_limiter.assign_slot(now) else {
                 return;
             };
             if self.start_dial(now, id).is_none() {
-                self.handshakes.dial_limiter.release_slot(id);
+                self.control.handshakes.dial_limiter.release_slot(id);
             }
         }
     }
@@ -91,6 +94,7 @@ impl Engine {
     /// Returns the index of the handshake, if one has started.
     fn start_dial(&mut self, now: Nanos, id: SubflowId) -> Option<u32> {
         let peer = self
+            .data
             .subflows
             .activate(id)
             .filter(|peer| peer.dialer.is_queued())?;
@@ -105,25 +109,25 @@ impl Engine {
             .group
             .with_registry(|registry| registry.begin_claim_wait(id))
         {
-            let dialer = &mut self.subflows.find(id)?.dialer;
+            let dialer = &mut self.data.subflows.find(id)?.dialer;
             dialer.postpone_dial(now + CLAIM_WAIT_NS);
             return None;
         }
         // A probe replaces the path that it probes for, and does not evict another.
         if !is_probe
             && !self.make_room_for_path(now)
-            && !self.subflows.find(id)?.dialer.may_exceed_budget(now)
+            && !self.data.subflows.find(id)?.dialer.may_exceed_budget(now)
         {
             return None;
         }
-        let dialer = &mut self.subflows.find(id)?.dialer;
+        let dialer = &mut self.data.subflows.find(id)?.dialer;
         let directory = self.group.lock_directory();
         let mut plan = dialer.plan_dial(now, is_probe, &self.config.dial_ports, |port| {
             let key = FlowKey::new(address, port);
             !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
         });
         drop(directory);
-        let is_forced = dialer.is_forced_tcp || self.is_forced_tcp;
+        let is_forced = dialer.is_forced_tcp || self.control.is_forced_tcp;
         if is_forced || self.config.dial_ports.is_empty() {
             plan.segment_limit = None;
             dialer.fallback.set_degradation(if is_forced {
@@ -133,7 +137,7 @@ impl Engine {
             });
         }
         let index = self.begin_dial(now, id, address, plan);
-        self.subflows.find(id)?.dialer.begin_handshake(index);
+        self.data.subflows.find(id)?.dialer.begin_handshake(index);
         Some(index)
     }
 
@@ -150,24 +154,26 @@ impl Engine {
         has_room
     }
 
-    pub(super) fn apply_message_failure(&mut self, index: u32, failure: Option<MessageFailure>) {
-        match (failure, self.subflows.get_mut(index)) {
+    pub(crate) fn apply_message_failure(&mut self, index: u32, failure: Option<MessageFailure>) {
+        match (failure, self.data.subflows.get_mut(index)) {
             (Some(MessageFailure::All(reason)), _) => self.fail_all_messages(index, reason),
             (Some(MessageFailure::FailFast), Some(peer)) => {
                 let failures = peer.session.fail_messages(
                     FailureReason::Unreachable,
-                    &mut self.records,
+                    &mut self.data.records,
                     |submission| submission.is_fail_fast,
                 );
-                self.events.report_failures(failures, &mut self.counters);
+                self.delivery
+                    .events
+                    .report_failures(failures, &mut self.counters);
             }
             _ => {}
         }
     }
 
     /// Abandons a peer's handshake, if it has one.
-    pub(super) fn cancel_dial(&mut self, now: Nanos, index: u32) {
-        let Some(peer) = self.subflows.get_mut(index) else {
+    pub(crate) fn cancel_dial(&mut self, now: Nanos, index: u32) {
+        let Some(peer) = self.data.subflows.get_mut(index) else {
             return;
         };
         if let Some(handshake) = peer
@@ -178,8 +184,9 @@ impl Engine {
         }
     }
 
-    pub(super) fn finish_dial(&mut self, now: Nanos, index: u32, result: DialResult) {
+    pub(crate) fn finish_dial(&mut self, now: Nanos, index: u32, result: DialResult) {
         let Some(peer) = self
+            .data
             .subflows
             .mark_ready(index)
             .filter(|peer| peer.dialer.is_dialing())

@@ -1,10 +1,10 @@
 //! Dispatching packets and stream bytes to their peers and handshakes.
 
-use super::group::Handoff;
 use super::handler::{Handler, Recipient};
-use super::{Engine, Route};
 use crate::collections::prefetch_value;
 use crate::congestion::PacketArrival;
+use crate::engine::group::Handoff;
+use crate::engine::{Engine, Route};
 use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
 use crate::wire::packet::{ACK, PSH, ParseError, RST, SYN, Segment};
@@ -12,7 +12,7 @@ use crate::wire::{starts_with_offer, tag};
 use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
 
 /// Bounds the answers to a flood of stray packets between two `transmit` calls.
-pub(super) const MAX_STRAY_RESETS: usize = 1024;
+pub(crate) const MAX_STRAY_RESETS: usize = 1024;
 
 impl Engine {
     /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
@@ -26,7 +26,7 @@ impl Engine {
     }
 
     #[inline(always)]
-    pub(super) fn receive_packet(
+    pub(crate) fn receive_packet(
         &mut self,
         now: Nanos,
         (packet, checksum_verified, arrived_at): ReceivedPacket<'_>,
@@ -48,10 +48,10 @@ impl Engine {
                     length.div_ceil(self.config.mtu.saturating_sub(header_length).max(1))
                 };
                 self.counters.bytes_received += length as u64;
-                self.link_state.add_received_bytes(
+                self.bulk.link_state.add_received_bytes(
                     length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES),
                 );
-                self.link_state.set_arrival(PacketArrival {
+                self.bulk.link_state.set_arrival(PacketArrival {
                     delay_ns: now.saturating_sub(arrived_at),
                     is_marked: segment.is_ce(),
                 });
@@ -60,14 +60,14 @@ impl Engine {
         }
     }
 
-    pub(super) fn handle_forwarded_packet(
+    pub(crate) fn handle_forwarded_packet(
         &mut self,
         now: Nanos,
         packet: &[u8],
         arrival_engine: usize,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
-            self.link_state.set_arrival(PacketArrival {
+            self.bulk.link_state.set_arrival(PacketArrival {
                 delay_ns: 0,
                 is_marked: segment.is_ce(),
             });
@@ -95,7 +95,7 @@ impl Engine {
         {
             return;
         }
-        let must_dispatch_again = match self.flows.find_route(segment) {
+        let must_dispatch_again = match self.data.flows.find_route(segment) {
             Some(Route::Peer(index)) => {
                 return self.handle_peer_segment(now, index, segment, arrival_engine, recipient);
             }
@@ -118,7 +118,7 @@ impl Engine {
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
-        let Some(peer) = self.subflows.mark_ready(index) else {
+        let Some(peer) = self.data.subflows.mark_ready(index) else {
             return;
         };
         let Some(flow) = peer
@@ -139,7 +139,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn forward_packet(&mut self, owner: usize, packet: &[u8], arrival_engine: usize) {
+    pub(crate) fn forward_packet(&mut self, owner: usize, packet: &[u8], arrival_engine: usize) {
         if self.group.is_queue_full(owner) {
             self.counters.dropped_queue_full += 1;
         } else {
@@ -147,7 +147,7 @@ impl Engine {
             self.balancer.add_forwarding_work(packet.len());
             self.group.post_handoff(
                 owner,
-                Handoff::Packet(self.arena.copy_bytes(packet), arrival_engine),
+                Handoff::Packet(self.data.arena.copy_bytes(packet), arrival_engine),
             );
         }
     }
@@ -179,9 +179,9 @@ impl Engine {
             let is_framed = is_marked && segment.has_flag(ACK) && !segment.has_flag(RST);
             if is_framed
                 && self.is_ip_allowed(key.remote_ip)
-                && self.final_packets.len() < MAX_STRAY_RESETS
+                && self.data.final_packets.len() < MAX_STRAY_RESETS
             {
-                self.final_packets.push_back(Envelope::new_reset(
+                self.data.final_packets.push_back(Envelope::new_reset(
                     key,
                     segment.header.acknowledgment,
                     None,
@@ -194,15 +194,17 @@ impl Engine {
     fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Stream> {
         // The stream's state, and records that another engine has read, may be in the hand-off queue.
         self.handle_handoffs(now);
-        let path = match self.streams.get(&id) {
+        let path = match self.data.streams.get(&id) {
             Some(&Route::Peer(index)) => {
-                let peer = self.subflows.mark_ready(index)?;
+                let peer = self.data.subflows.mark_ready(index)?;
 
                 peer.session.get_path_mut()?
             }
-            Some(&Route::Handshake(index)) => self.handshakes.mark_ready(index)?.get_path_mut(),
+            Some(&Route::Handshake(index)) => {
+                self.control.handshakes.mark_ready(index)?.get_path_mut()
+            }
             None => {
-                self.actions.push_back(Action::Close {
+                self.control.actions.push_back(Action::Close {
                     stream: id,
                     mode: CloseMode::Reset,
                 });
@@ -215,8 +217,8 @@ impl Engine {
     /// Starts to load the state of a stream that is about to be read, and of the one after it.
     pub fn prefetch_streams(&mut self, stream: StreamId, next_stream: StreamId) {
         for id in [next_stream, stream] {
-            if let Some(&Route::Peer(index)) = self.streams.get(&id)
-                && let Some(peer) = self.subflows.get_mut(index)
+            if let Some(&Route::Peer(index)) = self.data.streams.get(&id)
+                && let Some(peer) = self.data.subflows.get_mut(index)
             {
                 prefetch_value(peer);
                 if id == stream {
@@ -228,7 +230,8 @@ impl Engine {
 
     /// Processes bytes read from a stream. Drain `poll_action` before reading the stream again.
     pub fn handle_stream_data(&mut self, now: Nanos, stream: StreamId, bytes: &[u8]) {
-        self.link_state
+        self.bulk
+            .link_state
             .add_received_bytes(Stream::compute_wire_bytes(bytes.len(), self.config.mtu));
         let Some((completed, records)) = self
             .find_stream(now, stream)
@@ -241,19 +244,19 @@ impl Engine {
         self.flush_handoffs();
     }
 
-    pub(super) fn handle_stream_records(
+    pub(crate) fn handle_stream_records(
         &mut self,
         now: Nanos,
         stream: StreamId,
         mut records: &[u8],
     ) {
         while !records.is_empty() {
-            match self.streams.get(&stream) {
+            match self.data.streams.get(&stream) {
                 Some(&Route::Handshake(index)) => {
                     records = self.handle_handshake_records(now, index, records)
                 }
                 Some(&Route::Peer(index)) => {
-                    let Some(peer) = self.subflows.mark_ready(index) else {
+                    let Some(peer) = self.data.subflows.mark_ready(index) else {
                         return;
                     };
                     let Some(stream) = peer
@@ -276,17 +279,21 @@ impl Engine {
                     return;
                 }
                 None => {
-                    let new_owner = self.actions.iter().find_map(|action| match *action {
-                        Action::Transfer {
-                            stream: transferred,
-                            engine,
-                        } if transferred == stream => Some(engine),
-                        _ => None,
-                    });
+                    let new_owner = self
+                        .control
+                        .actions
+                        .iter()
+                        .find_map(|action| match *action {
+                            Action::Transfer {
+                                stream: transferred,
+                                engine,
+                            } if transferred == stream => Some(engine),
+                            _ => None,
+                        });
                     if let Some(engine) = new_owner {
                         self.group.post_handoff(
                             engine,
-                            Handoff::StreamRecords(stream, self.arena.copy_bytes(records)),
+                            Handoff::StreamRecords(stream, self.data.arena.copy_bytes(records)),
                         );
                     }
                     return;
@@ -311,12 +318,12 @@ impl Engine {
         } else {
             PathLoss::ResetByPeer
         };
-        match self.streams.get(&stream) {
+        match self.data.streams.get(&stream) {
             Some(&Route::Peer(index)) => self.handle_path_loss(now, index, loss),
             Some(&Route::Handshake(index)) => self.fail_handshake(now, index, loss.into()),
             None => {}
         }
-        self.actions.retain(
+        self.control.actions.retain(
             |action| !matches!(action, Action::Close { stream: closed, .. } if *closed == stream),
         );
     }

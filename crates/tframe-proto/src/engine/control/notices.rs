@@ -1,8 +1,8 @@
 //! Carrying out what the registry has decided about a subflow.
 
-use super::Engine;
-use super::group::{Command, Target};
 use crate::connection::{Notice, Notices};
+use crate::engine::Engine;
+use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
 use crate::path::{Path, PathLoss};
 use crate::session::Submission;
@@ -11,14 +11,14 @@ use crate::wire::frame::{Frame, Rejection};
 use crate::{FailureReason, Nanos, PeerEvent};
 
 impl Engine {
-    pub(super) fn route_notices(&mut self, now: Nanos, notices: Notices) {
+    pub(crate) fn route_notices(&mut self, now: Nanos, notices: Notices) {
         for (id, notice) in notices {
             self.route_command(now, Target::Subflow(id), Command::Notify(notice));
         }
     }
 
-    pub(super) fn handle_notice(&mut self, now: Nanos, id: SubflowId, notice: Notice) {
-        let Some(subflow) = self.subflows.activate(id) else {
+    pub(crate) fn handle_notice(&mut self, now: Nanos, id: SubflowId, notice: Notice) {
+        let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
         match notice {
@@ -52,8 +52,8 @@ impl Engine {
     }
 
     /// Tells the registry that a subflow has lost `path`.
-    pub(super) fn end_connection(&mut self, now: Nanos, index: u32, path: &Path, loss: PathLoss) {
-        let Some(subflow) = self.subflows.get_mut(index) else {
+    pub(crate) fn end_connection(&mut self, now: Nanos, index: u32, path: &Path, loss: PathLoss) {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return;
         };
         subflow.disconnected_at = now;
@@ -63,14 +63,14 @@ impl Engine {
                 && registry.fence_incumbent(subflow.peer, path.get_open_time())
         });
         if is_newly_fenced {
-            subflow.report_event(PeerEvent::Superseded, &mut self.events);
+            subflow.report_event(PeerEvent::Superseded, &mut self.delivery.events);
         }
     }
 
     /// Adopts the address that the registry has for a subflow, and resubmits the unsent messages
     /// whose destination now resolves to another subflow.
-    pub(super) fn reroute_messages(&mut self, now: Nanos, id: SubflowId) {
-        let Some(subflow) = self.subflows.activate(id) else {
+    pub(crate) fn reroute_messages(&mut self, now: Nanos, id: SubflowId) {
+        let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
         let (peer, has_path) = (subflow.peer, subflow.session.get_path().is_some());
@@ -108,13 +108,13 @@ impl Engine {
 
     /// Resubmits what a subflow would send, or resend as `missing`, for an address that its
     /// connection does not hold.
-    pub(super) fn redirect_messages(
+    pub(crate) fn redirect_messages(
         &mut self,
         now: Nanos,
         id: SubflowId,
         missing: std::ops::Range<u64>,
     ) {
-        let Some(subflow) = self.subflows.activate(id) else {
+        let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
         let Some(target) = subflow
@@ -127,7 +127,7 @@ impl Engine {
         };
         for (submission, data) in subflow
             .session
-            .take_addressed_messages(missing, &mut self.records)
+            .take_addressed_messages(missing, &mut self.data.records)
         {
             self.route_command(now, target, Command::Submit(submission, data));
         }
@@ -140,12 +140,12 @@ impl Engine {
         target: Target,
         predicate: impl Fn(&Submission) -> bool,
     ) {
-        let Some(subflow) = self.subflows.activate(id) else {
+        let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
         let messages = subflow
             .session
-            .take_unseen_messages(&mut self.records, predicate);
+            .take_unseen_messages(&mut self.data.records, predicate);
 
         for (submission, data) in messages {
             self.route_command(now, target, Command::Submit(submission, data));
@@ -153,9 +153,9 @@ impl Engine {
     }
 
     /// Ends the dialling of a subflow at whose address another endpoint has answered.
-    pub(super) fn abandon_address(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn abandon_address(&mut self, now: Nanos, id: SubflowId) {
         self.reroute_messages(now, id);
-        if let Some(subflow) = self.subflows.activate(id) {
+        if let Some(subflow) = self.data.subflows.activate(id) {
             subflow.dialer.address = subflow.address;
             subflow.dialer.set_idle(now, false);
             self.fail_all_messages(id.index, FailureReason::PeerRestarted);

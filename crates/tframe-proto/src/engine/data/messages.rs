@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use super::Engine;
-use super::group::{Command, Handoff, Target};
+use crate::engine::Engine;
+use crate::engine::group::{Command, Handoff, Target};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Submission, Ticket};
 use crate::wire::frame::{Refusal, Role};
@@ -136,6 +136,7 @@ impl Engine {
         }
         let is_reply = matches!(role, Role::Reply { .. });
         if self
+            .control
             .shutdown_deadline
             .is_some_and(|deadline| now >= deadline || !is_reply || !self.extend_drain())
         {
@@ -159,7 +160,7 @@ impl Engine {
             _ => id,
         };
 
-        let peer = self.subflows.activate(id);
+        let peer = self.data.subflows.activate(id);
         match &peer {
             Some(peer) => peer.session.check_submission(role, session)?,
             None if self.group.find_subflow_owner(id).is_some() => {}
@@ -169,7 +170,10 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
-        let charge = self.send_budget.reserve(primary.index, length, is_reply);
+        let charge = self
+            .delivery
+            .send_budget
+            .reserve(primary.index, length, is_reply);
         if charge.is_none() {
             self.counters.messages_refused += 1;
             return Err(SendError::Backpressure);
@@ -189,10 +193,10 @@ impl Engine {
             is_fail_fast: self.is_fail_fast,
         };
         match peer {
-            Some(peer) => peer.submit(now, submission, payload, &mut self.records),
+            Some(peer) => peer.submit(now, submission, payload, &mut self.data.records),
             None => {
                 let data = if let Payload::Slice(bytes) = payload {
-                    self.arena.copy_bytes(bytes)
+                    self.data.arena.copy_bytes(bytes)
                 } else {
                     payload.to_bytes()
                 };
@@ -244,8 +248,8 @@ impl Engine {
             }
             Some(Err(_)) => {}
             None => {
-                self.is_forced_tcp = forced;
-                for index in self.subflows.list_indices() {
+                self.control.is_forced_tcp = forced;
+                for index in self.data.subflows.list_indices() {
                     self.enforce_tcp(now, index);
                 }
             }

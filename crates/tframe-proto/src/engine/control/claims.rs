@@ -1,9 +1,9 @@
 //! Sending and answering the probes that verify address claims.
 
-use super::Engine;
-use super::input::MAX_STRAY_RESETS;
 use crate::Nanos;
 use crate::connection::{ClaimProbe, Notices, add_jitter};
+use crate::engine::Engine;
+use crate::engine::data::input::MAX_STRAY_RESETS;
 use crate::event::SubflowId;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::{
@@ -15,7 +15,7 @@ use crate::wire::packet::{ACK, RST, Segment};
 
 impl Engine {
     /// Schedules the probe for a new connection, if its peer claims an address. Call before `attach_binding`.
-    pub(super) fn schedule_claim_probe(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn schedule_claim_probe(&mut self, now: Nanos, id: SubflowId) {
         let address = (self.group).with_registry(|registry| registry.get_unverified_address(id));
         let Some(key) = address.and_then(|address| {
             (self.config.dial_ports.iter())
@@ -24,16 +24,16 @@ impl Engine {
         }) else {
             return;
         };
-        let sequence = self.secrets.draw_u64() as u32;
+        let sequence = self.control.secrets.draw_u64() as u32;
         if let Some(probe) =
             (self.group).with_registry(|registry| registry.begin_claim_probe(key, sequence))
         {
-            let max_delay_ns = match self.subflows.find(id) {
+            let max_delay_ns = match self.data.subflows.find(id) {
                 Some(subflow) if subflow.identity.is_some() => CLAIM_REPROBE_DELAY_NS,
                 _ => CLAIM_PROBE_DELAY_NS,
             };
             let deadline = now + self.random.u64(..max_delay_ns);
-            self.claims.arm_timer(deadline, probe, 0);
+            self.control.claims.arm_timer(deadline, probe, 0);
         }
     }
 
@@ -44,8 +44,8 @@ impl Engine {
 
     /// Sends or abandons the probe with the earliest deadline.
     #[cold]
-    pub(super) fn handle_claim_timer(&mut self, now: Nanos) {
-        let Some((probe, sent_count)) = self.claims.pop_timer() else {
+    pub(crate) fn handle_claim_timer(&mut self, now: Nanos) {
+        let Some((probe, sent_count)) = self.control.claims.pop_timer() else {
             return;
         };
         let address = probe.key.get_remote();
@@ -60,12 +60,16 @@ impl Engine {
         };
         if can_send {
             let syn = Envelope::new_syn(probe.key, probe.sequence);
-            self.claims.push_packet(syn, probe.token.encode_probe());
+            self.control
+                .claims
+                .push_packet(syn, probe.token.encode_probe());
             let delay_ns = match sent_count + 1 {
                 CLAIM_PROBE_COUNT => CLAIM_PROBE_TIMEOUT_NS,
                 _ => add_jitter(&mut self.random, CLAIM_PROBE_INTERVAL_NS),
             };
-            self.claims.arm_timer(now + delay_ns, probe, sent_count + 1);
+            self.control
+                .claims
+                .arm_timer(now + delay_ns, probe, sent_count + 1);
         } else {
             self.reset_claim_probe(probe);
             self.route_notices(now, notices);
@@ -76,12 +80,12 @@ impl Engine {
     fn reset_claim_probe(&mut self, probe: ClaimProbe) {
         if self.is_key_free(probe.key) {
             let reset = Envelope::new_reset(probe.key, probe.sequence.wrapping_add(1), None);
-            self.final_packets.push_back(reset);
+            self.data.final_packets.push_back(reset);
         }
     }
 
     /// Handles a SYN or RST that belongs to no flow. Returns whether it is a probe or an answer.
-    pub(super) fn handle_claim_segment(&mut self, now: Nanos, segment: &Segment<'_>) -> bool {
+    pub(crate) fn handle_claim_segment(&mut self, now: Nanos, segment: &Segment<'_>) -> bool {
         let key = FlowKey::from_segment(segment);
         if key.local_port != self.config.address.port() {
             return segment.has_flag(ACK) && self.handle_claim_answer(now, key, segment);
@@ -90,7 +94,7 @@ impl Engine {
             return false;
         };
         if self.is_ip_allowed(key.remote_ip)
-            && self.claims.count_packets() < MAX_STRAY_RESETS
+            && self.control.claims.count_packets() < MAX_STRAY_RESETS
             && self.is_key_free(key)
             && let (true, token) = self.group.with_registry(|registry| {
                 (
@@ -99,7 +103,7 @@ impl Engine {
                 )
             })
         {
-            self.claims.push_packet(
+            self.control.claims.push_packet(
                 Envelope::new_reset(key, 0, Some(segment.header.sequence.wrapping_add(1))),
                 token.map(ClaimToken::encode_answer).unwrap_or_default(),
             );
@@ -127,7 +131,7 @@ impl Engine {
         true
     }
 
-    pub(super) fn bind_claim(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn bind_claim(&mut self, now: Nanos, id: SubflowId) {
         let mut notices = Notices::new();
         (self.group).with_registry(|registry| registry.bind_claim(id, &mut notices));
         self.reroute_messages(now, id);

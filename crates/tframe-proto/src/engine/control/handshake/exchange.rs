@@ -16,7 +16,7 @@ impl Engine {
     /// Shows a segment of kernel TCP to the handshake whose nonce it echoes. Returns whether there
     /// is one.
     #[cold]
-    pub(in crate::engine) fn handle_offer_segment(
+    pub(crate) fn handle_offer_segment(
         &mut self,
         now: Nanos,
         packet: &[u8],
@@ -30,7 +30,7 @@ impl Engine {
             return false;
         };
         // The kernel has a new connection on the 4-tuple, so a flow that still has it is dead.
-        match self.flows.find_route(segment) {
+        match self.data.flows.find_route(segment) {
             Some(Route::Peer(other)) => self.handle_path_loss(now, other, PathLoss::Displaced),
             Some(Route::Handshake(other)) => {
                 self.fail_handshake(now, other, PathLoss::Displaced.into())
@@ -40,7 +40,7 @@ impl Engine {
         let flow_owner = self.group.find_flow_owner(FlowKey::from_segment(segment));
         if let Some(owner) = flow_owner.or((engine != self.index).then_some(engine)) {
             self.forward_packet(owner, packet, arrival_engine);
-        } else if let Some(opening) = self.handshakes.activate_opening(index) {
+        } else if let Some(opening) = self.control.handshakes.activate_opening(index) {
             opening.handshake.observe_offer(segment);
             self.advance_handshake(
                 now,
@@ -55,7 +55,7 @@ impl Engine {
     }
 
     /// Returns whether the segment must be dispatched again, to the flow's new owner.
-    pub(in crate::engine) fn handle_handshake_segment(
+    pub(crate) fn handle_handshake_segment(
         &mut self,
         now: Nanos,
         index: u32,
@@ -63,13 +63,14 @@ impl Engine {
         arrival_engine: usize,
     ) -> bool {
         let Some(entry) = self
+            .control
             .handshakes
             .mark_ready(index)
             .filter(|_| !segment.has_flag(SYN))
         else {
             return false;
         };
-        let (records, counters) = (&mut self.records, &mut self.counters);
+        let (records, counters) = (&mut self.data.records, &mut self.counters);
         let result = match entry {
             Entry::Opening(opening) => opening
                 .handshake
@@ -93,13 +94,14 @@ impl Engine {
     }
 
     /// Returns the records that follow the handshake.
-    pub(in crate::engine) fn handle_handshake_records<'a>(
+    pub(crate) fn handle_handshake_records<'a>(
         &mut self,
         now: Nanos,
         index: u32,
         records: &'a [u8],
     ) -> &'a [u8] {
         let Some(stream) = self
+            .control
             .handshakes
             .mark_ready(index)
             .and_then(|entry| entry.get_path_mut().get_stream_mut())
@@ -132,7 +134,7 @@ impl Engine {
         index: u32,
         cursor: &mut Cursor<'_>,
     ) -> Result<bool, DialFailure> {
-        while let Some(opening) = self.handshakes.activate_opening(index) {
+        while let Some(opening) = self.control.handshakes.activate_opening(index) {
             let step = opening.handshake.poll_step(now, cursor, &mut self.counters);
             if let Err(DialFailure::Lost(PathLoss::Rejected(rejection))) = step
                 && let Some(admission) = opening.admission.take()
@@ -146,7 +148,7 @@ impl Engine {
                     if let Some(peer) = opening
                         .dial
                         .filter(|_| has_peer_declined)
-                        .and_then(|dial| self.subflows.find(dial.peer))
+                        .and_then(|dial| self.data.subflows.find(dial.peer))
                     {
                         peer.dialer.fallback.set_degradation("the peer is TCP-only, has an IPsec policy, or its operator has forced kernel TCP");
                     }
@@ -171,7 +173,7 @@ impl Engine {
                         return Err(PathLoss::ProtocolError.into());
                     };
                     entry.insert(self.index);
-                    self.flows.insert(key, Route::Handshake(index));
+                    self.data.flows.insert(key, Route::Handshake(index));
                 }
                 Some(Step::ReleaseStream(stream)) => {
                     opening.released_stream = Some(stream.get_id());
@@ -184,7 +186,7 @@ impl Engine {
             }
         }
         // A closing path acknowledges and discards what arrives.
-        if let Some(entry) = self.handshakes.get_mut(index) {
+        if let Some(entry) = self.control.handshakes.get_mut(index) {
             while entry
                 .get_path_mut()
                 .read_record(now, cursor, &mut self.counters)?
@@ -195,14 +197,14 @@ impl Engine {
     }
 
     fn send_hello(&mut self, now: Nanos, index: u32, hello: Box<Hello>) {
-        if let Some(opening) = self.handshakes.activate_opening(index) {
+        if let Some(opening) = self.control.handshakes.activate_opening(index) {
             opening.sent_hello = opening.dial.map(|_| hello.clone());
             opening.handshake.send_hello(now, hello);
         }
     }
 
     fn handle_hello(&mut self, now: Nanos, index: u32, hello: &Hello) -> Result<(), DialFailure> {
-        let Some(opening) = self.handshakes.activate_opening(index) else {
+        let Some(opening) = self.control.handshakes.activate_opening(index) else {
             return Ok(());
         };
         let (dialer, source) = (
@@ -229,7 +231,7 @@ impl Engine {
             }
         };
         let declines_framing = dialer.is_none() && self.is_subflow_forced_tcp(admission.subflow);
-        if let Some(opening) = self.handshakes.activate_opening(index) {
+        if let Some(opening) = self.control.handshakes.activate_opening(index) {
             if declines_framing {
                 opening.handshake.decline_framing();
             }
@@ -253,7 +255,7 @@ impl Engine {
         else {
             return;
         };
-        if let Some(peer) = dial.and_then(|dial| self.subflows.find(dial.peer)) {
+        if let Some(peer) = dial.and_then(|dial| self.data.subflows.find(dial.peer)) {
             peer.dialer.begin_binding();
         }
         let (path, hello_sent_at) = handshake.finish();

@@ -1,21 +1,21 @@
 //! Which subflow sends long data next, and when transmission resumes.
 
-use super::subflow::SubflowTable;
 use crate::Nanos;
+use crate::engine::data::subflow::SubflowTable;
 
 /// Choosing a burst compares at most this many peers. With more, a served peer goes to the back.
 const MAX_COMPARED_SENDERS: usize = 48;
 
 #[derive(Default)]
-pub(super) struct Scheduler {
+pub(crate) struct Scheduler {
     /// Peers that may have long data to send.
     senders: Vec<u32>,
-    pub(super) short_resume_at: Nanos,
-    pub(super) long_resume_at: Nanos,
+    pub(crate) short_resume_at: Nanos,
+    pub(crate) long_resume_at: Nanos,
     /// When the timers of subflows that still wait for the link are next armed.
-    pub(super) arm_at: Option<Nanos>,
+    pub(crate) arm_at: Option<Nanos>,
     /// When the pacer lets the data go that the last `transmit` held back.
-    pub(super) due_at: Option<Nanos>,
+    pub(crate) due_at: Option<Nanos>,
 }
 
 impl Scheduler {

@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 
-use super::group::{Command, Handoff, Target};
-use super::{Engine, Route};
 use crate::connection::{
     Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult,
     ExtraMonitor, Notices, Registry, Verdict,
 };
+use crate::engine::group::{Command, Handoff, Target};
+use crate::engine::{Engine, Route};
 use crate::event::SubflowId;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
 use crate::timeouts::{KEEPALIVE_NS, LEASE_NS, NAT_KEEPALIVE_NS, RESPONDER_KEEPALIVE_NS};
@@ -17,30 +17,30 @@ use crate::{FailureReason, Nanos, PathKind, PeerEvent, PeerIdentity};
 
 impl Engine {
     /// Returns the hello of a connection that `dialer` has opened to `address`.
-    pub(super) fn build_hello(&mut self, dialer: SubflowId, address: SocketAddr) -> Box<Hello> {
-        let key = self.secrets.draw_u64();
+    pub(crate) fn build_hello(&mut self, dialer: SubflowId, address: SocketAddr) -> Box<Hello> {
+        let key = self.control.secrets.draw_u64();
         self.group
             .with_registry(|registry| registry.build_hello(dialer, address, key).into())
     }
 
     /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.
-    pub(super) fn admit_initiator(
+    pub(crate) fn admit_initiator(
         &mut self,
         now: Nanos,
         hello: &Hello,
         source: SocketAddr,
     ) -> Result<Box<Admission>, Rejection> {
-        if now < self.ready_at || self.shutdown_deadline.is_some() {
+        if now < self.control.ready_at || self.control.shutdown_deadline.is_some() {
             return Err(Rejection::Retry);
         }
-        let key = self.secrets.draw_u64();
+        let key = self.control.secrets.draw_u64();
         self.admit_hello(now, |registry, engine| {
             registry.admit_initiator(now, hello, source, key, engine)
         })
     }
 
     /// Admits the answer to the hello that `dialer` has sent.
-    pub(super) fn admit_responder(
+    pub(crate) fn admit_responder(
         &mut self,
         now: Nanos,
         dialer: SubflowId,
@@ -72,28 +72,28 @@ impl Engine {
     }
 
     /// Returns whether the operator has forced kernel TCP for a subflow on any engine.
-    pub(super) fn is_subflow_forced_tcp(&self, id: SubflowId) -> bool {
-        self.is_forced_tcp
+    pub(crate) fn is_subflow_forced_tcp(&self, id: SubflowId) -> bool {
+        self.control.is_forced_tcp
             || self
                 .group
                 .with_registry(|registry| registry.is_forced_tcp(id))
     }
 
     /// The advertised address is only a claim until a connection has arrived there.
-    pub(super) fn is_own_address(&self, address: SocketAddr) -> bool {
+    pub(crate) fn is_own_address(&self, address: SocketAddr) -> bool {
         address == self.config.address
             || (Some(address) == self.config.advertised_address
                 && self.group.with_registry(|registry| registry.was_reached()))
     }
 
     /// Gives a subflow to this endpoint itself a path that needs no socket.
-    pub(super) fn bind_loopback(&mut self, now: Nanos, dialer: SubflowId, address: SocketAddr) {
+    pub(crate) fn bind_loopback(&mut self, now: Nanos, dialer: SubflowId, address: SocketAddr) {
         let Ok(admission) = self.admit_hello(now, |registry, engine| {
             registry.admit_loopback(now, dialer, address, engine)
         }) else {
             return;
         };
-        if let Some(dialer) = self.subflows.find(dialer) {
+        if let Some(dialer) = self.data.subflows.find(dialer) {
             dialer.dialer.begin_binding();
         }
         let stream = Stream::new_loopback(
@@ -117,14 +117,15 @@ impl Engine {
         self.route_binding(now, binding);
     }
 
-    pub(super) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
+    pub(crate) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
         if binding.admission.dialer.is_some() {
-            self.handshakes
+            self.control
+                .handshakes
                 .dial_limiter
                 .record_handshake(now, now.saturating_sub(binding.started_at));
         }
         let id = binding.admission.subflow;
-        let is_local = self.subflows.find(id).is_some();
+        let is_local = self.data.subflows.find(id).is_some();
         // A flow can also wait in this engine's hand-off queue for a subflow that is on its way here.
         let can_move = |owner: &usize| {
             !is_local && (*owner != self.index || binding.path.get_flow().is_some())
@@ -134,6 +135,7 @@ impl Engine {
             Some(owner) => {
                 self.transfer_path(&binding.path, owner);
                 let records = self
+                    .data
                     .records
                     .export_records(|mut visit| binding.path.visit_records(&mut visit));
                 self.group
@@ -145,7 +147,7 @@ impl Engine {
 
     /// Runs on the engine that owns the subflow. A stream is transferred only once, so if its
     /// subflow has moved again, the initiator retries.
-    pub(super) fn bind_path(&mut self, now: Nanos, binding: Binding) {
+    pub(crate) fn bind_path(&mut self, now: Nanos, binding: Binding) {
         let Admission {
             subflow: id,
             dialer,
@@ -176,7 +178,8 @@ impl Engine {
 
     fn judge_binding(&mut self, now: Nanos, binding: &Binding, notices: &mut Notices) -> Verdict {
         let (id, kind) = (binding.admission.subflow, binding.path.get_kind());
-        if self.subflows.activate(id).is_none() || self.is_extra_needless(&binding.admission, kind)
+        if self.data.subflows.activate(id).is_none()
+            || self.is_extra_needless(&binding.admission, kind)
         {
             return Verdict::Reject(Rejection::Retry);
         }
@@ -218,8 +221,8 @@ impl Engine {
             path.push_handshake_frame(Frame::Bind(bind.into()), 0);
         }
         self.counters.paths_opened += 1;
-        self.add_route(path, Route::Peer(id.index));
-        self.steer_path(path, Some(self.index));
+        self.data.add_route(path, Route::Peer(id.index));
+        self.control.steer_path(path, Some(self.index));
         if acceptance.ends_session {
             self.restart_session(id);
         }
@@ -228,10 +231,12 @@ impl Engine {
     }
 
     fn restart_session(&mut self, id: SubflowId) {
-        if let Some(subflow) = self.subflows.activate(id) {
+        if let Some(subflow) = self.data.subflows.activate(id) {
             subflow.path_kind = None;
-            let failures = subflow.session.restart(&mut self.records);
-            self.events.report_failures(failures, &mut self.counters);
+            let failures = subflow.session.restart(&mut self.data.records);
+            self.delivery
+                .events
+                .report_failures(failures, &mut self.counters);
             self.discard_held_messages(id.index, FailureReason::PeerRestarted);
         }
     }
@@ -241,7 +246,7 @@ impl Engine {
             path, admission, ..
         } = binding;
         let (id, hellos) = (admission.subflow, &admission.hellos);
-        let Some(subflow) = self.subflows.activate(id) else {
+        let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
         if subflow.extra.is_some() && subflow.identity.is_some() {
@@ -265,9 +270,13 @@ impl Engine {
             .identity
             .get_or_insert_with(|| create_identity(&hellos.remote).into());
         if acceptance.is_successor {
-            subflow.report_event(PeerEvent::Restarted, &mut self.events);
+            subflow.report_event(PeerEvent::Restarted, &mut self.delivery.events);
         }
-        subflow.report_path_kind(path.get_kind(), &mut self.events, &mut self.counters);
+        subflow.report_path_kind(
+            path.get_kind(),
+            &mut self.delivery.events,
+            &mut self.counters,
+        );
 
         let dialer = &mut subflow.dialer;
         dialer.address = match hellos.is_initiator {
@@ -291,15 +300,15 @@ impl Engine {
 
         let (session, lease_end) = (&mut subflow.session, binding.hello_sent_at + LEASE_NS);
         session.share_lease(acceptance.lease);
-        session.attach_path(now, path, lease_end, keepalive_ns, &mut self.records);
-        if self.shutdown_deadline.is_some() {
+        session.attach_path(now, path, lease_end, keepalive_ns, &mut self.data.records);
+        if self.control.shutdown_deadline.is_some() {
             session.push_control(Frame::Closing);
         }
         self.offer_held_messages(now, id.index);
     }
 
     /// Handles a `Reject` that follows both hellos of a handshake.
-    pub(super) fn handle_rejection(&mut self, admission: &Admission, rejection: Rejection) {
+    pub(crate) fn handle_rejection(&mut self, admission: &Admission, rejection: Rejection) {
         if rejection == Rejection::Superseded
             && self
                 .group
@@ -310,7 +319,7 @@ impl Engine {
                 identity: create_identity(&admission.hellos.remote).into(),
                 event: PeerEvent::Superseded,
             };
-            self.events.push_outcome(event, None);
+            self.delivery.events.push_outcome(event, None);
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Sharing the link's grant budget among peers, shortest message first.
 
-use super::subflow::SubflowTable;
 use crate::Nanos;
 use crate::congestion::{GrantBudget, GrantSummary, GrantWindow, LinkShare, LinkState};
+use crate::engine::data::subflow::SubflowTable;
 use crate::session::{ReceiveBudget, Session};
 use crate::timeouts::GRANT_RETRY_NS;
 
-pub(super) struct GrantScheduler {
+pub(crate) struct GrantScheduler {
     /// Subflows whose announcements or arrivals may allow new grants.
     pub updates: Vec<u32>,
     /// Peers with bytes to grant, sorted by priority.
@@ -69,7 +69,7 @@ fn find_window(subflows: &SubflowTable, index: u32) -> Option<&GrantWindow> {
 
 impl GrantScheduler {
     #[inline]
-    pub(super) fn issue_grants(
+    pub(crate) fn issue_grants(
         &mut self,
         now: Nanos,
         subflows: &mut SubflowTable,

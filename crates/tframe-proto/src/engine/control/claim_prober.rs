@@ -8,7 +8,7 @@ use crate::wire::packet::Options;
 use crate::{Nanos, Output};
 
 #[derive(Default)]
-pub(super) struct ClaimProber {
+pub(crate) struct ClaimProber {
     /// Each probe and its transmission count, by its deadline and sequence number.
     timers: BTreeMap<(Nanos, u32), (ClaimProbe, u64)>,
     /// Probes and answers, each with its TCP options.

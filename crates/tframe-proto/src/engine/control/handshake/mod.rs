@@ -5,13 +5,13 @@ mod table;
 
 use std::net::SocketAddr;
 
-pub(super) use self::table::HandshakeTable;
+pub(crate) use self::table::HandshakeTable;
 use self::table::{Dial, Entry, Opening};
-use super::group::{Command, Target};
-use super::{Engine, Route};
 use crate::connection::{
     ClosingPath, DialFailure, DialPlan, DialPurpose, DialResult, FramingSettings, Handshake,
 };
+use crate::engine::group::{Command, Target};
+use crate::engine::{Engine, Route};
 use crate::event::SubflowId;
 use crate::path::{self, Carrier, FlowKey, PacketWriter, Path, PathLoss, Stream};
 use crate::wire::frame::Frame;
@@ -48,7 +48,7 @@ impl Engine {
     fn build_framing_settings(&mut self, segment_limit: Option<usize>) -> FramingSettings {
         let config = &self.config;
         FramingSettings {
-            nonce: segment_limit.map_or(0, |_| self.secrets.draw_u64().max(1)),
+            nonce: segment_limit.map_or(0, |_| self.control.secrets.draw_u64().max(1)),
             device_segment_size: config
                 .mtu
                 .saturating_sub(packet::get_header_length(config.address.ip())),
@@ -64,9 +64,10 @@ impl Engine {
     }
 
     fn insert_entry(&mut self, entry: Entry) -> u32 {
-        let index = self.handshakes.get_free_index();
-        self.add_route(entry.get_path(), Route::Handshake(index));
-        self.handshakes.insert(entry);
+        let index = self.control.handshakes.get_free_index();
+        self.data
+            .add_route(entry.get_path(), Route::Handshake(index));
+        self.control.handshakes.insert(entry);
         index
     }
 
@@ -89,18 +90,18 @@ impl Engine {
     }
 
     fn remove_entry(&mut self, index: u32) -> Option<Entry> {
-        let entry = self.handshakes.remove(index)?;
+        let entry = self.control.handshakes.remove(index)?;
         if let Entry::Opening(opening) = &entry {
             self.group.lock_directory().nonces.remove(&opening.nonce);
             if let Some(dial) = &opening.dial {
-                self.handshakes.dial_limiter.release_slot(dial.peer);
+                self.control.handshakes.dial_limiter.release_slot(dial.peer);
             }
         }
         Some(entry)
     }
 
     /// Connects to `address` for `peer`, and returns the handshake's index.
-    pub(super) fn begin_dial(
+    pub(crate) fn begin_dial(
         &mut self,
         now: Nanos,
         peer: SubflowId,
@@ -109,7 +110,7 @@ impl Engine {
     ) -> u32 {
         let key = FlowKey::new(address, plan.local_port.unwrap_or(0));
         let (stream, path) = self.create_stream_path(now, key, true);
-        self.actions.push_back(Action::Connect {
+        self.control.actions.push_back(Action::Connect {
             stream,
             remote: address,
             local_port: plan.local_port,
@@ -135,14 +136,15 @@ impl Engine {
         remote: SocketAddr,
         parameters: TcpParameters,
     ) -> Option<StreamId> {
-        if !self.is_ip_allowed(remote.ip()) || self.handshakes.get_count() >= MAX_HANDSHAKES {
+        if !self.is_ip_allowed(remote.ip()) || self.control.handshakes.get_count() >= MAX_HANDSHAKES
+        {
             self.counters.dropped_handshake += 1;
             return None;
         }
         let (id, path) =
             self.create_stream_path(now, FlowKey::new(remote, self.config.address.port()), false);
         let can_frame = !(self.config.dial_ports.is_empty()
-            || self.is_forced_tcp
+            || self.control.is_forced_tcp
             || parameters.has_ipsec_policy);
         let settings = self.build_framing_settings(can_frame.then_some(usize::MAX));
         self.insert_opening(
@@ -155,7 +157,7 @@ impl Engine {
 
     /// Reports that the connection of an [`Action::Connect`] is established.
     pub fn handle_stream_connected(&mut self, now: Nanos, id: StreamId, parameters: TcpParameters) {
-        let Some(&Route::Handshake(index)) = self.streams.get(&id) else {
+        let Some(&Route::Handshake(index)) = self.data.streams.get(&id) else {
             return;
         };
         let Some(Opening {
@@ -163,6 +165,7 @@ impl Engine {
             dial: Some(dial),
             ..
         }) = self
+            .control
             .handshakes
             .activate_opening(index)
             .filter(|opening| opening.handshake.is_connecting())
@@ -184,13 +187,13 @@ impl Engine {
             return self.fail_handshake(now, index, DialFailure::EphemeralPort);
         };
         handshake.decline_framing();
-        if let Some(peer) = self.subflows.find(dial.peer) {
+        if let Some(peer) = self.data.subflows.find(dial.peer) {
             peer.dialer.fallback.set_degradation(cause);
         }
     }
 
     /// Closes a path after a last frame, or with FIN if there is none.
-    pub(super) fn begin_closing(
+    pub(crate) fn begin_closing(
         &mut self,
         now: Nanos,
         path: Path,
@@ -200,11 +203,11 @@ impl Engine {
     }
 
     /// Ends a handshake or a close. Returns its dial, if this side dialled.
-    pub(super) fn abandon_handshake(&mut self, index: u32, loss: PathLoss) -> Option<Dial> {
+    pub(crate) fn abandon_handshake(&mut self, index: u32, loss: PathLoss) -> Option<Dial> {
         match self.remove_entry(index)? {
             Entry::Closing(mut closing) => {
                 if loss == PathLoss::Finished {
-                    self.final_packets.extend(closing.build_fin_answer());
+                    self.data.final_packets.extend(closing.build_fin_answer());
                 }
                 // The kernel would retransmit to a silent peer for minutes, and keep the dial port.
                 let is_orderly = closing.get_path().get_flow().is_none()
@@ -217,12 +220,15 @@ impl Engine {
             }
             Entry::Opening(opening) => {
                 if let Some(rtt_ns) = opening.handshake.get_rtt()
-                    && let Some(peer) = opening.dial.and_then(|dial| self.subflows.find(dial.peer))
+                    && let Some(peer) = opening
+                        .dial
+                        .and_then(|dial| self.data.subflows.find(dial.peer))
                 {
                     peer.dialer.set_handshake_rtt(rtt_ns);
                 }
                 let abandoned = opening.handshake.abandon();
-                self.final_packets
+                self.data
+                    .final_packets
                     .extend(abandoned.reset.filter(|_| loss != PathLoss::Displaced));
                 abandoned
                     .unused_route
@@ -234,7 +240,7 @@ impl Engine {
     }
 
     /// Ends a handshake and reports that to the peer that dialled.
-    pub(super) fn fail_handshake(&mut self, now: Nanos, index: u32, failure: DialFailure) {
+    pub(crate) fn fail_handshake(&mut self, now: Nanos, index: u32, failure: DialFailure) {
         let loss = if let DialFailure::Lost(loss) = failure {
             loss
         } else {
@@ -255,8 +261,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn handle_handshake_timers(&mut self, now: Nanos, index: u32) {
-        let Some(entry) = self.handshakes.mark_ready(index) else {
+    pub(crate) fn handle_handshake_timers(&mut self, now: Nanos, index: u32) {
+        let Some(entry) = self.control.handshakes.mark_ready(index) else {
             return;
         };
         let result = match entry {
@@ -275,13 +281,13 @@ impl Engine {
         }
     }
 
-    pub(super) fn transmit_handshake(
+    pub(crate) fn transmit_handshake(
         &mut self,
         now: Nanos,
         index: u32,
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
-        let Some(entry) = self.handshakes.get_mut(index) else {
+        let Some(entry) = self.control.handshakes.get_mut(index) else {
             return;
         };
         // An open kernel socket would answer the peer's framed segments.
@@ -289,18 +295,18 @@ impl Engine {
             released_stream: Some(stream),
             ..
         }) = *entry
-            && self.actions.contains(&Action::Close {
+            && self.control.actions.contains(&Action::Close {
                 stream,
                 mode: CloseMode::Silent,
             })
         {
-            return self.handshakes.timers.arm(index, now);
+            return self.control.handshakes.timers.arm(index, now);
         }
         if let Entry::Opening(opening) = entry {
             opening.handshake.send_due_ack(writer);
         }
         let path = entry.get_path_mut();
-        path.send_control(now, &mut self.records, writer, |_| {});
+        path.send_control(now, &mut self.data.records, writer, |_| {});
         path.flush(now, writer);
         let path_deadline = if path.has_control() && !writer.has_capacity() {
             now
@@ -314,7 +320,8 @@ impl Engine {
                 closing.get_deadline()
             }
         };
-        self.handshakes
+        self.control
+            .handshakes
             .timers
             .arm(index, deadline.min(path_deadline));
     }

@@ -198,7 +198,7 @@ impl EventQueues {
 
 /// Limits how long one pass of the driver lends packets to a handler.
 #[derive(Default)]
-pub(super) struct LendingPeriod {
+pub(crate) struct LendingPeriod {
     pass_time: Nanos,
     end: Nanos,
 }

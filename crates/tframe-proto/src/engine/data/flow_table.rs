@@ -10,13 +10,13 @@ use crate::wire::packet::Segment;
 
 /// Who on this engine handles a path's input.
 #[derive(Clone, Copy)]
-pub(super) enum Route {
+pub(crate) enum Route {
     Peer(u32),
     Handshake(u32),
 }
 
 #[derive(Default)]
-pub(super) struct FlowTable {
+pub(crate) struct FlowTable {
     pub ipv4: Ipv4Map<Route>,
     ipv6: FxHashMap<FlowKey, Route>,
 }

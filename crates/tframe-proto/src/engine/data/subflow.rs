@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use super::events::EventQueues;
-use super::held::HeldMessages;
 use crate::Nanos;
 use crate::collections::{RecordStore, prefetch_bytes, prefetch_element};
 use crate::connection::{Dialer, ExtraMonitor};
+use crate::engine::delivery::events::EventQueues;
+use crate::engine::delivery::held::HeldMessages;
 use crate::event::{
     Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SubflowId,
 };

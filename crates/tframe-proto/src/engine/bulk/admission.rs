@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::subflow::SubflowTable;
 use crate::Nanos;
 use crate::congestion::LinkState;
+use crate::engine::data::subflow::SubflowTable;
 use crate::session::{Backlog, Choice, ReceiveBudget, TransferTime, WaitingSummary};
 use crate::stats::Counters;
 use crate::timeouts::STANDING_QUEUE_NS;

@@ -1,9 +1,9 @@
 //! Passing a subflow's records to its session, and turning the results into events.
 
-use super::Engine;
 use super::handler::{Handler, MessageView, Recipient};
 use super::subflow::Validity;
 use crate::Nanos;
+use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Path, PathLoss};
 use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
@@ -16,28 +16,29 @@ use crate::wire::record::AckPolicy;
 impl Engine {
     /// Processes a segment of a ready subflow's flow.
     #[inline(always)]
-    pub(super) fn handle_segment(
+    pub(crate) fn handle_segment(
         &mut self,
         now: Nanos,
         index: u32,
         segment: &Segment<'_>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
-        let Some(subflow) = self.subflows.get_mut(index) else {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return Ok(());
         };
         let Some(path) = subflow.session.get_path_mut() else {
             return Ok(());
         };
         let Some(cursor) =
-            path.handle_segment(now, segment, &mut self.records, &mut self.counters)?
+            path.handle_segment(now, segment, &mut self.data.records, &mut self.counters)?
         else {
             return Ok(());
         };
         if let Some(rtt) = path.get_flow().map(|flow| flow.get_rtt())
             && rtt.is_sampled_at(now)
         {
-            self.link_state
+            self.bulk
+                .link_state
                 .add_round_trip(rtt.get_latest(), rtt.get_minimum());
         }
         let window = segment.header.window;
@@ -55,7 +56,7 @@ impl Engine {
 
     /// Processes records of a ready subflow's path.
     #[inline]
-    pub(super) fn handle_records(
+    pub(crate) fn handle_records(
         &mut self,
         now: Nanos,
         index: u32,
@@ -64,6 +65,7 @@ impl Engine {
     ) -> Result<(), PathLoss> {
         while !cursor.bytes.is_empty()
             && let Some(path) = self
+                .data
                 .subflows
                 .get_mut(index)
                 .and_then(|subflow| subflow.session.get_path_mut())
@@ -95,8 +97,8 @@ impl Engine {
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
-        self.link_state.record_short_message(now);
-        let Some(subflow) = self.subflows.get_mut(index) else {
+        self.bulk.link_state.record_short_message(now);
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return;
         };
         if !subflow.session.is_acceptable(number, &mut self.counters) {
@@ -107,10 +109,10 @@ impl Engine {
         }
         // Replies are bounded by the calls that this endpoint has made.
         if !matches!(role, Role::Reply { .. })
-            && !self.receive_budget.has_room(data.len(), 0)
+            && !self.delivery.receive_budget.has_room(data.len(), 0)
             && !self.make_inbound_room(now, index)
         {
-            if let Some(subflow) = self.subflows.get_mut(index) {
+            if let Some(subflow) = self.data.subflows.get_mut(index) {
                 subflow
                     .session
                     .handle_full_queue(now, number, role, &mut self.counters);
@@ -121,17 +123,18 @@ impl Engine {
             return;
         };
         if let Some(handler) = &mut recipient.handler
-            && self.events.can_bypass()
-            && ticket.is_none_or(|ticket| self.events.is_local(ticket))
-            && let Some(subflow) = self.subflows.get_mut(index)
+            && self.delivery.events.can_bypass()
+            && ticket.is_none_or(|ticket| self.delivery.events.is_local(ticket))
+            && let Some(subflow) = self.data.subflows.get_mut(index)
             && let time = (recipient.read_clock)()
-            && self.lending.is_open(now, time)
+            && self.delivery.lending.is_open(now, time)
             && let Some(Validity {
                 kind, valid_until, ..
             }) = subflow.check_lease(time, id, ticket)
             && time < valid_until
         {
-            self.send_budget
+            self.delivery
+                .send_budget
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
             if !handler.defers_receipts() {
@@ -147,7 +150,7 @@ impl Engine {
                 now,
             });
         } else {
-            let data = self.arena.copy_bytes(data);
+            let data = self.data.arena.copy_bytes(data);
             self.queue_message(now, id, ticket, data);
         }
     }
@@ -155,12 +158,14 @@ impl Engine {
     #[cold]
     fn refuse_oversized_message(&mut self, index: u32, number: u64, role: Role) {
         self.counters.dropped_too_large += 1;
-        let failure = self.subflows.get_mut(index).and_then(|subflow| {
+        let failure = self.data.subflows.get_mut(index).and_then(|subflow| {
             subflow
                 .session
-                .refuse_oversized_message(number, role, &mut self.records)
+                .refuse_oversized_message(number, role, &mut self.data.records)
         });
-        self.events.report_failures(failure, &mut self.counters);
+        self.delivery
+            .events
+            .report_failures(failure, &mut self.counters);
     }
 
     /// Accepts a message. If it is for the application, returns its identifier, and for a reply its
@@ -173,11 +178,11 @@ impl Engine {
         number: u64,
         role: Role,
     ) -> Option<(MessageId, Option<Ticket>)> {
-        let subflow = self.subflows.get_mut(index)?;
+        let subflow = self.data.subflows.get_mut(index)?;
         Some(
             match subflow
                 .session
-                .accept_message(now, number, role, &mut self.records)?
+                .accept_message(now, number, role, &mut self.data.records)?
             {
                 Arrival::OneWay { deadline_us } => (
                     subflow.build_message_id(number, AckPolicy::Immediate, deadline_us),
@@ -205,10 +210,10 @@ impl Engine {
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         while !numbers.is_empty()
-            && let Some(subflow) = self.subflows.get_mut(index)
+            && let Some(subflow) = self.data.subflows.get_mut(index)
             && let Some(confirmation) = subflow
                 .session
-                .confirm_next(&mut numbers, &mut self.records)
+                .confirm_next(&mut numbers, &mut self.data.records)
         {
             let path = subflow
                 .session
@@ -222,11 +227,14 @@ impl Engine {
             };
             match &mut recipient.handler {
                 _ if confirmation.is_call => {}
-                Some(handler) if self.events.can_bypass() && self.events.is_local(ticket) => {
-                    self.send_budget.release(ticket.charge);
+                Some(handler)
+                    if self.delivery.events.can_bypass()
+                        && self.delivery.events.is_local(ticket) =>
+                {
+                    self.delivery.send_budget.release(ticket.charge);
                     handler.handle_event(create_event());
                 }
-                _ => self.events.report_outcome(ticket, create_event()),
+                _ => self.delivery.events.report_outcome(ticket, create_event()),
             }
         }
     }
@@ -250,6 +258,7 @@ impl Engine {
                 if latency > SLOW_MESSAGE_NS
                     && self.latencies.accepts_slow_message(now)
                     && let Some(peer) = self
+                        .data
                         .subflows
                         .get(index)
                         .and_then(|subflow| subflow.identity.clone())
@@ -278,24 +287,24 @@ impl Engine {
         index: u32,
         number: u64,
     ) -> Result<(), PathLoss> {
-        let Some(subflow) = self.subflows.get_mut(index) else {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return Ok(());
         };
         subflow
             .session
-            .apply_long_arrivals(now, &mut self.link_state);
+            .apply_long_arrivals(now, &mut self.bulk.link_state);
         let message = subflow.session.take_complete(
             now,
             number,
-            &mut self.receive_budget,
+            &mut self.delivery.receive_budget,
             &mut self.counters,
         )?;
-        self.grants.check_update(index, &mut subflow.session);
+        self.bulk.grants.check_update(index, &mut subflow.session);
         if let Some(message) = message
             && let Some((id, ticket)) =
                 self.accept_message(now, index, message.number, message.role)
         {
-            self.admission.record_completion(message.data.len());
+            self.bulk.admission.record_completion(message.data.len());
             self.queue_message(now, id, ticket, message.data);
         }
         Ok(())
@@ -310,10 +319,10 @@ impl Engine {
         frame: Option<Frame<'_>>,
         position: u64,
     ) -> Result<(), PathLoss> {
-        let Some(subflow) = self.subflows.get_mut(index) else {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return Ok(());
         };
-        let (session, budget) = (&mut subflow.session, &mut self.receive_budget);
+        let (session, budget) = (&mut subflow.session, &mut self.delivery.receive_budget);
         match frame {
             Some(Frame::Announce {
                 number,
@@ -332,7 +341,7 @@ impl Engine {
                 length,
                 unscheduled,
             }) => {
-                session.update_scheduling(&self.link_state);
+                session.update_scheduling(&self.bulk.link_state);
                 let announcement = Announcement {
                     number,
                     role,
@@ -341,7 +350,7 @@ impl Engine {
                 };
                 session.handle_announcement(now, announcement, budget, &mut self.counters)?;
                 if !unscheduled {
-                    self.admission.record_announcement(now, index);
+                    self.bulk.admission.record_announcement(now, index);
                 }
             }
             Some(Frame::Chunk {
@@ -372,14 +381,14 @@ impl Engine {
                 } else {
                     0
                 };
-                session.record_grant_arrival(&self.link_state);
+                session.record_grant_arrival(&self.bulk.link_state);
                 session.handle_grant(now, number, slot, limit);
             }
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Cancel { number }) => {
                 if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
                     let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);
-                    self.events.push_inbound(
+                    self.delivery.events.push_inbound(
                         index,
                         QueueTimes::new(now, Nanos::MAX),
                         Event::Cancelled(id),
@@ -391,17 +400,17 @@ impl Engine {
             Some(Frame::Missing(numbers)) => {
                 let id = subflow.id;
                 self.redirect_messages(now, id, numbers.clone());
-                if let Some(subflow) = self.subflows.get_mut(index) {
+                if let Some(subflow) = self.data.subflows.get_mut(index) {
                     self.counters.messages_resent +=
                         subflow
                             .session
-                            .handle_missing(now, numbers, &mut self.records);
+                            .handle_missing(now, numbers, &mut self.data.records);
                 }
                 return Ok(());
             }
             Some(Frame::Refuse { number, refusal }) => {
-                self.events.report_failures(
-                    session.handle_refusal(number, refusal, &mut self.records),
+                self.delivery.events.report_failures(
+                    session.handle_refusal(number, refusal, &mut self.data.records),
                     &mut self.counters,
                 );
             }
@@ -423,7 +432,7 @@ impl Engine {
                 if session.handle_closing() {
                     self.group
                         .with_registry(|registry| registry.retire_extras(subflow.id));
-                    subflow.report_event(PeerEvent::Closing, &mut self.events);
+                    subflow.report_event(PeerEvent::Closing, &mut self.delivery.events);
                 }
             }
             Some(Frame::Ping) => session.get_stream_mut()?.handle_ping(),
@@ -436,7 +445,7 @@ impl Engine {
                 return Err(PathLoss::ProtocolError);
             }
         }
-        self.grants.check_update(index, &mut subflow.session);
+        self.bulk.grants.check_update(index, &mut subflow.session);
         Ok(())
     }
 }

@@ -5,8 +5,8 @@
 //! the following ones has a step of its chain prefetched.
 
 use super::handler::{Handler, Recipient};
-use super::{Engine, Route};
 use crate::collections::{Ipv4Key, prefetch_half};
+use crate::engine::{Engine, Route};
 use crate::path::Path;
 use crate::wire::packet::{Segment, peek_ipv4_flow};
 use crate::{Nanos, ReceivedPacket};
@@ -53,7 +53,7 @@ impl Engine {
             if let Some(slot) = find_slot(1) {
                 peer_indices[slot] = self.prefetch_tables(pipeline[slot].0).unwrap_or(NO_PEER);
             }
-            let find_peer = |age| self.subflows.get(peer_indices[find_slot(age)?]);
+            let find_peer = |age| self.data.subflows.get(peer_indices[find_slot(age)?]);
             // More prefetches in a row would wait for the core's fill buffers.
             for (age, half) in [(2, 0), (3, 1)] {
                 if let Some(peer) = find_peer(age) {
@@ -64,14 +64,17 @@ impl Engine {
                 peer.session.prefetch_queues();
                 if recipient.handler.is_none() {
                     peer.prefetch_identity();
-                    self.events.get_inbound().prefetch_peer(peer.id.index);
+                    self.delivery
+                        .events
+                        .get_inbound()
+                        .prefetch_peer(peer.id.index);
                 }
             }
             if let Some(flow) = find_peer(6)
                 .and_then(|peer| peer.session.get_path())
                 .and_then(Path::get_flow)
             {
-                flow.prefetch_first_record(&self.records);
+                flow.prefetch_first_record(&self.data.records);
             }
             let Some(index) = step.checked_sub(PIPELINE_LENGTH - 1) else {
                 continue;
@@ -87,7 +90,8 @@ impl Engine {
     #[inline(always)]
     fn prefetch_lookups(&self, packet: &[u8]) {
         if let Some((ip, remote_port, local_port)) = peek_ipv4_flow(packet) {
-            self.flows
+            self.data
+                .flows
                 .ipv4
                 .prefetch_slot(Ipv4Key::new(ip, remote_port, local_port));
             self.group.prefetch_ipv4_address(ip, remote_port);
@@ -99,19 +103,23 @@ impl Engine {
     fn prefetch_tables(&self, packet: &[u8]) -> Option<u32> {
         let route = match peek_ipv4_flow(packet) {
             Some((ip, remote_port, local_port)) => {
-                self.flows
+                self.data
+                    .flows
                     .ipv4
                     .get(Ipv4Key::new(ip, remote_port, local_port))
             }
-            None => self.flows.find_route(&Segment::parse(packet, true).ok()?),
+            None => self
+                .data
+                .flows
+                .find_route(&Segment::parse(packet, true).ok()?),
         };
         let Route::Peer(index) = route? else {
             return None;
         };
-        self.subflows.prefetch_entry(index);
-        self.peer_timers.prefetch_timer(index);
+        self.data.subflows.prefetch_entry(index);
+        self.data.timers.prefetch_timer(index);
         self.balancer.prefetch_peer_work(index);
-        self.send_budget.prefetch_usage(index);
+        self.delivery.send_budget.prefetch_usage(index);
         Some(index)
     }
 }

@@ -1,6 +1,6 @@
 //! Draining an endpoint.
 
-use super::Engine;
+use crate::engine::Engine;
 use crate::path::PathLoss;
 use crate::session::Usage;
 use crate::timeouts::DRAIN_CHECK_NS;
@@ -11,21 +11,22 @@ impl Engine {
     /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
     /// to stop sending. What is unresolved at `deadline` fails. Call it on every engine.
     pub fn shut_down(&mut self, now: Nanos, deadline: Nanos) {
-        if self.shutdown_deadline.replace(deadline).is_none() {
-            for index in self.subflows.list_indices() {
-                if let Some(peer) = self.subflows.mark_ready(index) {
+        if self.control.shutdown_deadline.replace(deadline).is_none() {
+            for index in self.data.subflows.list_indices() {
+                if let Some(peer) = self.data.subflows.mark_ready(index) {
                     peer.session.push_control(Frame::Closing);
                 }
             }
         }
-        self.drain_check_at = now;
+        self.control.drain_check_at = now;
     }
 
     /// Resets every flow of an engine that is about to be dropped. Its peers dial at once instead of
     /// waiting for a redial, and so find the port closed.
     pub fn abandon_flows(&mut self, now: Nanos) {
         self.revoke_flows(now, |_, _| true);
-        self.final_packets
+        self.data
+            .final_packets
             .iter_mut()
             .for_each(|packet| packet.mark_forgotten());
     }
@@ -33,13 +34,13 @@ impl Engine {
     /// Returns whether the shutdown is complete and every event has been returned.
     pub fn is_closed(&self) -> bool {
         self.group.is_drained()
-            && self.send_budget.get_usage() == Usage::default()
-            && !self.events.has_events()
+            && self.delivery.send_budget.get_usage() == Usage::default()
+            && !self.delivery.events.has_events()
     }
 
     /// Keeps the other engines running for a new reply. Returns false if they may have stopped.
     #[cold]
-    pub(super) fn extend_drain(&self) -> bool {
+    pub(crate) fn extend_drain(&self) -> bool {
         let is_draining = !self.group.is_drained();
         if is_draining {
             self.group.set_drained(false);
@@ -47,18 +48,19 @@ impl Engine {
         is_draining
     }
 
-    pub(super) fn drain_peers(&mut self, now: Nanos) {
-        self.drain_check_at = now + DRAIN_CHECK_NS;
+    pub(crate) fn drain_peers(&mut self, now: Nanos) {
+        self.control.drain_check_at = now + DRAIN_CHECK_NS;
         let is_overdue = self
+            .control
             .shutdown_deadline
             .is_some_and(|deadline| now >= deadline);
-        for index in self.subflows.list_indices() {
+        for index in self.data.subflows.list_indices() {
             if is_overdue {
                 self.cancel_dial(now, index);
                 self.fail_all_messages(index, FailureReason::Closed);
                 self.discard_held_messages(index, FailureReason::Closed);
             }
-            let Some(peer) = self.subflows.get_mut(index) else {
+            let Some(peer) = self.data.subflows.get_mut(index) else {
                 continue;
             };
 
@@ -68,16 +70,16 @@ impl Engine {
                 self.begin_closing(now, path, None);
             }
         }
-        let has_sessions = self.subflows.iter().any(|peer| {
+        let has_sessions = self.data.subflows.iter().any(|peer| {
             peer.session.get_path().is_some() || peer.session.has_unresolved_messages()
         });
         // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(
             !has_sessions
-                && self.send_budget.get_usage() == Usage::default()
-                && !self.handshakes.has_unfinished()
-                && self.final_packets.is_empty()
-                && self.actions.is_empty(),
+                && self.delivery.send_budget.get_usage() == Usage::default()
+                && !self.control.handshakes.has_unfinished()
+                && self.data.final_packets.is_empty()
+                && self.control.actions.is_empty(),
         );
     }
 }

@@ -2,31 +2,16 @@
 
 use std::net::SocketAddr;
 
-use super::{Engine, Route};
+use crate::engine::Engine;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
 use crate::timeouts::REDIAL_NS;
 use crate::wire::frame::{Frame, Rejection};
 use crate::{Action, CloseMode, Nanos, PathKind};
 
 impl Engine {
-    /// Directs a path's input to `route` on this engine.
-    pub(super) fn add_route(&mut self, path: &Path, route: Route) {
-        match path.get_carrier() {
-            Carrier::Flow(flow) => drop(self.flows.insert(flow.get_key(), route)),
-            Carrier::Stream(stream) => drop(self.streams.insert(stream.get_id(), route)),
-        }
-    }
-
-    pub(super) fn remove_route(&mut self, path: &Path) {
-        match path.get_carrier() {
-            Carrier::Flow(flow) => drop(self.flows.remove(&flow.get_key())),
-            Carrier::Stream(stream) => drop(self.streams.remove(&stream.get_id())),
-        }
-    }
-
     /// Makes `engine` the owner of a path that is leaving this engine.
-    pub(super) fn transfer_path(&mut self, path: &Path, engine: usize) {
-        self.remove_route(path);
+    pub(crate) fn transfer_path(&mut self, path: &Path, engine: usize) {
+        self.data.remove_route(path);
         match path.get_carrier() {
             Carrier::Flow(flow) => {
                 self.group
@@ -35,31 +20,20 @@ impl Engine {
                     .insert(flow.get_key(), engine);
                 self.group.invalidate_flow(flow.get_key());
             }
-            Carrier::Stream(stream) => self.actions.push_back(Action::Transfer {
+            Carrier::Stream(stream) => self.control.actions.push_back(Action::Transfer {
                 stream: stream.get_id(),
                 engine,
             }),
         }
     }
 
-    /// Tells a device that can steer flows who owns this one.
-    pub(super) fn steer_path(&mut self, path: &Path, engine: Option<usize>) {
-        if let Some(flow) = path.get_flow() {
-            self.actions.push_back(Action::Steer {
-                remote: flow.get_key().get_remote(),
-                local_port: flow.get_key().local_port,
-                engine,
-            });
-        }
-    }
-
     /// Drops a path, and resets it unless the peer already has or `loss` is an orderly close.
-    pub(super) fn close_path(&mut self, mut path: Path, loss: PathLoss) {
-        self.remove_route(&path);
-        path.visit_records(&mut |id| self.records.release(*id));
+    pub(crate) fn close_path(&mut self, mut path: Path, loss: PathLoss) {
+        self.data.remove_route(&path);
+        path.visit_records(&mut |id| self.data.records.release(*id));
         let is_bound = path.is_bound();
         if is_bound {
-            self.steer_path(&path, None);
+            self.control.steer_path(&path, None);
         }
         let mut directory = self.group.lock_directory();
         directory.path_count -= usize::from(path.is_initiator() || is_bound);
@@ -78,7 +52,7 @@ impl Engine {
                         | PathLoss::Displaced
                 );
                 if !is_closed && !has_successor {
-                    self.final_packets.extend(flow.build_reset());
+                    self.data.final_packets.extend(flow.build_reset());
                 }
             }
             Carrier::Stream(stream) if stream.is_loopback() => {}
@@ -89,20 +63,20 @@ impl Engine {
         }
     }
 
-    pub(super) fn release_flow_key(&mut self, key: FlowKey) {
-        self.flows.remove(&key);
+    pub(crate) fn release_flow_key(&mut self, key: FlowKey) {
+        self.data.flows.remove(&key);
         self.group.lock_directory().flows.remove(&key);
         if self.group.get_engine_count() > 1 {
             self.group.invalidate_flow(key);
         }
     }
 
-    pub(super) fn close_stream(&mut self, stream: &Stream, mode: CloseMode) {
+    pub(crate) fn close_stream(&mut self, stream: &Stream, mode: CloseMode) {
         let mut directory = self.group.lock_directory();
         if let Some(count @ 2..) = directory.streams.remove(&stream.get_key()) {
             directory.streams.insert(stream.get_key(), count - 1);
         }
-        self.actions.push_back(Action::Close {
+        self.control.actions.push_back(Action::Close {
             stream: stream.get_id(),
             mode,
         });
@@ -112,7 +86,7 @@ impl Engine {
     /// firewall and routing rules apply. Sessions and their messages continue.
     pub fn reconnect_all(&mut self, now: Nanos) {
         self.revoke_handshakes(now, |_| true);
-        for index in self.list_subflows_by_path(
+        for index in self.data.list_subflows_by_path(
             |path| !matches!(path.get_carrier(), Carrier::Stream(stream) if stream.is_loopback()),
         ) {
             if let Some(path) = self.detach_path(now, index, PathLoss::Revoked) {
@@ -127,8 +101,9 @@ impl Engine {
         let is_selected =
             |path: &Path| is_revoked(path.get_key().local_port, path.get_key().get_remote());
         self.revoke_handshakes(now, is_selected);
-        for index in
-            self.list_subflows_by_path(|path| path.get_flow().is_some() && is_selected(path))
+        for index in self
+            .data
+            .list_subflows_by_path(|path| path.get_flow().is_some() && is_selected(path))
         {
             self.handle_path_loss(now, index, PathLoss::Revoked);
         }
@@ -136,6 +111,7 @@ impl Engine {
 
     fn revoke_handshakes(&mut self, now: Nanos, is_selected: impl Fn(&Path) -> bool) {
         let entries = self
+            .control
             .handshakes
             .iter()
             .filter(|(_, entry)| is_selected(entry.get_path()));
@@ -144,32 +120,24 @@ impl Engine {
         }
     }
 
-    fn list_subflows_by_path(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<u32> {
-        let subflows = self
-            .subflows
-            .iter()
-            .filter(|subflow| subflow.session.get_path().is_some_and(&is_selected));
-        subflows.map(|subflow| subflow.id.index).collect()
-    }
-
     /// Removes a subflow's path, and its grants from the schedule.
-    pub(super) fn take_path(&mut self, index: u32) -> Option<Path> {
-        let peer = self.subflows.mark_ready(index)?;
+    pub(crate) fn take_path(&mut self, index: u32) -> Option<Path> {
+        let peer = self.data.subflows.mark_ready(index)?;
         if peer.session.get_reassembly().is_some() {
-            self.grants.updates.push(index);
+            self.bulk.grants.updates.push(index);
         }
-        peer.session.take_path(&mut self.receive_budget)
+        peer.session.take_path(&mut self.delivery.receive_budget)
     }
 
     /// Removes a peer's path and plans its replacement.
-    pub(super) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
-        let subflow = self.subflows.get_mut(index)?;
+    pub(crate) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
+        let subflow = self.data.subflows.get_mut(index)?;
         if subflow.session.is_peer_closing() {
             subflow.dialer.handle_peer_shutdown(now);
         }
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
-        let peer = self.subflows.get_mut(index)?;
+        let peer = self.data.subflows.get_mut(index)?;
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
         let failure = peer
@@ -179,12 +147,14 @@ impl Engine {
         Some(path)
     }
 
-    pub(super) fn handle_path_loss(&mut self, now: Nanos, index: u32, loss: PathLoss) {
+    pub(crate) fn handle_path_loss(&mut self, now: Nanos, index: u32, loss: PathLoss) {
         let Some(mut path) = self.detach_path(now, index, loss) else {
             return;
         };
         if let Some(flow) = path.get_flow_mut().filter(|_| loss == PathLoss::Finished) {
-            self.final_packets.push_back(flow.build_fin_answer(false));
+            self.data
+                .final_packets
+                .push_back(flow.build_fin_answer(false));
         }
         self.close_path(path, loss);
     }
@@ -192,8 +162,9 @@ impl Engine {
     /// Closes the least recently used idle path, and returns whether a new one may open. A path that
     /// protects a name stays, and may take the endpoint over its budget. The peer answers the goodbye
     /// with RST, which frees a firewall entry sooner than FIN does.
-    pub(super) fn evict_path(&mut self, now: Nanos) -> bool {
+    pub(crate) fn evict_path(&mut self, now: Nanos) -> bool {
         let idle_peers = self
+            .data
             .subflows
             .iter()
             .filter(|peer| peer.is_idle() && !peer.protects_name);
@@ -212,7 +183,7 @@ impl Engine {
             }
     }
 
-    pub(super) fn close_idle_path(&mut self, now: Nanos, index: u32) {
+    pub(crate) fn close_idle_path(&mut self, now: Nanos, index: u32) {
         if let Some(path) = self.detach_path(now, index, PathLoss::Goodbye) {
             self.counters.paths_evicted += 1;
             self.begin_closing(now, path, Some(Frame::Goodbye));
@@ -220,9 +191,9 @@ impl Engine {
     }
 
     /// Replaces a peer's framed flow if the operator has forced kernel TCP.
-    pub(super) fn enforce_tcp(&mut self, now: Nanos, index: u32) {
-        if let Some(peer) = self.subflows.get_mut(index)
-            && (peer.dialer.is_forced_tcp || self.is_forced_tcp)
+    pub(crate) fn enforce_tcp(&mut self, now: Nanos, index: u32) {
+        if let Some(peer) = self.data.subflows.get_mut(index)
+            && (peer.dialer.is_forced_tcp || self.control.is_forced_tcp)
             && peer
                 .session
                 .get_path()

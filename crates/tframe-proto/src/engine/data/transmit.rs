@@ -1,9 +1,9 @@
 //! The order of transmission: control and short messages, then long data by priority, all paced so
 //! that the NIC's queue stays short.
 
-use super::Engine;
-use super::group::Handoff;
 use crate::congestion::Pacer;
+use crate::engine::Engine;
+use crate::engine::group::Handoff;
 use crate::path::{PacketWriter, Path, WriterSettings};
 use crate::session::BurstLimit;
 use crate::timeouts::MAX_UNARMED_NS;
@@ -18,61 +18,69 @@ const FAIR_SHARE_BURSTS: u64 = 40;
 impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
-        if let Some(lateness) = self.scheduler.due_at.and_then(|time| now.checked_sub(time)) {
-            self.link_state.record_host_delay(lateness);
+        if let Some(lateness) = self
+            .bulk
+            .scheduler
+            .due_at
+            .and_then(|time| now.checked_sub(time))
+        {
+            self.bulk.link_state.record_host_delay(lateness);
         }
-        let pacer = self.link_state.begin_transmit(now);
+        let pacer = self.bulk.link_state.begin_transmit(now);
         let settings = WriterSettings {
             source_ip: self.config.address.ip(),
             short_dscp: self.config.short_dscp,
             mtu: self.config.mtu,
         };
-        let mut buffer = std::mem::take(&mut self.write_buffer);
+        let mut buffer = std::mem::take(&mut self.data.write_buffer);
         let mut writer = PacketWriter::new(now, output, settings, &mut buffer);
-        self.scheduler.short_resume_at = 0;
+        self.bulk.scheduler.short_resume_at = 0;
         while writer.has_capacity()
-            && let Some(envelope) = self.final_packets.pop_front()
+            && let Some(envelope) = self.data.final_packets.pop_front()
         {
             envelope.send_empty(&[], &mut writer);
         }
-        if self.claims.has_packets() {
-            self.claims.send_packets(&mut writer);
+        if self.control.claims.has_packets() {
+            self.control.claims.send_packets(&mut writer);
         }
         while writer.has_capacity()
-            && let Some(index) = self.handshakes.pop_ready()
+            && let Some(index) = self.control.handshakes.pop_ready()
         {
             self.transmit_handshake(now, index, &mut writer);
         }
-        self.grants.issue_grants(
+        self.bulk.grants.issue_grants(
             now,
-            &mut self.subflows,
-            &mut self.link_state,
-            &mut self.receive_budget,
+            &mut self.data.subflows,
+            &mut self.bulk.link_state,
+            &mut self.delivery.receive_budget,
         );
         self.transmit_short(now, pacer, &mut writer);
         self.arm_waiting_subflows(now);
-        if self.scheduler.has_senders() {
+        if self.bulk.scheduler.has_senders() {
             self.transmit_long(now, pacer, &mut writer);
         }
         let totals = writer.get_totals();
         if totals.has_short_messages {
-            self.link_state.record_short_message(now);
+            self.bulk.link_state.record_short_message(now);
         }
         self.counters.packets_sent += totals.packets;
         self.counters.segments_sent += totals.segments;
         self.counters.bytes_sent += totals.payload_bytes;
         self.counters.bytes_retransmitted += totals.retransmitted_bytes;
-        self.link_state.end_transmit(now, pacer, totals.wire_bytes);
+        self.bulk
+            .link_state
+            .end_transmit(now, pacer, totals.wire_bytes);
         for (stream, records) in writer.into_loopback_records() {
             self.group
                 .post_handoff(self.index, Handoff::StreamRecords(stream, records));
         }
-        self.write_buffer = buffer;
+        self.data.write_buffer = buffer;
         self.flush_handoffs();
-        self.scheduler.due_at = Some(
-            self.scheduler
+        self.bulk.scheduler.due_at = Some(
+            self.bulk
+                .scheduler
                 .short_resume_at
-                .max(self.scheduler.long_resume_at),
+                .max(self.bulk.scheduler.long_resume_at),
         )
         .filter(|&time| time > now);
     }
@@ -81,16 +89,17 @@ impl Engine {
     /// keeps it from that.
     #[inline]
     fn arm_waiting_subflows(&mut self, now: Nanos) {
-        let scheduler = &mut self.scheduler;
-        if !self.subflows.has_ready() {
+        let scheduler = &mut self.bulk.scheduler;
+        if !self.data.subflows.has_ready() {
             scheduler.arm_at = None;
             return;
         }
         let arm_at = scheduler.arm_at.get_or_insert(now + MAX_UNARMED_NS);
         if now >= *arm_at {
             *arm_at = now + MAX_UNARMED_NS;
-            for subflow in self.subflows.iter_ready() {
-                self.peer_timers
+            for subflow in self.data.subflows.iter_ready() {
+                self.data
+                    .timers
                     .arm(subflow.id.index, subflow.session.get_expiry_time());
             }
         }
@@ -118,40 +127,41 @@ impl Engine {
         let limit = BurstLimit {
             max_bytes: self
                 .get_max_burst_payload()
-                .min(self.link_state.get_short_burst_bytes()),
-            is_paced: self.link_state.is_paced(),
+                .min(self.bulk.link_state.get_short_burst_bytes()),
+            is_paced: self.bulk.link_state.is_paced(),
         };
 
         let byte_limit = pacer.compute_short_limit();
-        while self.subflows.has_ready() {
+        while self.data.subflows.has_ready() {
             let sent_bytes = writer.get_totals().wire_bytes;
             if Some(sent_bytes) > byte_limit {
-                self.scheduler.short_resume_at = pacer.compute_short_resume_time(sent_bytes);
+                self.bulk.scheduler.short_resume_at = pacer.compute_short_resume_time(sent_bytes);
                 return;
             }
             if !writer.has_capacity() {
-                self.scheduler.short_resume_at = now + self.link_state.get_send_burst().duration_ns;
+                self.bulk.scheduler.short_resume_at =
+                    now + self.bulk.link_state.get_send_burst().duration_ns;
                 return;
             }
-            let Some(peer) = self.subflows.pop_ready() else {
+            let Some(peer) = self.data.subflows.pop_ready() else {
                 continue;
             };
             let index = peer.id.index;
             let sent_packets = writer.get_totals().packets;
             let has_more = peer
                 .session
-                .transmit_short(now, limit, &mut self.records, writer);
+                .transmit_short(now, limit, &mut self.data.records, writer);
             if writer.get_totals().packets > sent_packets {
                 self.balancer.add_peer_work(index, 0);
             }
-            self.peer_timers.reschedule(index, peer.get_deadline());
+            self.data.timers.reschedule(index, peer.get_deadline());
             if !peer.is_sending && peer.session.find_long_data().is_some() {
                 peer.is_sending = true;
-                peer.session.update_scheduling(&self.link_state);
-                self.scheduler.add_sender(index);
+                peer.session.update_scheduling(&self.bulk.link_state);
+                self.bulk.scheduler.add_sender(index);
             }
             if has_more {
-                self.subflows.mark_ready(index);
+                self.data.subflows.mark_ready(index);
             }
         }
     }
@@ -162,67 +172,56 @@ impl Engine {
         pacer: Pacer,
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
-        let burst = self.link_state.get_send_burst();
-        let burst_bytes = self.link_state.get_long_packet_bytes(now);
+        let burst = self.bulk.link_state.get_send_burst();
+        let burst_bytes = self.bulk.link_state.get_long_packet_bytes(now);
         let max_bytes = burst_bytes.min(self.get_max_burst_payload());
 
-        self.scheduler.long_resume_at = 0;
+        self.bulk.scheduler.long_resume_at = 0;
         for _ in 0..MAX_LONG_BYTES_PER_CALL.div_ceil(burst_bytes.min(65_535)) {
-            let Some((position, remaining_bytes)) = self.scheduler.select_sender(
+            let Some((position, remaining_bytes)) = self.bulk.scheduler.select_sender(
                 now,
                 FAIR_SHARE_BURSTS * burst.duration_ns,
-                &mut self.subflows,
+                &mut self.data.subflows,
             ) else {
                 return;
             };
             if let Some(resume_at) =
                 pacer.find_long_resume_time(writer.get_totals().wire_bytes, remaining_bytes)
             {
-                self.scheduler.long_resume_at = resume_at;
+                self.bulk.scheduler.long_resume_at = resume_at;
                 return;
             }
             if !writer.has_capacity() {
-                self.scheduler.long_resume_at = now + burst.duration_ns;
+                self.bulk.scheduler.long_resume_at = now + burst.duration_ns;
                 return;
             }
-            let index = self.scheduler.take_turn(position);
-            let Some(peer) = self.subflows.get_mut(index) else {
+            let index = self.bulk.scheduler.take_turn(position);
+            let Some(peer) = self.data.subflows.get_mut(index) else {
                 return;
             };
             peer.served_at = now;
             let sent_bytes = writer.get_totals().payload_bytes;
             peer.session
-                .transmit_long(now, max_bytes, &mut self.records, writer);
+                .transmit_long(now, max_bytes, &mut self.data.records, writer);
             let sent_bytes = writer.get_totals().payload_bytes - sent_bytes;
             self.balancer.add_peer_work(index, sent_bytes as usize);
-            self.link_state.add_sent_long_bytes(sent_bytes);
-            self.peer_timers.arm(index, peer.get_deadline());
+            self.bulk.link_state.add_sent_long_bytes(sent_bytes);
+            self.data.timers.arm(index, peer.get_deadline());
             if peer.session.get_path().is_some_and(Path::has_control) {
-                self.subflows.mark_ready(index);
+                self.data.subflows.mark_ready(index);
             }
         }
     }
 
-    pub(super) fn get_transmit_deadline(&self) -> Nanos {
-        let has_short = self.subflows.has_ready()
-            || !self.final_packets.is_empty()
-            || self.claims.has_packets()
-            || self.handshakes.has_ready();
-        let short_at = if has_short {
-            self.scheduler.short_resume_at
+    pub(crate) fn get_transmit_deadline(&self) -> Nanos {
+        let has_short = self.data.subflows.has_ready()
+            || !self.data.final_packets.is_empty()
+            || self.control.claims.has_packets()
+            || self.control.handshakes.has_ready();
+        if has_short {
+            self.bulk.scheduler.short_resume_at
         } else {
             Nanos::MAX
-        };
-        let long_at = if self.scheduler.has_senders() {
-            self.scheduler.long_resume_at
-        } else {
-            Nanos::MAX
-        };
-        let grant_at = if self.grants.updates.is_empty() {
-            self.grants.deadline
-        } else {
-            0
-        };
-        short_at.min(long_at).min(grant_at)
+        }
     }
 }

@@ -1,39 +1,31 @@
 //! Opening and closing extra subflows. `journal/subflows.md` has the measurements.
 
-use super::Engine;
 use crate::connection::{Admission, ExtraMonitor, ExtraStep, ExtraUsage};
+use crate::engine::Engine;
 use crate::event::SubflowId;
-use crate::path::{Flow, Path};
+use crate::path::Flow;
 use crate::timeouts::EXTRA_ATTEMPT_NS;
 use crate::wire::frame::Frame;
 use crate::wire::hello::{ExtraRole, SubflowNumber};
 use crate::{FailureReason, Nanos, PathKind};
 
 impl Engine {
-    fn get_flow(&self, index: u32) -> Option<&Flow> {
-        self.subflows
-            .get(index)?
-            .session
-            .get_path()
-            .and_then(Path::get_flow)
-    }
-
     /// Dials another subflow to the peer of a framed one, if the limits allow it.
     fn open_extra(&mut self, now: Nanos, index: u32, role: ExtraRole) -> Option<()> {
-        self.get_flow(index)?;
-        let sibling = self.subflows.get(index)?;
+        self.data.get_flow(index)?;
+        let sibling = self.data.subflows.get(index)?;
         let (sibling, peer, address) = (sibling.id, sibling.peer, sibling.dialer.address?);
-        if self.shutdown_deadline.is_some()
+        if self.control.shutdown_deadline.is_some()
             || self.group.lock_directory().path_count >= self.config.limits.flow_budget / 2
         {
             return None;
         }
-        let number = SubflowNumber::new_extra(self.secrets.draw_u64(), role);
+        let number = SubflowNumber::new_extra(self.control.secrets.draw_u64(), role);
         let id = self
             .group
             .with_registry(|registry| registry.add_extra(now, sibling, number, self.index))?;
         self.create_subflow(now, id);
-        let subflow = self.subflows.find(id)?;
+        let subflow = self.data.subflows.find(id)?;
         subflow.peer = peer;
         subflow.extra = Some(ExtraMonitor::new(now, role).into());
         subflow.dialer.address = Some(address);
@@ -42,8 +34,8 @@ impl Engine {
     }
 
     /// Adds a subflow beside one that saturates this engine, if another engine could serve it.
-    pub(super) fn split_subflow(&mut self, now: Nanos, index: u32) {
-        let Some(id) = self.subflows.get(index).map(|subflow| subflow.id) else {
+    pub(crate) fn split_subflow(&mut self, now: Nanos, index: u32) {
+        let Some(id) = self.data.subflows.get(index).map(|subflow| subflow.id) else {
             return;
         };
         let counts = self.count_parallel_siblings(id);
@@ -55,10 +47,10 @@ impl Engine {
         }
     }
 
-    pub(super) fn open_configured_extra(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn open_configured_extra(&mut self, now: Nanos, id: SubflowId) {
         let minimum = self.config.min_parallel_subflows;
         if minimum > 1
-            && self.subflows.find(id).is_some_and(|subflow| {
+            && self.data.subflows.find(id).is_some_and(|subflow| {
                 subflow.extra.is_none() && subflow.session.has_unresolved_messages()
             })
             && self.count_parallel_siblings(id).iter().sum::<usize>() + 1 < minimum
@@ -68,7 +60,7 @@ impl Engine {
     }
 
     /// Returns, by engine, how many other subflows share the messages of one.
-    pub(super) fn count_parallel_siblings(&mut self, id: SubflowId) -> Vec<usize> {
+    pub(crate) fn count_parallel_siblings(&mut self, id: SubflowId) -> Vec<usize> {
         let mut counts = vec![0; self.group.get_engine_count()];
         for (member, engine) in self
             .group
@@ -82,8 +74,9 @@ impl Engine {
     }
 
     /// Adds a subflow for short messages if they seem to wait behind a hole in long data.
-    pub(super) fn bypass_hole(&mut self, now: Nanos, id: SubflowId) {
+    pub(crate) fn bypass_hole(&mut self, now: Nanos, id: SubflowId) {
         if self
+            .data
             .get_flow(id.index)
             .is_some_and(Flow::is_blocked_by_hole)
             && !self
@@ -97,8 +90,9 @@ impl Engine {
 
     /// Returns whether this side's first dial for an extra subflow has turned out to be pointless.
     /// A peer that was only paused answers on the primary flow before it completes a handshake.
-    pub(super) fn is_extra_needless(&mut self, admission: &Admission, kind: PathKind) -> bool {
+    pub(crate) fn is_extra_needless(&mut self, admission: &Admission, kind: PathKind) -> bool {
         let is_first = self
+            .data
             .subflows
             .find(admission.subflow)
             .is_some_and(|subflow| subflow.identity.is_none());
@@ -115,14 +109,16 @@ impl Engine {
                 let siblings = self
                     .group
                     .with_registry(|registry| registry.list_siblings(admission.subflow));
-                let mut flows = siblings.iter().filter_map(|id| self.get_flow(id.index));
+                let mut flows = siblings
+                    .iter()
+                    .filter_map(|id| self.data.get_flow(id.index));
                 !flows.any(|flow| flow.is_blocked_by_hole() || flow.has_hidden_losses())
             }
         }
     }
 
-    pub(super) fn handle_extra_timer(&mut self, now: Nanos, id: SubflowId) {
-        let Some(subflow) = self.subflows.find(id) else {
+    pub(crate) fn handle_extra_timer(&mut self, now: Nanos, id: SubflowId) {
+        let Some(subflow) = self.data.subflows.find(id) else {
             return;
         };
         let is_idle = subflow.extra.is_some() && subflow.is_idle();

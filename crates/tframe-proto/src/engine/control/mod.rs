@@ -1,0 +1,72 @@
+//! The control plane: opening paths, binding them to subflows, and ending them.
+
+mod binding;
+mod claim_prober;
+mod claims;
+mod dial;
+mod extras;
+mod handshake;
+mod notices;
+mod paths;
+mod peers;
+mod shutdown;
+mod table_check;
+
+use std::collections::VecDeque;
+
+use crate::connection::SecretGenerator;
+use crate::path::Path;
+use crate::timeouts::START_DELAY_NS;
+use crate::{Action, Nanos};
+
+/// An engine's handshakes, claim probes, socket operations and shutdown. The registry that they
+/// consult belongs to the group.
+pub(super) struct ControlPlane {
+    /// For every value that a peer must not predict.
+    pub secrets: SecretGenerator,
+    pub handshakes: handshake::HandshakeTable,
+    pub claims: claim_prober::ClaimProber,
+    pub actions: VecDeque<Action>,
+    pub is_forced_tcp: bool,
+    pub shutdown_deadline: Option<Nanos>,
+    pub ready_at: Nanos,
+    pub drain_check_at: Nanos,
+}
+
+impl ControlPlane {
+    pub fn new(now: Nanos, secrets: SecretGenerator) -> Self {
+        Self {
+            secrets,
+            handshakes: handshake::HandshakeTable::default(),
+            claims: claim_prober::ClaimProber::default(),
+            actions: VecDeque::new(),
+            is_forced_tcp: false,
+            shutdown_deadline: None,
+            ready_at: now + START_DELAY_NS,
+            drain_check_at: Nanos::MAX,
+        }
+    }
+
+    /// Returns 0 if a socket operation is queued, and otherwise when the next timer expires.
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        if !self.actions.is_empty() {
+            return 0;
+        }
+        self.handshakes
+            .get_deadline()
+            .min(self.claims.get_deadline())
+            .min(self.drain_check_at)
+    }
+
+    /// Tells a device that can steer flows who owns this one.
+    pub fn steer_path(&mut self, path: &Path, engine: Option<usize>) {
+        if let Some(flow) = path.get_flow() {
+            self.actions.push_back(Action::Steer {
+                remote: flow.get_key().get_remote(),
+                local_port: flow.get_key().local_port,
+                engine,
+            });
+        }
+    }
+}

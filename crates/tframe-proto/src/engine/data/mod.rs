@@ -1,0 +1,78 @@
+//! The data path: from packets to messages and back, on established paths.
+
+mod batch;
+pub(super) mod flow_table;
+mod frames;
+pub(super) mod handler;
+pub(super) mod input;
+mod messages;
+pub(super) mod subflow;
+mod transmit;
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use self::flow_table::Route;
+use crate::StreamId;
+use crate::collections::{Arena, RecordStore, TimerHeap};
+use crate::path::{Carrier, Envelope, Flow, Path};
+
+/// An engine's subflows, with their routes, records and timers.
+pub(super) struct DataPath {
+    pub subflows: subflow::SubflowTable,
+    pub timers: TimerHeap,
+    pub flows: flow_table::FlowTable,
+    pub streams: FxHashMap<StreamId, Route>,
+    pub records: RecordStore,
+    pub arena: Arena,
+    pub write_buffer: Vec<u8>,
+    /// RST and FIN packets of flows that have no state any more.
+    pub final_packets: VecDeque<Envelope>,
+}
+
+impl DataPath {
+    pub fn new(engine_index: usize) -> Self {
+        Self {
+            subflows: subflow::SubflowTable::default(),
+            timers: TimerHeap::default(),
+            flows: flow_table::FlowTable::default(),
+            streams: FxHashMap::default(),
+            records: RecordStore::new(engine_index),
+            arena: Arena::default(),
+            write_buffer: Vec::new(),
+            final_packets: VecDeque::new(),
+        }
+    }
+
+    /// Directs a path's input to `route` on this engine.
+    pub fn add_route(&mut self, path: &Path, route: Route) {
+        match path.get_carrier() {
+            Carrier::Flow(flow) => drop(self.flows.insert(flow.get_key(), route)),
+            Carrier::Stream(stream) => drop(self.streams.insert(stream.get_id(), route)),
+        }
+    }
+
+    pub fn remove_route(&mut self, path: &Path) {
+        match path.get_carrier() {
+            Carrier::Flow(flow) => drop(self.flows.remove(&flow.get_key())),
+            Carrier::Stream(stream) => drop(self.streams.remove(&stream.get_id())),
+        }
+    }
+
+    pub fn list_subflows_by_path(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<u32> {
+        let subflows = self
+            .subflows
+            .iter()
+            .filter(|subflow| subflow.session.get_path().is_some_and(&is_selected));
+        subflows.map(|subflow| subflow.id.index).collect()
+    }
+
+    pub fn get_flow(&self, index: u32) -> Option<&Flow> {
+        self.subflows
+            .get(index)?
+            .session
+            .get_path()
+            .and_then(Path::get_flow)
+    }
+}

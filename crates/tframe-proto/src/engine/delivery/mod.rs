@@ -1,0 +1,36 @@
+//! Messages and outcomes on their way to the application.
+
+mod dequeue;
+pub(super) mod events;
+pub(super) mod held;
+
+use crate::session::{ReceiveBudget, SendBudget};
+use crate::{Config, Nanos};
+
+/// The events that the application has not dequeued, and the budgets that bound them.
+pub(super) struct DeliveryQueue {
+    pub events: events::EventQueues,
+    pub lending: events::LendingPeriod,
+    pub send_budget: SendBudget,
+    pub receive_budget: ReceiveBudget,
+}
+
+impl DeliveryQueue {
+    pub fn new(engine_index: usize, config: &Config) -> Self {
+        Self {
+            events: events::EventQueues::new(engine_index),
+            lending: events::LendingPeriod::default(),
+            send_budget: SendBudget::new(config.limits.clone()),
+            receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
+        }
+    }
+
+    /// Returns 0 if an event is ready, and otherwise when a queued message becomes late.
+    #[inline]
+    pub fn get_deadline(&self) -> Nanos {
+        if self.events.has_events() || self.events.has_remote_outcomes() {
+            return 0;
+        }
+        self.events.get_inbound().get_deadline()
+    }
+}
