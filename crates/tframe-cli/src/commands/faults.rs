@@ -71,6 +71,9 @@ fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
             command += &format!(" {option} {}", names.join(","));
         }
     }
+    if options.no_operation_mix {
+        command += " --no-operation-mix";
+    }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");
     }

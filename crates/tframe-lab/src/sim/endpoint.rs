@@ -96,6 +96,8 @@ pub(super) struct EndpointSetup {
     pub serializes_passes: bool,
     /// How far the host's clock is ahead of virtual time.
     pub clock_offset_ns: Nanos,
+    /// While an IPsec policy covers the endpoint's new connections.
+    pub ipsec_intervals: Vec<Range<Nanos>>,
     /// Core load and queueing are recorded in this interval.
     pub measured: Range<Nanos>,
     /// Number of endpoints on the host.
@@ -123,6 +125,7 @@ impl EndpointSetup {
             busy_poll: false,
             serializes_passes: false,
             clock_offset_ns: 0,
+            ipsec_intervals: Vec::new(),
             measured: 0..0,
             endpoint_count: 1,
         }
@@ -348,6 +351,8 @@ impl<P: Program> Endpoint<P> {
 
     /// Does what an application does with its `Poller`: a poll, its own work and a flush.
     fn run_pass(&mut self, start: Nanos, index: usize, nic: &mut Nic) {
+        self.kernel.has_ipsec_policy =
+            (self.setup.ipsec_intervals.iter()).any(|interval| interval.contains(&start));
         let is_measured = self.setup.measured.contains(&start);
         let core = &mut self.cores[index];
         core.driver.end_sleep(

@@ -79,6 +79,7 @@ pub(super) struct Kernel {
     /// Seed of the initial sequence numbers.
     secret: u64,
     is_powered: bool,
+    pub has_ipsec_policy: bool,
     /// The listener's port and then the dial ports. Empty while the process is down.
     bound_ports: Vec<u16>,
     sockets: BTreeMap<Key, Socket>,
@@ -94,6 +95,7 @@ impl Kernel {
             segment_size: mtu - 40,
             secret,
             is_powered: true,
+            has_ipsec_policy: false,
             bound_ports: Vec::new(),
             sockets: BTreeMap::new(),
             streams: FxHashMap::default(),
@@ -319,6 +321,7 @@ impl Kernel {
     pub fn poll_event(&mut self, now: Nanos, engine: usize, nic: &mut Nic) -> Option<StreamEvent> {
         loop {
             let key = self.ready[engine].pop_front()?;
+            let has_ipsec_policy = self.has_ipsec_policy;
             let event = self.update_socket(key, |socket| {
                 if socket.engine != engine {
                     return None;
@@ -328,10 +331,14 @@ impl Kernel {
                     return None;
                 }
                 let connection = &mut socket.connection;
+                let parameters = TcpParameters {
+                    has_ipsec_policy,
+                    ..connection.get_parameters()
+                };
                 let Owner::Stream(stream) = socket.owner else {
                     socket.owner = Owner::Orphan;
                     return Some(StreamEvent::Accepted {
-                        parameters: connection.get_parameters(),
+                        parameters,
                         remote: key.1,
                     });
                 };
@@ -339,7 +346,7 @@ impl Kernel {
                     if std::mem::take(&mut socket.is_connecting)
                         && connection.state == State::Established
                     {
-                        StreamEvent::Connected(stream, connection.get_parameters())
+                        StreamEvent::Connected(stream, parameters)
                     } else if socket.is_blocked && connection.is_writable() {
                         socket.is_blocked = false;
                         StreamEvent::Writable(stream)

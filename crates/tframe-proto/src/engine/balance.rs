@@ -37,6 +37,16 @@ impl Engine {
         self.balancer.busy_ns = busy_ns;
     }
 
+    /// Gives `engine` every peer that the balancer could move, whatever the load.
+    pub fn move_all_peers(&mut self, engine: usize) {
+        for index in self.data.subflows.list_indices() {
+            let subflow = self.data.subflows.get(index);
+            if subflow.and_then(get_arrival_engine).is_some() {
+                self.move_peer(index, engine);
+            }
+        }
+    }
+
     pub(crate) fn place_peer(&mut self, id: SubflowId) {
         let Some(arrival_engine) = self
             .data

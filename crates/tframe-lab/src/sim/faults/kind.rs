@@ -82,6 +82,14 @@ pub enum FaultKind {
     HandshakeLoss,
     /// Pairs use several subflows whatever their load
     ExtraSubflows,
+    /// An operator replaces every connection of an endpoint
+    Reconnect,
+    /// An IPsec policy ends an endpoint's flows, and keeps it on kernel TCP
+    PolicyChange,
+    /// Endpoints have several engines, between which their peers move whatever the load
+    PeerMoves,
+    /// Links have 100 Mb/s, and one is offered more, with mixed timeouts
+    Overload,
 }
 
 impl FaultKind {
@@ -105,6 +113,9 @@ impl FaultKind {
                 | FalseAddress
                 | HandshakeLoss
                 | ExtraSubflows
+                | Reconnect
+                | PolicyChange
+                | PeerMoves
         )
     }
 
@@ -115,7 +126,7 @@ impl FaultKind {
 }
 
 /// Returns the kinds that concern established sessions, and those that concern identity,
-/// addresses and reconnection. Extra subflows are drawn independently of both.
+/// addresses and reconnection. Extra subflows and the later kinds are drawn independently of both.
 fn split_kinds() -> (&'static [FaultKind], &'static [FaultKind]) {
     FaultKind::value_variants()[..FaultKind::ExtraSubflows as usize]
         .split_at(FaultKind::Containers as usize)
@@ -157,4 +168,23 @@ pub(super) fn draw_kinds(rng: &mut Rng, has_identity_faults: bool) -> Vec<FaultK
     kinds.sort();
     kinds.dedup();
     kinds
+}
+
+/// Returns about half of the operations, and of the conditions under which they have most to do.
+pub(super) fn draw_operation_mix(rng: &mut Rng) -> Vec<FaultKind> {
+    use FaultKind::*;
+    let percentages = [
+        (Reconnect, 70),
+        (PeerMoves, 70),
+        (PolicyChange, 40),
+        (ForcedTcp, 30),
+        (Shutdown, 30),
+        (ExtraSubflows, 30),
+        (ShortTimeouts, 25),
+        (Overload, 25),
+        (FirewallFlush, 25),
+        (Loss, 20),
+    ];
+    let draw_kind = |(kind, percentage)| (rng.u8(..100) < percentage).then_some(kind);
+    percentages.into_iter().filter_map(draw_kind).collect()
 }

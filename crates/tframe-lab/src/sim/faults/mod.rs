@@ -6,6 +6,7 @@
 mod checker;
 mod kind;
 mod network;
+mod operations;
 mod plan;
 mod processes;
 mod program;
@@ -38,6 +39,9 @@ pub struct FaultOptions {
     /// Leave these faults out; the rest of each schedule stays the same
     #[arg(long, value_enum, value_delimiter = ',', value_name = "FAULTS")]
     pub without: Vec<FaultKind>,
+    /// Add no mix of operations and overload, which one seed in three has by default
+    #[arg(long)]
+    pub no_operation_mix: bool,
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
@@ -115,6 +119,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         if let Some(count) = endpoint.subflow_count {
             setup.config.min_parallel_subflows = count.into();
         }
+        setup.ipsec_intervals = endpoint.ipsec_intervals.clone();
         setup.can_steer = endpoint.can_steer;
         setup.serializes_passes = true;
         let seed = derive_seed(plan.seed, 1000 + index as u64);

@@ -168,6 +168,9 @@ pub(super) fn draw_network(rng: &mut Rng, kinds: &[FaultKind], regular_count: us
     if kinds.contains(&FaultKind::Lro) {
         config.nic.receive_offload = ReceiveOffload::Lro;
     }
+    if kinds.contains(&FaultKind::Overload) {
+        config.link_gbps = 0.1;
+    }
     if kinds.contains(&FaultKind::SmallLimits) {
         config.switch.buffer_bytes = 100_000;
     }

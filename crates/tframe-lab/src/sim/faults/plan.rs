@@ -10,10 +10,10 @@ use tframe_fabric::{Change, LOAD_BALANCER_ADDRESS, Network, SERVICE_PORT};
 use tframe_proto::{Limits, Nanos};
 
 use super::FaultOptions;
-use super::kind::{FaultKind, draw_kinds};
+use super::kind::{FaultKind, draw_kinds, draw_operation_mix};
 use super::network::{self, Effect};
-use super::processes;
 use super::workload::{self, Operation, PlannedMessage};
+use super::{operations, processes};
 use crate::sim::endpoint::Control;
 use crate::sim::host_filter::{ContainerNat, HandshakeLoss, HostFilter};
 use crate::sim::{Device, MILLISECOND, SECOND};
@@ -52,6 +52,7 @@ pub(super) struct EndpointPlan {
     pub clock_offset_ns: Nanos,
     pub subflow_count: Option<u8>,
     pub filter: HostFilter,
+    pub ipsec_intervals: Vec<Range<Nanos>>,
     /// Whether a process runs here once the faults have ended.
     pub runs_at_end: bool,
     pub controls: Vec<(Nanos, Control)>,
@@ -93,6 +94,10 @@ impl Plan {
         let mut all_kinds = draw_kinds(&mut rng, seed.is_multiple_of(2));
         if derive_seed(seed, 2).is_multiple_of(8) {
             all_kinds.push(FaultKind::ExtraSubflows);
+        }
+        if derive_seed(seed, 3).is_multiple_of(3) && !options.no_operation_mix {
+            all_kinds.extend(draw_operation_mix(&mut rng));
+            all_kinds = all_kinds.into_iter().sorted().dedup().collect();
         }
         if !options.only.is_empty() {
             all_kinds = options.only.iter().copied().sorted().dedup().collect();
@@ -136,6 +141,7 @@ impl Plan {
         processes::add_process_faults(&mut plan, rng.fork());
         plan.configure_endpoints(&mut Rng::with_seed(derive_seed(seed, 1)));
         workload::add_messages(&mut plan, &mut rng, boundaries);
+        operations::add_operations(&mut plan, &mut rng);
         for endpoint in &mut plan.endpoints {
             endpoint.operations.sort_by_key(|operation| operation.0);
         }
@@ -320,12 +326,15 @@ fn draw_episodes(
     heal_time: Nanos,
 ) -> Vec<Episode> {
     let count = match kind {
-        FaultKind::Lro | FaultKind::LongOutage | FaultKind::HandshakeLoss => 1,
+        FaultKind::Lro | FaultKind::LongOutage | FaultKind::HandshakeLoss | FaultKind::Overload => {
+            1
+        }
         FaultKind::Containers
         | FaultKind::DefaultNames
         | FaultKind::FalseAddress
         | FaultKind::FencingTokens
         | FaultKind::ExtraSubflows
+        | FaultKind::PeerMoves
         | FaultKind::SmallTables => 0,
         _ if kind.uses_spare() => 1,
         _ => draw_choice(rng, [1, 1, 1, 2, 3, 8]),
@@ -355,7 +364,8 @@ fn draw_episodes(
 }
 
 fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> EndpointPlan {
-    let engine_count = draw_choice(rng, [1, 1, 1, 2, 3, 4]);
+    let min_engine_count = 1 + usize::from(kinds.contains(&FaultKind::PeerMoves));
+    let engine_count = draw_choice(rng, [1, 1, 1, 2, 3, 4]).max(min_engine_count);
     let small_limits = Limits {
         short_messages_per_peer: draw_choice(rng, [8, 64]),
         short_messages: draw_choice(rng, [32, 256]),
@@ -382,6 +392,7 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
         clock_offset_ns: 0,
         fencing_token: None,
         filter: HostFilter::default(),
+        ipsec_intervals: Vec::new(),
         runs_at_end: false,
         controls: Vec::new(),
         operations: Vec::new(),

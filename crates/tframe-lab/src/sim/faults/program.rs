@@ -261,6 +261,15 @@ impl<'a> FaultProgram<'a> {
                     Operation::ShutDown { deadline } => core
                         .engine
                         .shut_down(core.read_clock(), deadline + core.clock_offset_ns),
+                    Operation::Reconnect => core.engine.reconnect_all(core.read_clock()),
+                    Operation::RevokeFlows => {
+                        core.engine.revoke_flows(core.read_clock(), |_, _| true)
+                    }
+                    Operation::MovePeers { distance } => {
+                        let engine_count = self.plan.endpoints[self.index].engine_count;
+                        core.engine
+                            .move_all_peers((core.index + distance) % engine_count)
+                    }
                     Operation::Send(_) | Operation::SetReading(_) => {}
                 }
             }
@@ -379,9 +388,11 @@ impl Program for FaultProgram<'_> {
                     0..0
                 }
                 Operation::ForceTcp { peer: Some(_), .. } => 0..1,
-                Operation::ForceTcp { peer: None, .. } | Operation::ShutDown { .. } => {
-                    0..cores.len()
-                }
+                Operation::ForceTcp { peer: None, .. }
+                | Operation::ShutDown { .. }
+                | Operation::Reconnect
+                | Operation::RevokeFlows
+                | Operation::MovePeers { .. } => 0..cores.len(),
             };
             for engine in engines {
                 self.assign_task(engine, cores.len(), Task::Operate(*operation));

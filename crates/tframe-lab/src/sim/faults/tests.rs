@@ -18,13 +18,28 @@ fn seeded_schedules_keep_every_promise() {
     // 134290: TCP is forced for a peer that has two addresses.
     // 136890: a backend in a container advertises the load balancer, and connects directly.
     // 181590: minutes of loss behind a firewall that keeps half-open entries.
-    for seed in (0..300).chain([
+    let unmixed_seeds = (0..300).chain([
         1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890, 181_590,
-    ]) {
-        let result = run_seed(seed, &FaultOptions::default());
+    ]);
+    let runs = unmixed_seeds
+        .map(|seed| (seed, true))
+        .chain((300..500).map(|seed| (seed, false)));
+    for (seed, no_operation_mix) in runs {
+        let result = run_seed(
+            seed,
+            &FaultOptions {
+                no_operation_mix,
+                ..FaultOptions::default()
+            },
+        );
         assert!(
             result.violations.is_empty(),
-            "replay with: tframe faults --seed {seed} --verbose\n{:#?}",
+            "replay with: tframe faults --seed {seed} --verbose{}\n{:#?}",
+            if no_operation_mix {
+                " --no-operation-mix"
+            } else {
+                ""
+            },
             result.violations[0]
         );
         assert!(result.delivered_count > 0);
@@ -39,9 +54,33 @@ fn seeded_schedules_keep_every_promise() {
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
 #[test]
 fn timeout_on_another_core_is_not_reported_early() {
-    let result = run_seed(165_145, &FaultOptions::default());
+    let result = run_seed(
+        165_145,
+        &FaultOptions {
+            no_operation_mix: true,
+            ..FaultOptions::default()
+        },
+    );
     assert!(result.kinds.contains(&FaultKind::ShortTimeouts));
     assert!(result.violations.is_empty(), "{:#?}", result.violations);
+}
+
+/// A closing path still retransmits the records of messages that have left with their peer.
+#[test]
+fn peer_moves_while_its_previous_path_closes() {
+    let options = FaultOptions {
+        only: vec![
+            FaultKind::Reconnect,
+            FaultKind::PeerMoves,
+            FaultKind::FirewallFlush,
+            FaultKind::Loss,
+        ],
+        ..FaultOptions::default()
+    };
+    for seed in 0..50 {
+        let violations = run_seed(seed, &options).violations;
+        assert!(violations.is_empty(), "seed {seed}: {:#?}", violations[0]);
+    }
 }
 
 #[test]

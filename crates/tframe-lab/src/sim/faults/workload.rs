@@ -1,5 +1,7 @@
 //! The messages of a fault schedule.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use tframe_proto::{LEASE_NS, Nanos};
 
@@ -23,9 +25,20 @@ pub(super) const NAMES: [&str; 4] = ["0", "1", "2", "3"];
 pub(super) enum Operation {
     Send(usize),
     Cancel(usize),
-    ForceTcp { peer: Option<usize>, forced: bool },
+    ForceTcp {
+        peer: Option<usize>,
+        forced: bool,
+    },
     SetReading(bool),
-    ShutDown { deadline: Nanos },
+    ShutDown {
+        deadline: Nanos,
+    },
+    Reconnect,
+    RevokeFlows,
+    /// Each engine gives its peers to the engine whose index is this much higher.
+    MovePeers {
+        distance: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,7 +229,63 @@ pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<N
         let end = boundaries[rng.usize(..boundaries.len())];
         add_heavy_load(plan, &mut rng.fork(), end + 5 * MILLISECOND);
     }
+    if let Some(episode) = plan
+        .episodes
+        .iter()
+        .find(|episode| episode.kind == FaultKind::Overload)
+    {
+        add_overload(
+            plan,
+            &mut Rng::with_seed(episode.seed),
+            episode.endpoint,
+            episode.interval.clone(),
+        );
+    }
     add_probes(plan, rng);
+}
+
+/// Offers the link of `center` up to five times its capacity in one direction, from the start of
+/// `interval`. Most messages have a timeout that makes a sender shed them.
+fn add_overload(plan: &mut Plan, rng: &mut Rng, center: usize, interval: Range<Nanos>) {
+    const NS_PER_BYTE: u64 = 80;
+    const MAX_OFFERED_BYTES: u64 = 2 << 20;
+    let regular_count = plan.get_regular_count();
+    let (is_incast, load_percent) = (rng.bool(), rng.u64(150..500));
+    let short_timeout_ns = draw_log_uniform(rng, 10 * MILLISECOND, 200 * MILLISECOND);
+    let mut offered_bytes = 0;
+    while let time = interval.start + offered_bytes * NS_PER_BYTE * 100 / load_percent
+        && time < interval.end
+        && offered_bytes < MAX_OFFERED_BYTES
+    {
+        let peer =
+            (center + draw_log_uniform(rng, 1, regular_count as u64) as usize) % regular_count;
+        let (source, destination) = if is_incast {
+            (peer, center)
+        } else {
+            (center, peer)
+        };
+        let length = match rng.u8(..64) {
+            0 => draw_log_uniform(rng, 1025, 100_000),
+            _ => rng.u64(512..=1024),
+        };
+        offered_bytes += length;
+        let message = PlannedMessage {
+            source,
+            destination,
+            route: Route::Address,
+            role: Role::OneWay,
+            length: length as usize,
+            timeout_ns: match rng.u8(..16) {
+                0 => LONG_TIMEOUT_NS,
+                1 => draw_log_uniform(rng, MILLISECOND, SECOND),
+                _ => short_timeout_ns,
+            },
+            engine: rng.usize(..12),
+            delay_ns: 0,
+            expectation: Expectation::None,
+        };
+        plan.add_message(time, message);
+    }
 }
 
 /// Adds one-way messages from and to one endpoint until `end`, most of them with one peer.
