@@ -62,3 +62,14 @@ copying long payloads without the queue's intermediate buffer.
 - Loom first reported a lost wake-up. It leaves a store and a concurrent swap unordered, which the memory model
   does not, so the model turns stores into swaps. Removing the producer's fence or its release ordering fails the check.
   Weakening its load of the consumer's position does not, presumably because that fence follows before any reuse.
+
+## Identity across a restart of the daemon
+
+A superseded process became the youngest incarnation of its name when its daemon restarted, and delivered 50 of 50
+messages while its successor was paused. The client now keeps its start time and the fences that its engines learn,
+and gives both to each new engine.
+
+The age alone locks the process out: its next incarnation states the same start as the incumbent, and is not younger.
+A new field in the hello could order them. Instead the incarnation has 44 bits for the process and 20 for its attachment
+count, which costs no bytes. Two processes of one name share those bits with probability 2⁻⁴⁴. The client passes a key
+that the daemon hashes, and not the incarnation, because the daemon looks up a client's status by incarnation.

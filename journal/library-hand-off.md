@@ -89,3 +89,14 @@ The application thread is the limit. Four changes were measured together, in tho
 A call still takes two or three acquisitions of the lock, a reference count on the channel and on the payload, and a reading of the clock for the lease. With 32-byte messages, that keeps both handles below half the rate of a `Handler`, whose whole call takes 100 ns.
 
 With one outstanding call the rate is the inverse of the latency: 3.0 µs for poll, 6.6 µs for a blocking handle, which spins for 50 µs, and 31 µs for tokio, whose thread parks at once. Half the poll API's rate is out of reach there without running the engine on the caller's thread, which is what `Poller` is for. Both handles use two cores where the poll API uses one.
+
+## Dropping the last handle, and panics
+
+The drop waited 100 ms and the start-up silence lasts 306, so bind, send and return lost the message without an error.
+Counting the 100 ms from the end of the silence would still lose a long message on a slow link, or one to a slow reader.
+The drop now waits for every send whose `Receipt` was dropped, since nobody could see its failure. It does not wait for the
+others: an endpoint with open calls to a dead server should not take their timeout to exit.
+
+With three engines, a panic in one left the others draining for ever, because a group closes only when all have drained.
+The survivors cannot fail the sends that they handed over, as they keep no list of them, and such a list would cost every
+message. So the panic spreads, as from a poisoned mutex, and each channel fails its own slots.

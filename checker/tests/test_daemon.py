@@ -322,7 +322,7 @@ def test_errors_name_their_remedies(lab: Lab) -> None:
         child = start_command(f"{pipe} --daemon {other_path}")
         with listener.accept()[0] as connection:
             connection.send(encode_version(99, b"9.9.9"))
-            check_error(child, "version mismatch", "9.9.9", "version 99", "version 1")
+            check_error(child, "version mismatch", "9.9.9", "version 99", "version 2")
     other_path.unlink()
     other_path.write_text("[limits]\nmax_peers = 100000")
     check_error(start_command(f"daemon --socket {other_path}", ()), "is not a socket")

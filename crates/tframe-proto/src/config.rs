@@ -20,6 +20,8 @@ pub struct Config {
     /// Where the generations of peer and message identifiers start. An application that outlives its
     /// engine gives the next one a distant value, so that old identifiers match nothing.
     pub first_generation: u32,
+    /// When the application bound its address, if that was before this engine started.
+    pub process_start_time: Option<crate::Nanos>,
     /// Seed for jitter, and with `entropy` for keys and secrets.
     pub seed: u64,
     /// Random bytes from the operating system. Only a simulation may leave them zero.
@@ -73,6 +75,7 @@ impl Config {
             incarnation,
             fencing_token: None,
             first_generation: 0,
+            process_start_time: None,
             seed,
             entropy: [0; 24],
             address,

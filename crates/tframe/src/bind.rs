@@ -5,10 +5,11 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Weak};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tframe_io::ring::Side;
 use tframe_io::{DeviceInfo, DeviceKind, Ports};
-use tframe_proto::{BufferPool, Engine, Link};
+use tframe_proto::{BufferPool, Engine, Link, Nanos};
 
 use crate::attached::AttachedPoller;
 use crate::metrics::MetricsServer;
@@ -106,6 +107,26 @@ pub(crate) struct Resources {
     pub(crate) monitor: Monitor,
     _metrics_server: Option<MetricsServer>,
     _link: Arc<Link>,
+}
+
+/// What an endpoint keeps across the engines that successive daemons run for it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProcessHistory {
+    key: u128,
+    start_time: Nanos,
+    /// The number of its previous engines.
+    pub(crate) attach_count: u32,
+}
+
+impl ProcessHistory {
+    /// The caller must hold the endpoint's address.
+    pub(crate) fn new() -> Result<Self, BindError> {
+        Ok(Self {
+            key: u128::from_ne_bytes(draw_random()?),
+            start_time: read_clock(),
+            attach_count: 0,
+        })
+    }
 }
 
 /// An endpoint's attachment to a network.
@@ -346,14 +367,14 @@ pub(crate) fn create_pollers(
     attachment: Attachment,
     config: &Config,
 ) -> Result<Vec<Poller>, BindError> {
-    let pollers = create_embedded_pollers(attachment, config, 0)?.into_iter();
+    let pollers = create_embedded_pollers(attachment, config, None)?.into_iter();
     Ok(pollers.map(PollerKind::Embedded).map(Poller).collect())
 }
 
 pub(crate) fn create_embedded_pollers(
     attachment: Attachment,
     config: &Config,
-    first_generation: u32,
+    history: Option<ProcessHistory>,
 ) -> Result<Vec<EmbeddedPoller>, BindError> {
     let address = attachment.address;
     let metrics_listener = config
@@ -363,7 +384,8 @@ pub(crate) fn create_embedded_pollers(
     if config.drop_capabilities {
         tframe_io::drop_capabilities()?;
     }
-    let incarnation = u64::from_ne_bytes(draw_random()?);
+    let history = history.map_or_else(ProcessHistory::new, Ok)?;
+    let incarnation = tframe_proto::derive_incarnation(history.key, history.attach_count);
     let info = EndpointInfo {
         name: config.name.clone().unwrap_or_else(|| {
             tframe_proto::format_default_name(
@@ -379,7 +401,9 @@ pub(crate) fn create_embedded_pollers(
     };
     let engine_config = tframe_proto::Config {
         fencing_token: config.fencing_token,
-        first_generation,
+        // Successive values are as far apart as possible.
+        first_generation: history.attach_count.reverse_bits(),
+        process_start_time: Some(history.start_time),
         entropy: draw_random()?,
         advertised_address: config.advertised_address,
         dial_ports: attachment.dial_ports,

@@ -127,6 +127,11 @@ impl Monitor {
         }))
     }
 
+    /// Raises `flag` on every engine.
+    pub(crate) fn signal_engines(&self, flag: u8) {
+        self.0.signals.iter().for_each(|signal| signal.raise(flag));
+    }
+
     pub(crate) fn replace_info(&self, info: EndpointInfo) {
         self.0
             .infos
@@ -163,9 +168,7 @@ impl Monitor {
             return status;
         }
         let request_time = read_clock();
-        for signal in &self.0.signals {
-            signal.raise(signal::STATUS);
-        }
+        self.signal_engines(signal::STATUS);
         let snapshots = {
             let mut snapshots = self.0.snapshots.lock();
             let is_outdated =

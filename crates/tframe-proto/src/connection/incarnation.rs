@@ -20,6 +20,22 @@ pub fn is_default_name(name: &str, incarnation: u64) -> bool {
     })
 }
 
+/// The low bits of an incarnation identify its process, and the others count that process's engines.
+const PROCESS_BITS: u32 = 44;
+
+/// Returns the incarnation of a process that has had `attach_count` engines before. Only a process that
+/// knows `process_key` can obtain it.
+pub fn derive_incarnation(process_key: u128, attach_count: u32) -> u64 {
+    let first = Secret(process_key).derive(&[]).0 as u64;
+    first.wrapping_add(u64::from(attach_count) << PROCESS_BITS)
+}
+
+/// Orders two incarnations if they belong to one process, and so state the same age.
+pub fn order_within_process(id: u64, other_id: u64) -> Option<Ordering> {
+    let difference = id.wrapping_sub(other_id) as i64;
+    (difference.trailing_zeros() >= PROCESS_BITS).then(|| difference.cmp(&0))
+}
+
 /// An age that a peer measured at some time between `asked_at` and `answered_at` on the local clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StartTime {

@@ -1,7 +1,9 @@
 //! What this endpoint states about itself in a handshake, and whom it refuses to talk to.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
@@ -168,6 +170,15 @@ enum Fence {
     Addresses([SocketAddr; 2]),
 }
 
+/// A peer that has reported a successor of this process. It outlives the engine that learned of it.
+#[derive(Clone, Debug, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FencedPeer {
+    name: String,
+    /// See [`Fence::Addresses`].
+    addresses: Option<[SocketAddr; 2]>,
+    running_at: Nanos,
+}
+
 #[derive(Debug)]
 #[cfg_attr(test, derive(Clone, Hash))]
 pub struct LocalIdentity {
@@ -183,6 +194,8 @@ pub struct LocalIdentity {
     epoch: u64,
     /// Each with a time at which its peer was running.
     fences: LinkedHashMap<Fence, Nanos, FxBuildHasher>,
+    /// Those that `take_new_fence` has not returned.
+    new_fences: VecDeque<FencedPeer>,
 }
 
 impl LocalIdentity {
@@ -193,10 +206,11 @@ impl LocalIdentity {
             fencing_token: config.fencing_token.unwrap_or(0),
             address: config.advertised_address.unwrap_or(config.address),
             bound_address: config.address,
-            started_at: now,
+            started_at: config.process_start_time.unwrap_or(now),
             root_secret,
             epoch: 0,
             fences: LinkedHashMap::default(),
+            new_fences: VecDeque::new(),
         }
     }
 
@@ -266,14 +280,37 @@ impl LocalIdentity {
         if is_default_name(&self.name, self.incarnation) {
             return false;
         }
-        if is_default_name(name, incarnation) && location.get_dial_address().is_some() {
+        let has_successors =
+            is_default_name(name, incarnation) && location.get_dial_address().is_some();
+        let peer = FencedPeer {
+            name: name.to_owned(),
+            addresses: has_successors.then_some(location.addresses),
+            running_at,
+        };
+        let is_new = self.insert_fence(peer.clone());
+        if is_new {
+            if self.new_fences.len() == MAX_FENCES {
+                self.new_fences.pop_front();
+            }
+            self.new_fences.push_back(peer);
+        }
+        is_new
+    }
+
+    pub fn take_new_fence(&mut self) -> Option<FencedPeer> {
+        self.new_fences.pop_front()
+    }
+
+    /// Returns whether the fence is new.
+    pub fn insert_fence(&mut self, peer: FencedPeer) -> bool {
+        if let Some(addresses) = peer.addresses {
             self.fences
-                .entry(Fence::Addresses(location.addresses))
-                .or_insert(running_at);
+                .entry(Fence::Addresses(addresses))
+                .or_insert(peer.running_at);
         }
         let is_new = self
             .fences
-            .insert(Fence::Name(name.to_owned()), running_at)
+            .insert(Fence::Name(peer.name), peer.running_at)
             .is_none();
         while self.fences.len() > MAX_FENCES {
             self.fences.pop_front();

@@ -23,8 +23,9 @@ pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};
 
 pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
-pub use incarnation::format_default_name;
+pub use incarnation::{derive_incarnation, format_default_name};
 pub use limiter::{DialLimiter, yields_first_dial};
+pub use local::FencedPeer;
 pub use registry::{
     Acceptance, Admission, AdmissionError, ClaimProbe, Completion, Notice, Notices, Registry,
     Verdict,

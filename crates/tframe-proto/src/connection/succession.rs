@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-use super::incarnation::Incarnation;
+use super::incarnation::{Incarnation, order_within_process};
 use crate::session::SharedLease;
 use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, CLOCK_RATE_DIVISOR, LEASE_NS};
 use crate::{MICROSECOND, Nanos};
@@ -110,9 +110,10 @@ impl Succession {
         incumbent: &Incarnation,
     ) -> Option<Ordering> {
         let (start, incumbent_start) = (&candidate.start, &incumbent.start);
-        if candidate.id == incumbent.id {
-            Some(Ordering::Equal)
-        } else if self.superseded_ids.contains(&candidate.id) {
+        let has_same_process = |id: &u64| order_within_process(candidate.id, *id).is_some();
+        if has_same_process(&incumbent.id) {
+            order_within_process(candidate.id, incumbent.id)
+        } else if self.superseded_ids.iter().any(has_same_process) {
             Some(Ordering::Less)
         } else if candidate.fencing_token != incumbent.fencing_token {
             Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
@@ -315,6 +316,22 @@ mod tests {
         assert_eq!(
             list_rulings(&mut succession, resumed),
             [Ruling::Superseded; 3]
+        );
+    }
+
+    #[test]
+    fn incarnations_of_one_process_follow_each_other_and_are_superseded_together() {
+        let [first, second, third] = [0, 1, 2].map(|attach_count| {
+            create_incarnation(crate::derive_incarnation(7, attach_count), 1, 50 * SECOND)
+        });
+        let other_process = create_incarnation(2, 2, 60 * SECOND);
+        let mut succession = Succession::default();
+        let rulings = [first, second, first, other_process, third]
+            .map(|candidate| succession.judge_candidate(NOW, candidate, Forgotten));
+        use Ruling::{Incumbent, Successor, Superseded};
+        assert_eq!(
+            rulings,
+            [Incumbent, Successor, Superseded, Successor, Superseded]
         );
     }
 }

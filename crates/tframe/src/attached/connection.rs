@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe_io::Ports;
 use tframe_io::queue::{Consumer, CorruptQueue, QueueMemory};
-use tframe_proto::{Arena, Event, Message, MessageKind, Nanos, PeerIdentity};
+use tframe_proto::{Arena, Event, FencedPeer, Message, MessageKind, Nanos, PeerIdentity};
 
 use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
 use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
@@ -58,6 +58,8 @@ pub(super) struct Connection {
     peers: FxHashMap<u32, Arc<PeerIdentity>>,
     has_backlog: bool,
     arena: Arena,
+    /// Those that this engine has learned.
+    pub(super) fences: Vec<FencedPeer>,
 }
 
 impl Connection {
@@ -82,6 +84,7 @@ impl Connection {
             peers: FxHashMap::default(),
             has_backlog: false,
             arena: Arena::default(),
+            fences: Vec::new(),
         })
     }
 
@@ -181,6 +184,7 @@ impl Connection {
             Notice::Owner(..) => {}
             Notice::Sender(index, identity) => _ = self.senders.insert(index, identity),
             Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
+            Notice::Fence(peer) => self.fences.push(*peer),
             Notice::Cancelled(request) => return Some(Event::Cancelled(request)),
             Notice::Peer(peer, identity, event) => {
                 self.peers.insert(peer.get_index(), identity.clone());

@@ -9,10 +9,11 @@ use tframe_io::Ports;
 use tframe_proto::{Limits, Nanos};
 
 use super::control::{ControlSocket, ScopedAddress};
+use crate::bind::ProcessHistory;
 use crate::{Config, read_clock};
 
 /// Changes with the control messages, the records and the layout of the queues.
-const INTERFACE_VERSION: u32 = 1;
+const INTERFACE_VERSION: u32 = 2;
 pub(super) const HANDSHAKE_TIMEOUT_NS: Nanos = 5_000_000_000;
 const LIMIT_COUNT: usize = 9;
 
@@ -36,8 +37,7 @@ pub struct Settings {
     allowed_subnets: Vec<String>,
     /// `None` stands for the default, or the daemon's value if that is lower.
     limits: Vec<Option<u64>>,
-    /// See [`tframe_proto::Config::first_generation`].
-    pub(super) first_generation: u32,
+    pub(super) history: Option<ProcessHistory>,
 }
 
 /// The answer to [`Request::Attach`]. It has the files of four queues: commands and their long
@@ -90,8 +90,7 @@ impl Acceptance {
 }
 
 impl Settings {
-    /// `attach_count` is the number of engines that the endpoint has had.
-    pub(super) fn new(config: &Config, attach_count: u32) -> Self {
+    pub(super) fn new(config: &Config, history: ProcessHistory) -> Self {
         let (mut limits, mut defaults) = (config.limits.clone(), Limits::default());
         let limits = list_limits(&mut limits)
             .into_iter()
@@ -110,8 +109,7 @@ impl Settings {
             limits: limits
                 .map(|((_, value), (_, default))| (value != default).then_some(*value as u64))
                 .collect(),
-            // Successive values are as far apart as possible.
-            first_generation: attach_count.reverse_bits(),
+            history: Some(history),
         }
     }
 

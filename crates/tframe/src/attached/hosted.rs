@@ -59,13 +59,13 @@ impl HostedEndpoint {
         device: Option<HostedDevice>,
     ) -> io::Result<Self> {
         let create_engine = || {
-            let first_generation = settings.first_generation;
+            let history = settings.history;
             let mut config = settings.build_config(daemon_config)?;
             let mut attachment = Attachment::new_tcp_only(Arc::new(ports), &config);
             if let Some(HostedDevice { device, info }) = device {
                 attachment = attachment.add_devices(vec![device], info, daemon_config);
             }
-            let mut poller = create_embedded_pollers(attachment, &config, first_generation)
+            let mut poller = create_embedded_pollers(attachment, &config, history)
                 .map_err(io::Error::other)?
                 .remove(0);
             poller.split_streams().0.delegate_sockets()?;
@@ -201,6 +201,10 @@ impl HostedEndpoint {
             is_busy |=
                 reporter.report_events(self.poller.driver.get_pass_time(), &mut self.poller.engine);
         }
+        self.queues
+            .adapter
+            .reporter
+            .report_fences(&mut self.poller.engine);
         let (has_copied, must_wake) = self.queues.publish_completions();
         if must_wake {
             // If the socket is full, the client is woken by what fills it.

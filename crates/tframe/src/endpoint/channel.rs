@@ -244,6 +244,7 @@ impl Channel {
             Notice::Owner(target, engine_index) => {
                 self.notifications.set_owner(&target, engine_index)
             }
+            Notice::Fence(_) => {}
             Notice::Cancelled(request) => deferred.cancelled.push(request),
             Notice::Peer(peer, identity, event) => deferred.peer_changes.push(PeerChange {
                 peer,
@@ -443,6 +444,11 @@ impl Channel {
     /// See [`Inbox::expects_messages`].
     pub(super) fn expects_messages(&self) -> bool {
         self.lock_updated().inbox.expects_messages()
+    }
+
+    /// See [`Slots::has_open_sends`].
+    pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
+        self.lock_updated().slots.has_open_sends(includes_awaited)
     }
 
     /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones.

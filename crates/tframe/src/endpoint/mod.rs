@@ -37,6 +37,8 @@ use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, r
 const RECHECK_INTERVAL: Duration = Duration::from_micros(200);
 /// How long dropping the last handle waits for the shutdown.
 const DROP_TIMEOUT: Duration = Duration::from_millis(100);
+/// How often it checks whether the sends that it waits for have their outcome.
+const LINGER_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A subscription to [`PeerChange`]s. It is also a `Stream`.
 pub type PeerChanges = async_broadcast::Receiver<PeerChange>;
@@ -49,7 +51,13 @@ struct Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.shared.shut_down(get_deadline(DROP_TIMEOUT));
+        let shared = self.shared.clone();
+        let shut_down = move || {
+            while shared.has_lingering_sends() {
+                thread::sleep(LINGER_INTERVAL);
+            }
+            shared.shut_down(get_deadline(DROP_TIMEOUT));
+        };
         // A waker can own the last handle, and engine threads drop wakers.
         let current = thread::current().id();
         if self
@@ -57,8 +65,11 @@ impl Drop for Threads {
             .iter()
             .all(|handle| handle.thread().id() != current)
         {
+            shut_down();
             // The panic hook has already reported a thread's panic.
             self.handles.drain(..).for_each(|handle| _ = handle.join());
+        } else if thread::Builder::new().spawn(shut_down).is_err() {
+            self.shared.shut_down(get_deadline(DROP_TIMEOUT));
         }
     }
 }
@@ -66,8 +77,8 @@ impl Drop for Threads {
 /// A handle to an endpoint whose engines run on background threads.
 ///
 /// Clones share the endpoint. The futures work on any executor, tokio included, and
-/// [`block_on`] runs any of them from blocking code. Dropping the last clone shuts the endpoint
-/// down with a timeout of 100 ms and waits for its threads.
+/// [`block_on`] runs any of them from blocking code. Dropping the last clone blocks until every send
+/// whose [`Receipt`] was dropped has its outcome, and then shuts down with a timeout of 100 ms.
 #[derive(Clone)]
 pub struct Endpoint {
     threads: Arc<Threads>,

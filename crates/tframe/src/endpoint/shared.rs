@@ -140,6 +140,14 @@ impl Shared {
         Some(message)
     }
 
+    /// Returns whether closing now would fail a send unnoticed, or before it could be transmitted.
+    pub(super) fn has_lingering_sends(&self) -> bool {
+        let is_starting = crate::read_clock() < self.ready_time;
+        self.channels
+            .iter()
+            .any(|channel| channel.has_open_sends(is_starting))
+    }
+
     pub(super) fn shut_down(&self, deadline: Nanos) {
         for channel in &self.channels {
             channel.shut_down(deadline);

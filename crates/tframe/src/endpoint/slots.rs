@@ -167,6 +167,15 @@ impl Slots {
         progress
     }
 
+    /// Returns whether a send has no outcome. One that still has its future counts if `includes_awaited`.
+    pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
+        self.slots.iter().any(|(_, slot)| match slot.progress {
+            Progress::Pending(_) => includes_awaited,
+            Progress::Abandoned => true,
+            Progress::Complete(_) => false,
+        })
+    }
+
     /// Fails every send that has no outcome, and returns the wakers.
     pub(super) fn fail_pending(&mut self) -> Vec<Waker> {
         let pending: Vec<_> = (self.slots.iter())

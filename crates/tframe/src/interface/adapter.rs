@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tframe_io::queue::CorruptQueue;
 use tframe_proto::{
     Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos, Payload,
-    PeerIdentity, SendError, SendOptions,
+    PeerEvent, PeerIdentity, SendError, SendOptions,
 };
 
 use super::window::Window;
@@ -58,6 +58,7 @@ pub(crate) struct Reporter {
     has_backlog: bool,
     /// Whether the current batch of commands has taken messages from the window.
     has_dequeues: bool,
+    has_new_fences: bool,
 }
 
 impl Adapter {
@@ -76,6 +77,7 @@ impl Adapter {
             new_count: 0,
             has_backlog: false,
             has_dequeues: false,
+            has_new_fences: false,
         };
         Self { commands, reporter }
     }
@@ -144,6 +146,16 @@ impl Reporter {
     pub(crate) fn report_backlog(&mut self, has_backlog: bool) {
         if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
             self.report_notice(Notice::Backlog(has_backlog));
+        }
+    }
+
+    /// Reports the fences behind the `Superseded` events since the last call.
+    #[inline]
+    pub(crate) fn report_fences(&mut self, engine: &mut Engine) {
+        if std::mem::take(&mut self.has_new_fences) {
+            while let Some(peer) = engine.take_new_fence() {
+                self.report_notice(Notice::Fence(peer.into()));
+            }
         }
     }
 
@@ -304,6 +316,7 @@ impl Reporter {
                 target.as_ref().map(|target| target.as_destination()),
                 forced,
             ),
+            Command::RestoreFence(peer) => engine.restore_fence(*peer),
             Command::ReconnectAll => engine.reconnect_all(now),
             Command::ShutDown { deadline } => engine.shut_down(now, deadline),
         }
@@ -431,7 +444,10 @@ impl Handler for Reporter {
                 peer,
                 identity,
                 event,
-            } => Completion::Notice(Notice::Peer(peer, identity, event)),
+            } => {
+                self.has_new_fences |= event == PeerEvent::Superseded;
+                Completion::Notice(Notice::Peer(peer, identity, event))
+            }
             event => unreachable!("no completion stands for {event:?}"),
         });
     }

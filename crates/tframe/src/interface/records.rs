@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tframe_proto::{
-    Delivery, Destination, FailureReason, MessageId, MessageKind, Nanos, PathKind, PeerEvent,
-    PeerId, PeerIdentity,
+    Delivery, Destination, FailureReason, FencedPeer, MessageId, MessageKind, Nanos, PathKind,
+    PeerEvent, PeerId, PeerIdentity,
 };
 
 pub(crate) const MAX_NAME_BYTES: usize = 255;
@@ -116,6 +116,8 @@ pub(crate) enum Command {
     ShutDown {
         deadline: Nanos,
     },
+    /// Repeats a [`Notice::Fence`] of a previous engine.
+    RestoreFence(Box<FencedPeer>),
 }
 
 /// What an engine reports to an application.
@@ -149,6 +151,8 @@ pub(crate) enum Notice {
     Backlog(bool),
     Cancelled(MessageId),
     Peer(PeerId, Arc<PeerIdentity>, PeerEvent),
+    /// Only for an application that can outlive the engine.
+    Fence(Box<FencedPeer>),
 }
 
 #[cfg(test)]

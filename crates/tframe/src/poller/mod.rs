@@ -118,6 +118,11 @@ impl EmbeddedPoller {
     pub(crate) fn run_pass(&mut self, handler: &mut Option<impl Handler>) -> bool {
         self.clock.discard_reading();
         let flags = self.signal.take_flags();
+        // The sends that this engine has handed to that one would never get an outcome.
+        assert!(
+            flags & signal::PANIC == 0,
+            "another poller of this endpoint was dropped by a panic"
+        );
         if flags & signal::STREAM != 0
             && let Some(streams) = &mut self.backend.streams
         {
@@ -413,7 +418,9 @@ impl EmbeddedPoller {
 /// Sends the queued receipts. Without a completed shutdown, peers see the rest as a crash.
 impl Drop for EmbeddedPoller {
     fn drop(&mut self) {
-        if !std::thread::panicking() {
+        if std::thread::panicking() {
+            self.resources.monitor.signal_engines(signal::PANIC);
+        } else {
             self.flush();
             while self.driver.has_deferred_output() {
                 self.flush();

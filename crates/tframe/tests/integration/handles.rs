@@ -51,7 +51,7 @@ fn queued_message_of_a_previous_incarnation_is_not_delivered() {
         address,
     } = connect_in_memory(&network, &Config::default());
     let client_address = client.get_info().address;
-    client.send(address, b"previous").unwrap();
+    let _receipt = client.send(address, b"previous").unwrap();
     thread::sleep(Duration::from_millis(50));
     network.set_connected(client_address.ip(), false);
     drop(client);
@@ -107,6 +107,7 @@ fn reply_that_outlived_its_lease_is_renewed_or_fails() {
     // The server's queries renewed its lease until it was disconnected.
     thread::sleep(LONGER_THAN_LEASE);
     assert_eq!(call.wait().unwrap_err().delivery, Delivery::Yes);
+    server.shut_down_blocking(Duration::ZERO);
 }
 
 #[test]
@@ -184,6 +185,7 @@ fn full_long_budget_refuses_no_short_message() {
         SendError::Backpressure
     );
     client.send(address, &payload[..1024]).unwrap();
+    client.shut_down_blocking(Duration::ZERO);
 }
 
 #[test]
@@ -322,6 +324,7 @@ fn dead_peers_leave_capacity_for_a_live_one() {
     let receipt = client.send(address, b"live").unwrap();
     assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "live");
     receipt.wait().unwrap();
+    client.shut_down_blocking(Duration::ZERO);
 }
 
 #[test]

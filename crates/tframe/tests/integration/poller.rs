@@ -56,6 +56,7 @@ fn pause_between_poll_and_dequeue_ends_the_lease() {
     network.set_connected(sender.get_info().address.ip(), false);
     thread::sleep(LONGER_THAN_LEASE);
     assert!(take_message(&mut poller).is_none());
+    sender.shut_down_blocking(Duration::ZERO);
 }
 
 #[test]

@@ -52,6 +52,78 @@ fn dropping_the_last_handle_resolves_its_futures() {
     assert_eq!(call.wait().unwrap_err().reason, FailureReason::Closed);
 }
 
+#[test]
+fn dropping_the_last_handle_delivers_sends_whose_receipts_were_dropped() {
+    let network = MemoryNetwork::new();
+    let server = bind_in_memory(&network, "192.0.2.2:7000", &Config::default());
+    let address = server.get_info().address;
+    let sender = thread::spawn(move || {
+        let client = bind_in_memory(&network, "192.0.2.1:7000", &Config::default());
+        for length in [5, 4 << 20] {
+            client.send(address, &create_payload(0, length)).unwrap();
+        }
+    });
+    for _ in 0..2 {
+        let message = server.recv_timeout(TIMEOUT / 3).unwrap();
+        assert!(message.data == create_payload(0, message.data.len()));
+        thread::sleep(LONGER_THAN_LEASE);
+    }
+    sender.join().unwrap();
+}
+
+/// A long payload that panics in the engine that frees it.
+struct PanickingPayload(Vec<u8>);
+
+impl AsRef<[u8]> for PanickingPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for PanickingPayload {
+    fn drop(&mut self) {
+        assert!(thread::panicking(), "injected panic");
+    }
+}
+
+#[test]
+fn engine_panic_gives_every_open_call_its_outcome() {
+    for engines in [1, 3] {
+        let network = MemoryNetwork::new();
+        let config = Config {
+            engines,
+            ..Config::default()
+        };
+        let client = bind_in_memory(&network, "192.0.2.1:7000", &config);
+        let servers = [(); 8].map(|()| bind_in_memory(&network, "192.0.2.2:0", &Config::default()));
+        let addresses = servers.each_ref().map(|server| server.get_info().address);
+        let calls = addresses.map(|address| client.call(address, b"open").unwrap());
+        assert!(
+            servers
+                .iter()
+                .all(|server| server.recv_timeout(TIMEOUT).is_some())
+        );
+        let payload = tframe::Bytes::from_owner(PanickingPayload(vec![0; 100_000]));
+        client.send(addresses[0], &payload).unwrap();
+        drop(payload);
+        let waiter = thread::spawn(move || {
+            let outcomes = calls.map(tframe::Call::wait);
+            assert!(client.recv_blocking().is_none());
+            outcomes
+        });
+        servers[0].recv_timeout(TIMEOUT).unwrap();
+        wait_until("the endpoint has closed", || waiter.is_finished());
+        let expected = Failure {
+            reason: FailureReason::Closed,
+            delivery: Delivery::Unknown,
+        };
+        assert_eq!(
+            waiter.join().unwrap().map(Result::unwrap_err),
+            [expected; 8]
+        );
+    }
+}
+
 /// A server that echoes requests. Its thread returns the number of each message that it received.
 fn start_server(
     hosts: &Hosts,

@@ -259,4 +259,8 @@ impl Registry {
             })
         })
     }
+
+    pub fn get_local_identity(&mut self) -> &mut crate::connection::local::LocalIdentity {
+        &mut self.local
+    }
 }

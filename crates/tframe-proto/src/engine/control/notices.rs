@@ -11,6 +11,18 @@ use crate::wire::frame::{Frame, Rejection};
 use crate::{FailureReason, Nanos, PeerEvent};
 
 impl Engine {
+    /// Returns a fence that a `Superseded` event has announced, for the application's later engines.
+    pub fn take_new_fence(&mut self) -> Option<crate::FencedPeer> {
+        self.group
+            .with_registry(|registry| registry.get_local_identity().take_new_fence())
+    }
+
+    /// Adds a fence of the application's previous engine.
+    pub fn restore_fence(&mut self, peer: crate::FencedPeer) {
+        self.group
+            .with_registry(|registry| registry.get_local_identity().insert_fence(peer));
+    }
+
     pub(crate) fn route_notices(&mut self, now: Nanos, notices: Notices) {
         for (id, notice) in notices {
             self.route_command(now, Target::Subflow(id), Command::Notify(notice));

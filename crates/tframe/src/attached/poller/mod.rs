@@ -2,6 +2,7 @@
 
 mod messages;
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,12 +12,12 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use tframe_io::Ports;
-use tframe_proto::{Counters, Event, FailureReason, Nanos, Payload};
+use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Nanos, Payload};
 
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
 use super::sends::{OUTCOME_GRACE_NS, OpenSends};
-use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT};
+use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT, ProcessHistory};
 use crate::clock::{CachedClock, get_deadline};
 use crate::driver::{Driver, SpinPolicy};
 use crate::interface::Command;
@@ -35,6 +36,8 @@ const REATTACH_INTERVAL: Duration = Duration::from_millis(50);
 const RESTART_TIMEOUT_NS: Nanos = 3_000_000_000;
 /// How long after the deadline of a shutdown the daemon's answer is awaited.
 const SHUTDOWN_GRACE_NS: Nanos = 1_000_000_000;
+/// As many as an engine keeps.
+const MAX_FENCES: usize = 1 << 16;
 
 pub(crate) struct AttachedPoller {
     /// The ports stay reserved while the daemon restarts.
@@ -42,7 +45,9 @@ pub(crate) struct AttachedPoller {
     connection: Option<Connection>,
     /// Where the next connection arrives from the thread that waits for a daemon.
     reattachment: Option<mpsc::Receiver<Connection>>,
-    attach_count: u32,
+    history: ProcessHistory,
+    /// Those that the previous engines have learned.
+    fences: VecDeque<FencedPeer>,
     sends: OpenSends,
     events: EventQueue,
     pub(crate) driver: Driver,
@@ -107,15 +112,15 @@ fn wait_for_daemon(
     path: &Path,
     ports: &Weak<Ports>,
     config: &Config,
-    attach_count: u32,
+    history: ProcessHistory,
 ) -> Option<Connection> {
     loop {
         std::thread::sleep(REATTACH_INTERVAL);
         let control = connect_to_daemon(path, read_clock() + HANDSHAKE_TIMEOUT_NS);
         let ports = ports.upgrade()?;
-        if let Ok(connection) = control.and_then(|control| {
-            Connection::open(control, &ports, Settings::new(config, attach_count))
-        }) {
+        if let Ok(connection) = control
+            .and_then(|control| Connection::open(control, &ports, Settings::new(config, history)))
+        {
             return Some(connection);
         }
     }
@@ -150,9 +155,11 @@ impl AttachedPoller {
         if config.drop_capabilities {
             tframe_io::drop_capabilities()?;
         }
-        let connection =
-            retry_during_restart(|| Connection::open(connect()?, &ports, Settings::new(config, 0)))
-                .map_err(convert_error)?;
+        let history = ProcessHistory::new()?;
+        let connection = retry_during_restart(|| {
+            Connection::open(connect()?, &ports, Settings::new(config, history))
+        })
+        .map_err(convert_error)?;
         let metrics_address = metrics_listener.as_ref().map(|(_, address)| *address);
         let info = build_info(&connection.acceptance, ports.get_address(), metrics_address);
         let socket_path = std::path::absolute(path).map_err(convert_error)?;
@@ -162,7 +169,8 @@ impl AttachedPoller {
         Ok(Self {
             ports: Arc::new(ports),
             reattachment: None,
-            attach_count: 1,
+            history,
+            fences: VecDeque::new(),
             sends: OpenSends::new(&connection.acceptance.get_limits()),
             events: EventQueue::new(),
             driver: Driver::new(read_clock(), SpinPolicy::from_config(config)),
@@ -252,6 +260,10 @@ impl AttachedPoller {
             while connection.read_completions(&mut self.sends, &mut self.events, usize::MAX)
                 == Ok(true)
             {}
+            self.history.attach_count += 1;
+            self.fences.extend(connection.fences);
+            self.fences
+                .drain(..self.fences.len().saturating_sub(MAX_FENCES));
         }
         // No engine can confirm or answer these.
         self.events.retain(
@@ -274,6 +286,11 @@ impl AttachedPoller {
         connection
             .commands
             .push(Command::SetForcedTcp(None, self.is_forced_tcp));
+        for peer in &self.fences {
+            connection
+                .commands
+                .push(Command::RestoreFence(peer.clone().into()));
+        }
         for (command, payload) in self.sends.take_unsent() {
             connection
                 .commands
@@ -288,7 +305,6 @@ impl AttachedPoller {
         self.monitor
             .replace_info(build_info(&connection.acceptance, address, metrics_address));
         self.ready_time = connection.acceptance.ready_time;
-        self.attach_count += 1;
         self.connection = Some(connection);
     }
 
@@ -299,12 +315,12 @@ impl AttachedPoller {
             Arc::downgrade(&self.ports),
             self.config.clone(),
         );
-        let (attach_count, waker) = (self.attach_count, self.get_waker());
+        let (history, waker) = (self.history, self.get_waker());
         // After a failure the channel is disconnected, and the next poll tries again.
         _ = std::thread::Builder::new()
             .name("tframe-attach".into())
             .spawn(move || {
-                if let Some(connection) = wait_for_daemon(&path, &ports, &config, attach_count) {
+                if let Some(connection) = wait_for_daemon(&path, &ports, &config, history) {
                     _ = sender.send(connection);
                     waker.wake();
                 }

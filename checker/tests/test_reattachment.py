@@ -1,0 +1,39 @@
+"""An attached process keeps its age and its fences when its daemon restarts."""
+
+import pytest
+
+from tframe_checker.daemon import Daemon, ReattachingRecord
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load, by_address
+
+
+@pytest.mark.parametrize("has_receiver_restarted", [False, True], ids=["age", "fence"])
+def test_predecessor_stays_superseded_after_its_daemon_restarts(
+    lab: Lab, has_receiver_restarted: bool
+) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    predecessor = daemon.start_client("client")
+    server = cluster.start_process("server", network.hosts[1])
+    successor = cluster.start_process("client", network.hosts[2])
+    lab.check_delivery(successor, by_address(server), server)
+    successor.stop()
+    if has_receiver_restarted:
+        assert cluster.send_and_wait(predecessor, by_address(server)).event == "failed"
+        server.kill()
+        server = cluster.start_process(server.name, server.host)
+    daemon.kill()
+    cluster.run_for(0.1)
+    daemon.start()
+    load = cluster.add_load(
+        Load(predecessor, [by_address(server)], 50, timeouts_ms=(1500,), message_count=50)
+    )
+    cluster.wait_until(lambda: load.is_finished and not predecessor.outstanding_count, 10, "outcomes")
+    successor.resume()
+    if has_receiver_restarted:
+        # This message reveals the restart, and may fail for it.
+        cluster.send_and_wait(successor, by_address(server))
+    later_index = cluster.send(successor, by_address(server), 100)
+    lab.check_undelivered(load.indices)
+    cluster.check_confirmed([later_index])
