@@ -1,6 +1,9 @@
 //! Measures whole services in wall-clock time. `docs/benchmarks.md` describes the suites.
 
+mod batched_tcp;
 mod client;
+mod echo;
+mod echo_suite;
 mod grpc;
 mod message;
 mod polled;
@@ -19,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::suites::Case;
 use crate::testbed::{CPUS_PER_CASE, Testbed};
 
-/// Runs the overload, isolation, shared-cores and cpu suites
+/// Runs the overload, isolation, shared-cores, cpu and echo suites
 #[derive(Parser)]
 struct Arguments {
     /// Run only the cases whose name has all of these words
@@ -40,6 +43,8 @@ enum Role {
     Case(Case, Vec<usize>),
     Server(server::ServerOptions),
     Client(client::ClientOptions),
+    EchoServer(echo::EchoOptions, u16),
+    EchoClient(echo::EchoOptions),
     BusyLoop,
 }
 
@@ -67,6 +72,8 @@ impl Role {
             }
             Self::Server(options) => server::run_server(options),
             Self::Client(options) => client::run_client(&options),
+            Self::EchoServer(options, index) => echo::run_server(options, index),
+            Self::EchoClient(options) => echo::run_client(options),
             Self::BusyLoop => loop {
                 std::hint::black_box(());
             },

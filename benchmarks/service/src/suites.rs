@@ -70,6 +70,7 @@ pub enum Case {
     SharedCores(Contention),
     /// At this many calls per second.
     Cpu(f64),
+    Echo(crate::echo::EchoOptions),
 }
 
 pub struct CaseResult {
@@ -88,6 +89,7 @@ pub fn list_cases() -> Vec<Case> {
             Case::SharedCores(Contention::BusyLoops(loop_count, cpu_count))
         }),
     );
+    cases.extend(crate::echo_suite::list_options().map(Case::Echo));
     let servers = [Interface::Loop, Interface::Serve, Interface::Poller].map(|interface| {
         [false, true].map(|tcp_only| ServerOptions {
             interface,
@@ -155,6 +157,7 @@ impl fmt::Display for Case {
             Self::SharedCores(Contention::Quota(percent)) => {
                 format!("shared-cores quota={percent}%")
             }
+            Self::Echo(options) => options.to_string(),
             Self::Cpu(rate) => format!("cpu rate={rate}"),
         };
         formatter.write_str(&name.to_lowercase())
@@ -167,6 +170,7 @@ impl Case {
             Self::Overload(overload) => measure_overload(testbed, overload),
             Self::Isolation(server, size, fault) => measure_isolation(testbed, server, size, fault),
             Self::SharedCores(contention) => measure_shared_cores(testbed, contention),
+            Self::Echo(options) => crate::echo_suite::compare_with_tcp(testbed, options),
             Self::Cpu(rate) => measure_cpu(testbed, rate),
         }
     }

@@ -84,7 +84,7 @@ impl Testbed {
     }
 
     pub fn start_process(&self, role: Role, cpus: &[usize]) -> Result<Process> {
-        let namespace = if matches!(role, Role::Client(_)) {
+        let namespace = if matches!(role, Role::Client(_) | Role::EchoClient(_)) {
             "client"
         } else {
             "server"
@@ -131,7 +131,7 @@ pub struct Process {
 }
 
 impl Process {
-    fn read_line(&mut self) -> Result<String> {
+    pub fn read_line(&mut self) -> Result<String> {
         let mut line = String::new();
         ensure!(
             self.output.read_line(&mut line)? > 0,
