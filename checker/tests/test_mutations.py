@@ -15,6 +15,7 @@ import test_backpressure
 import test_fallback
 import test_faults
 import test_incarnations
+import test_operation_faults
 
 from tframe_checker.lab import Lab
 
@@ -128,6 +129,13 @@ MUTATIONS = {
         "right receiver",
     ),
 }
+# A move frees each record whatever references remain, and the generation does not change.
+SHARED_RECORD_MUTATION = Mutation(
+    r"\(0\.\.reference_count\)\.for_each\(\|_\| self\.release\(id\)\);",
+    "self[id].bytes.clear(); self[id].reference_count = 1; self.free.push(id.index);",
+    test_operation_faults.test_promises_hold_under_every_operation,
+    "integrity",
+)
 
 
 def build_mutant(mutation: Mutation, directory: Path) -> Path:
@@ -151,25 +159,45 @@ def build_mutant(mutation: Mutation, directory: Path) -> Path:
         "--package",
         "tframe-cli",
         "--bins",
-        "--example=handler_pipe",
+        "--examples",
         "--target-dir",
         str(TARGET_DIRECTORY),
     ]
     result = subprocess.run(command, cwd=source, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stderr
     (directory / "examples").mkdir(parents=True)
-    shutil.move(TARGET_DIRECTORY / "debug/examples/handler_pipe", directory / "examples")
+    for name in ("endpoint_pipe", "handler_pipe"):
+        shutil.move(TARGET_DIRECTORY / "debug/examples" / name, directory / "examples")
     return Path(shutil.move(TARGET_DIRECTORY / "debug/tframe", directory))
+
+
+def install_mutant(lab: Lab, mutation: Mutation) -> None:
+    TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (TARGET_DIRECTORY / "mutation.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        lab.cluster.binary = build_mutant(mutation, lab.output_directory / "mutant")
+
+
+@pytest.mark.full
+def test_checker_and_simulator_catch_a_freed_record(lab: Lab) -> None:
+    """An engine or an application may panic before the run ends."""
+    install_mutant(lab, SHARED_RECORD_MUTATION)
+    command = [str(lab.cluster.binary), "faults", "--count=1000"]
+    simulation = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "is broken" in simulation.stdout, simulation.stderr
+    with pytest.raises(AssertionError, match=r"broken promise|panicked") as failure:
+        SHARED_RECORD_MUTATION.run_scenario(lab)
+    lab.figures = {
+        "simulator": re.findall(".* is broken .*", simulation.stdout),
+        "checker": re.findall("broken promise .*|panicked .*\n.*", str(failure.value)),
+    }
 
 
 @pytest.mark.full
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_checker_catches_the_mutation(lab: Lab, name: str) -> None:
     mutation = MUTATIONS[name]
-    TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    with (TARGET_DIRECTORY / "mutation.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        lab.cluster.binary = build_mutant(mutation, lab.output_directory / "mutant")
+    install_mutant(lab, mutation)
     with pytest.raises(AssertionError, match=f"broken promise {mutation.broken_promise!r}") as failure:
         mutation.run_scenario(lab)
     lab.figures = {"report": re.findall("broken promise .*", str(failure.value))}

@@ -180,6 +180,10 @@ class Cluster:
         self.wait_until(lambda: not process.has_output, 10, "exit after SIGTERM")
         return process.child.wait()
 
+    def write_line(self, process: PipeProcess, fields: dict[str, object]) -> None:
+        with self._lock:
+            process.unwritten += orjson.dumps(fields) + b"\n"
+
     def run_pipe_command(self, process: PipeProcess, **fields: object) -> dict[str, Any]:
         """Sends a command line, such as command="status", and returns its answer."""
 
@@ -188,7 +192,7 @@ class Cluster:
 
         with self._lock:
             answer_count = len(list_answers())
-            process.unwritten += orjson.dumps(fields) + b"\n"
+            self.write_line(process, fields)
         self.wait_until(lambda: len(list_answers()) > answer_count, 5, f"answer to {fields}")
         answer = list_answers()[-1]
         assert answer["event"] != "error", answer

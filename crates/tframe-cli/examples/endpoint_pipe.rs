@@ -11,7 +11,7 @@ use signal_hook::{consts::SIGTERM, iterator::Signals};
 use tframe::{Endpoint, Failure, block_on};
 use tokio::runtime::{Builder, Handle};
 
-use common::{DRAIN_TIMEOUT, SendLine};
+use common::{Command, DRAIN_TIMEOUT, Line, SendLine};
 
 const RECEIVER_THREAD_COUNT: usize = 2;
 
@@ -52,6 +52,17 @@ fn main() -> anyhow::Result<()> {
 
 fn submit_lines(endpoint: &Endpoint, runtime: &Handle, unresolved: &Arc<()>) {
     for line in common::read_lines() {
+        let line = match line {
+            Line::Send(line) => line,
+            Line::Command(Command::Reconnect) => {
+                endpoint.reconnect_all();
+                continue;
+            }
+            Line::Command(Command::ForceTcp { enabled, to }) => {
+                endpoint.set_forced_tcp(to.map(Into::into), enabled);
+                continue;
+            }
+        };
         let mut endpoint = endpoint.with_timeout(Duration::from_millis(line.timeout_ms));
         if line.fail_fast {
             endpoint = endpoint.with_fail_fast();

@@ -6,14 +6,14 @@ mod common;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::Waker;
 use std::time::Duration;
 
 use signal_hook::{consts::SIGTERM, iterator::Signals};
 use tframe::{Event, Failure, Handler, MessageKind, MessageView, Poller, SendOptions};
 
-use common::{DRAIN_TIMEOUT, SendLine};
+use common::{Command, DRAIN_TIMEOUT, Line, SendLine};
 
 const LINES_PER_BATCH: usize = 64;
 
@@ -26,9 +26,17 @@ fn main() -> anyhow::Result<()> {
     let (senders, receivers): (Vec<_>, Vec<_>) = pollers.iter().map(|_| channel()).unzip();
     let queues: Vec<_> = senders.into_iter().zip(wakers.clone()).collect();
     let reader = std::thread::spawn(move || {
-        for (line, (sender, waker)) in common::read_lines().zip(queues.iter().cycle()) {
+        let post_line = |(sender, waker): &(Sender<Line>, Waker), line| {
             sender.send(line).expect("input ends before SIGTERM");
             waker.wake_by_ref();
+        };
+        for (line, queue) in common::read_lines().zip(queues.iter().cycle()) {
+            match line {
+                Line::Send(_) => post_line(queue, line),
+                Line::Command(command) => queues
+                    .iter()
+                    .for_each(|queue| post_line(queue, Line::Command(command.clone()))),
+            }
         }
     });
     let is_terminating = &AtomicBool::new(false);
@@ -44,7 +52,7 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn run_poller(mut poller: Poller, lines: &Receiver<SendLine>, is_terminating: &AtomicBool) {
+fn run_poller(mut poller: Poller, lines: &Receiver<Line>, is_terminating: &AtomicBool) {
     let mut application = Application::default();
     if poller.get_index() == 0 {
         while !poller.is_ready() {
@@ -78,8 +86,19 @@ const REPLY_TAG: u64 = u64::MAX;
 
 impl Application {
     /// Submits the waiting lines as one batch, and returns whether there were any.
-    fn submit_lines(&mut self, poller: &mut Poller, lines: &Receiver<SendLine>) -> bool {
-        let lines: Vec<_> = lines.try_iter().take(LINES_PER_BATCH).collect();
+    fn submit_lines(&mut self, poller: &mut Poller, lines: &Receiver<Line>) -> bool {
+        let run_command = |line| {
+            match line {
+                Line::Send(line) => return Some(line),
+                Line::Command(Command::Reconnect) => poller.reconnect_all(),
+                Line::Command(Command::ForceTcp { enabled, to }) => {
+                    poller.set_forced_tcp(to.map(Into::into), enabled)
+                }
+            }
+            None
+        };
+        let sends = lines.try_iter().filter_map(run_command);
+        let lines: Vec<_> = sends.take(LINES_PER_BATCH).collect();
         if lines.is_empty() {
             return false;
         }

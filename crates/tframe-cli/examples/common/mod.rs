@@ -1,6 +1,7 @@
 //! The part of the `tframe pipe` interface that the outside checker's applications share.
 //!
-//! They read and write its send, `ready`, `received` and outcome lines. Half of the sends are calls,
+//! They read and write its send, `reconnect`, `force_tcp`, `ready`, `received` and outcome lines.
+//! Half of the sends are calls,
 //! which the receiver echoes; their `confirmed` line has the path `reply`. SIGTERM drains the endpoint
 //! once the input has ended.
 
@@ -25,6 +26,23 @@ struct Args {
     name: Option<String>,
     #[arg(long)]
     config: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum Line {
+    Send(SendLine),
+    Command(Command),
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+pub enum Command {
+    Reconnect,
+    ForceTcp {
+        enabled: bool,
+        to: Option<SocketAddr>,
+    },
 }
 
 #[derive(Deserialize)]
@@ -76,10 +94,10 @@ pub fn parse_arguments() -> anyhow::Result<(SocketAddr, Config)> {
     Ok((args.bind, config))
 }
 
-pub fn read_lines() -> impl Iterator<Item = SendLine> {
+pub fn read_lines() -> impl Iterator<Item = Line> {
     std::io::stdin().lines().map(|text| {
         let text = text.expect("the checker writes UTF-8");
-        serde_json::from_str(&text).expect("the checker writes only sends")
+        serde_json::from_str(&text).expect("the checker writes valid lines")
     })
 }
 
