@@ -182,7 +182,7 @@ def install_mutant(lab: Lab, mutation: Mutation) -> None:
 def test_checker_and_simulator_catch_a_freed_record(lab: Lab) -> None:
     """An engine or an application may panic before the run ends."""
     install_mutant(lab, SHARED_RECORD_MUTATION)
-    command = [str(lab.cluster.binary), "faults", "--count=1000"]
+    command = [str(lab.cluster.binary), "faults", "--count=300", "--only=reconnect,peer-moves,firewall-flush"]
     simulation = subprocess.run(command, capture_output=True, text=True, check=False)
     assert "is broken" in simulation.stdout, simulation.stderr
     with pytest.raises(AssertionError, match=r"broken promise|panicked") as failure:

@@ -40,6 +40,8 @@ class OperationSchedule(FaultSchedule):
         status = node.host.namespace.run_command(
             f"{self.cluster.binary} stat --json {METRICS_ADDRESS}", statuses=(0, 1)
         )
+        # This raises the error of a process that has exited.
+        self.cluster.wait_until(lambda: status, 2, f"status of {node.name}")
         for engine in orjson.loads(status)["engines"]:
             self.counters.update(engine["counters"])
 

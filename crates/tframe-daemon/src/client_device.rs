@@ -32,6 +32,8 @@ pub(crate) struct PacketQueue {
     buffer: Mutex<PacketBuffer>,
     /// Written under the lock.
     has_packets: AtomicBool,
+    /// Whether the client has left its worker, whose device it must then not use.
+    is_closed: AtomicBool,
     worker_index: usize,
     worker_signal: Arc<Signal>,
 }
@@ -41,9 +43,14 @@ impl PacketQueue {
         Self {
             buffer: Mutex::default(),
             has_packets: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
             worker_index,
             worker_signal,
         }
+    }
+
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
     }
 
     #[inline]
@@ -112,14 +119,14 @@ impl ClientDevice {
     }
 
     #[inline(always)]
-    fn borrow_device(&mut self) -> &mut dyn Device {
-        &mut **self.borrowed.get_or_insert_with(|| {
-            let device = self.shared.queues[self.queue.worker_index]
+    fn borrow_device(&mut self) -> Option<&mut dyn Device> {
+        if self.borrowed.is_none() && !self.queue.is_closed.load(Ordering::Relaxed) {
+            self.borrowed = self.shared.queues[self.queue.worker_index]
                 .device
                 .lock()
                 .take();
-            device.expect("the worker's previous client has flushed")
-        })
+        }
+        self.borrowed.as_mut().map(|device| &mut **device as _)
     }
 
     /// Returns the device if the packet with `headers` is from one of the client's ports.
@@ -128,7 +135,7 @@ impl ClientDevice {
         let is_own = read_ports(headers).is_some_and(|[source, _]| self.ports.contains(&source));
         self.counters.sent_packets += 1;
         self.counters.send_drops += u64::from(!is_own);
-        is_own.then(|| self.borrow_device())
+        is_own.then(|| self.borrow_device())?
     }
 }
 
@@ -166,7 +173,7 @@ impl Device for ClientDevice {
     }
 
     fn has_capacity(&mut self) -> bool {
-        self.borrow_device().has_capacity()
+        self.borrow_device().is_none_or(Device::has_capacity)
     }
 
     fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
@@ -198,10 +205,11 @@ impl Device for ClientDevice {
     }
 
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
-        if self.ports.contains(&local_port) {
-            let worker_index = engine.and(Some(self.queue.worker_index));
-            self.borrow_device()
-                .steer_flow(remote, local_port, worker_index);
+        let worker_index = engine.and(Some(self.queue.worker_index));
+        if self.ports.contains(&local_port)
+            && let Some(device) = self.borrow_device()
+        {
+            device.steer_flow(remote, local_port, worker_index);
             self.flush();
         }
     }

@@ -63,6 +63,15 @@ impl SharedDevice {
             _ => tframe_io::open_shared_devices(address, config.engines),
         }
         .map_err(io::Error::other)?;
+        Self::new(address, devices, info, ports)
+    }
+
+    pub(crate) fn new(
+        address: SocketAddr,
+        devices: Vec<Box<dyn Device>>,
+        info: DeviceInfo,
+        ports: PortSet,
+    ) -> io::Result<Self> {
         let create_queue = |device: Box<dyn Device>| {
             let descriptors = device
                 .list_descriptors()

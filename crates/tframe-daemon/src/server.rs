@@ -27,6 +27,7 @@ const STATUS_INTERVAL_RATIO: u32 = 4;
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The process at the other end of a connection. The connection counts against the limits while this exists.
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Caller {
     pub(crate) process_id: i32,
     pub(crate) user_id: u32,

@@ -48,16 +48,24 @@ pub enum Urgency {
     Immediate,
 }
 
-/// The memory of one queue. Make one [`Producer`] and one [`Consumer`] from it.
-#[derive(Clone)]
+/// Returns the ends of a queue for the threads of this process.
+pub fn allocate_queue() -> io::Result<(Producer, Consumer)> {
+    let mapping = Arc::from(Mapping::map_anonymous(MEMORY_BYTES)?);
+    Ok((
+        Producer::new(QueueMemory(Arc::clone(&mapping))),
+        Consumer::new(QueueMemory(mapping)),
+    ))
+}
+
+/// One end's mapping of a queue. It cannot be cloned, because two producers would race:
+///
+/// ```compile_fail,E0277
+/// fn require_clone<T: Clone>() {}
+/// require_clone::<tframe_io::queue::QueueMemory>();
+/// ```
 pub struct QueueMemory(Arc<Mapping>);
 
 impl QueueMemory {
-    /// Allocates a queue for the threads of this process.
-    pub fn allocate() -> io::Result<Self> {
-        Ok(Self(Mapping::map_anonymous(MEMORY_BYTES)?.into()))
-    }
-
     /// Creates a sealed memory file that holds an empty queue.
     pub fn create_file() -> io::Result<File> {
         let file = File::from(rustix::fs::memfd_create(

@@ -76,7 +76,7 @@ mod sys {
 }
 
 use loom::sync::mpsc;
-use queue::{Consumer, MAX_ENTRY_BYTES, Producer, QueueMemory, Urgency};
+use queue::{Consumer, MAX_ENTRY_BYTES, Producer, Urgency, allocate_queue};
 
 fn push_entry(producer: &mut Producer, index: u8) -> bool {
     producer.push([&[index; MAX_ENTRY_BYTES], &[]])
@@ -93,8 +93,7 @@ fn pop_entries(consumer: &mut Consumer, next_index: &mut u8) {
 
 /// A lost wake-up is a deadlock.
 fn check_wake_ups() {
-    let memory = QueueMemory::allocate().unwrap();
-    let (mut producer, mut consumer) = (Producer::new(memory.clone()), Consumer::new(memory));
+    let (mut producer, mut consumer) = allocate_queue().unwrap();
     let (wake_sender, wake_receiver) = mpsc::channel();
     let thread = loom::thread::spawn(move || {
         for index in 0..2 {
@@ -117,8 +116,7 @@ fn check_wake_ups() {
 
 /// The fifth entry overwrites the first.
 fn check_reuse() {
-    let memory = QueueMemory::allocate().unwrap();
-    let (mut producer, mut consumer) = (Producer::new(memory.clone()), Consumer::new(memory));
+    let (mut producer, mut consumer) = allocate_queue().unwrap();
     let thread = loom::thread::spawn(move || {
         let mut next_index = 0;
         while next_index < 5 {

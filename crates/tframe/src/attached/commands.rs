@@ -1,6 +1,6 @@
 //! The daemon's end of a client's shared memory. It checks each command before the adapter sees it.
 
-use tframe_io::queue::{CorruptQueue, QueueMemory};
+use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{Delivery, Engine, FailureReason, Limits, MessageKind, Nanos};
 
 use super::bulk::{BulkReceiver, BulkSender};
@@ -26,7 +26,10 @@ pub(super) struct ClientQueues {
 impl ClientQueues {
     pub(super) fn new(memories: [QueueMemory; 4], limits: Limits) -> Self {
         let [commands, long_commands, completions, long_completions] = memories;
-        let mut adapter = Adapter::new(Receiver::new(commands), Sender::new(completions));
+        let mut adapter = Adapter::new(
+            Receiver::new(Consumer::new(commands)),
+            Sender::new(Producer::new(completions)),
+        );
         adapter.reporter.announces_repliers = true;
         Self {
             adapter,

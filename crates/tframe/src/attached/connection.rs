@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe_io::Ports;
-use tframe_io::queue::{Consumer, CorruptQueue, QueueMemory};
+use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{Arena, Event, FencedPeer, Message, MessageKind, Nanos, PeerIdentity};
 
 use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
@@ -72,7 +72,7 @@ impl Connection {
         let [commands, long_commands, completions, long_completions] = map_queues(&files)?;
         Ok(Self {
             acceptance,
-            commands: Sender::new(commands),
+            commands: Sender::new(Producer::new(commands)),
             long_commands: BulkSender::new(long_commands),
             completions: Consumer::new(completions),
             long_completions: BulkReceiver::new(long_completions),

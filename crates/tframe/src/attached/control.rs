@@ -20,7 +20,8 @@ use crate::interface::{read_address, write_address};
 use crate::read_clock;
 
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 10;
-const MAX_DESCRIPTORS: usize = 16;
+/// `SCM_MAX_FD`. The receiving thread would close those that do not fit.
+const MAX_DESCRIPTORS: usize = 253;
 const ACCEPT_BACKLOG: i32 = 1024;
 const SOCKET_FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 
@@ -130,6 +131,15 @@ impl ControlSocket {
     pub(super) fn receive_message<T: BorshDeserialize>(
         &self,
     ) -> io::Result<Option<(T, Vec<OwnedFd>)>> {
+        let mut descriptors = Vec::new();
+        Ok(self.receive_into(&mut descriptors)?.zip(Some(descriptors)))
+    }
+
+    /// Like [`receive_message`](Self::receive_message), and closes no descriptor after an error.
+    pub(super) fn receive_into<T: BorshDeserialize>(
+        &self,
+        descriptors: &mut Vec<OwnedFd>,
+    ) -> io::Result<Option<T>> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);
         let mut buffer = [0; MAX_MESSAGE_BYTES];
@@ -138,16 +148,15 @@ impl ControlSocket {
             Err(Errno::AGAIN) => return Ok(None),
             result => result?.bytes,
         };
-        if length == 0 {
-            return Err(ErrorKind::ConnectionReset.into());
-        }
-        let mut descriptors = Vec::new();
         for message in ancillary.drain() {
             if let RecvAncillaryMessage::ScmRights(received) = message {
                 descriptors.extend(received);
             }
         }
-        Ok(Some((borsh::from_slice(&buffer[..length])?, descriptors)))
+        if length == 0 {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        Ok(Some(borsh::from_slice(&buffer[..length])?))
     }
 
     pub(super) fn send_until(

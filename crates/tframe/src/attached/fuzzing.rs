@@ -5,6 +5,7 @@ use tframe_io::queue::{Consumer, Producer, QueueMemory, Urgency};
 use tframe_proto::{Engine, Limits, Output, Packet, StreamId};
 
 use super::commands::ClientQueues;
+use super::connection::map_queues;
 use crate::interface::{Command, Completion, MessageHeader, Operation, Target, read_record};
 
 struct NullOutput;
@@ -71,10 +72,12 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
     let address = ([192, 0, 2, 1], 7000).into();
     let config = tframe_proto::Config::new("client".into(), address, 1, 1);
     let mut engine = Engine::create_group(config, 0).remove(0);
-    let memories = [(); 4].map(|()| QueueMemory::allocate().expect("there is memory for a queue"));
-    let [mut commands, mut payloads] = [0, 1].map(|index| Producer::new(memories[index].clone()));
-    let mut completions = Consumer::new(memories[2].clone());
-    let mut queues = ClientQueues::new(memories, Limits::default());
+    let files = [(); 4].map(|()| QueueMemory::create_file().expect("there is memory for a queue"));
+    let map_files = || map_queues(&files).expect("the files are queues");
+    let [commands, payloads, completions, _] = map_files();
+    let [mut commands, mut payloads] = [commands, payloads].map(Producer::new);
+    let mut completions = Consumer::new(completions);
+    let mut queues = ClientQueues::new(map_files(), Limits::default());
     let (mut now, mut headers) = (engine.get_ready_time(), Vec::new());
     while let Ok(step) = Step::deserialize(&mut input) {
         now += u64::from(step.elapsed_ms).pow(3) * 30;

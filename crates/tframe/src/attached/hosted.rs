@@ -2,9 +2,10 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
+use rustix::net::{ipproto, sockopt};
 use tframe_io::queue::QueueMemory;
 use tframe_io::{Device, DeviceInfo, Ports};
 use tframe_proto::{LEASE_NS, Nanos, StreamId};
@@ -40,6 +41,8 @@ pub struct HostedEndpoint {
     queues: ClientQueues,
     /// Closed last, which tells the client that the engine has stopped and released the ports.
     control: ControlSocket,
+    /// Received and not adopted. Closing them can block, so they end the connection instead.
+    descriptors: Vec<OwnedFd>,
     heard_at: Nanos,
     is_ping_sent: bool,
     is_suspended: bool,
@@ -93,6 +96,7 @@ impl HostedEndpoint {
             poller,
             queues,
             control,
+            descriptors: Vec::new(),
             heard_at: read_clock(),
             is_ping_sent: false,
             is_suspended: false,
@@ -229,10 +233,17 @@ impl HostedEndpoint {
     fn read_control(&mut self, now: Nanos) -> io::Result<bool> {
         let (streams, engine) = self.poller.split_streams();
         for index in 0..CONTROL_BATCH_LENGTH {
-            let Some((message, mut sockets)) = self.control.receive_message()? else {
+            let Some(message) = self.control.receive_into(&mut self.descriptors)? else {
                 return Ok(index > 0);
             };
-            match (message, sockets.pop()) {
+            let socket = self.descriptors.pop_if(|socket| {
+                !matches!(message, ClientMessage::Wake)
+                    && sockopt::socket_protocol(socket) == Ok(Some(ipproto::TCP))
+            });
+            if !self.descriptors.is_empty() {
+                return Err(io::Error::other("a message has an unexpected descriptor"));
+            }
+            match (message, socket) {
                 // The event is level-triggered, so this saves a system call and loses nothing.
                 (ClientMessage::Wake, _) => break,
                 (ClientMessage::Accepted(_), None) => {}
@@ -281,6 +292,10 @@ impl HostedEndpoint {
         }
         self.poller.flush();
         self.poller.engine.abandon_flows(read_clock());
+        self.poller.flush();
+        while self.poller.driver.has_deferred_output() {
+            self.poller.flush();
+        }
     }
 
     /// Returns the endpoint's incarnation.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, QueueMemory, Urgency};
+use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, Urgency, allocate_queue};
 use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
 
 /// What a record states in place of a long payload's length if its payload follows it.
@@ -58,8 +58,8 @@ impl Body<'_> {
 
 /// Returns the ends of a queue between two threads.
 pub(crate) fn create_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
-    let memory = QueueMemory::allocate()?;
-    let (sender, mut receiver) = (Sender::new(memory.clone()), Receiver::new(memory));
+    let (producer, consumer) = allocate_queue()?;
+    let (sender, mut receiver) = (Sender::new(producer), Receiver::new(consumer));
     receiver.buffers = sender.buffers.clone();
     Ok((sender, receiver))
 }
@@ -74,9 +74,9 @@ pub(crate) struct Sender<T> {
 }
 
 impl<T> Sender<T> {
-    pub(crate) fn new(memory: QueueMemory) -> Self {
+    pub(crate) fn new(queue: Producer) -> Self {
         Self {
-            queue: Producer::new(memory),
+            queue,
             buffers: BufferTable::default(),
             overflow: VecDeque::new(),
             record_type: PhantomData,
@@ -163,9 +163,9 @@ pub(crate) struct Receiver<T> {
 }
 
 impl<T> Receiver<T> {
-    pub(crate) fn new(memory: QueueMemory) -> Self {
+    pub(crate) fn new(queue: Consumer) -> Self {
         Self {
-            queue: Consumer::new(memory),
+            queue,
             buffers: BufferTable::default(),
             record_type: PhantomData,
         }

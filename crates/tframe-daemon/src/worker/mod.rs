@@ -1,9 +1,12 @@
 //! A thread that has one queue of each device, and runs the engines of some clients in rotation.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::task::Wake;
 use std::thread::JoinHandle;
@@ -42,6 +45,30 @@ pub(crate) struct Client {
     pub(crate) caller: Arc<Caller>,
 }
 
+impl Client {
+    /// Runs a pass if one is due. Returns whether it had work and when the next is due, or `None` if the
+    /// client has ended.
+    #[inline]
+    fn run_turn(&mut self, now: Nanos) -> Option<(bool, Nanos)> {
+        let endpoint = &mut self.endpoint;
+        if self.packets.has_packets() {
+            endpoint.mark_device_readable();
+        }
+        let wake_time = endpoint.get_wake_time();
+        if wake_time > now {
+            if now > endpoint.get_activity_time() + IDLE_CLIENT_NS {
+                endpoint.begin_wait();
+            }
+            return Some((false, wake_time));
+        }
+        let result = endpoint.run_pass();
+        let is_busy = result
+            .inspect_err(|error| self.caller.report_error(error))
+            .ok()?;
+        (!endpoint.is_closed()).then(|| (is_busy, endpoint.get_wake_time()))
+    }
+}
+
 pub(crate) enum Task {
     AddDevice(Arc<SharedDevice>),
     AddClient(Box<Client>),
@@ -60,21 +87,8 @@ impl WorkerHandle {
     pub(crate) fn start(index: usize, config: &Config) -> Result<Self, BindError> {
         let ((tasks, task_receiver), (result_sender, result_receiver)) =
             (mpsc::channel(), mpsc::channel());
-        let signal = Arc::new(Signal::new().map_err(BindError::System)?);
-        let worker = Worker {
-            index,
-            tasks: task_receiver,
-            signal: signal.clone(),
-            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)
-                .map_err(|error| BindError::System(error.into()))?,
-            devices: Vec::new(),
-            clients: Slab::new(),
-            spin_policy: SpinPolicy::from_config(config),
-            round_time: read_clock(),
-            socket_poll_at: 0,
-            busy_client_count: 0,
-            busy_ns: 0,
-        };
+        let worker = Worker::new(index, task_receiver, config).map_err(BindError::System)?;
+        let signal = worker.signal.clone();
         let core = config.cores.get(index).copied();
         let thread = std::thread::Builder::new()
             .name(format!("tframe-{index}"))
@@ -140,6 +154,22 @@ struct Worker {
 }
 
 impl Worker {
+    fn new(index: usize, tasks: mpsc::Receiver<Task>, config: &Config) -> io::Result<Self> {
+        Ok(Self {
+            index,
+            tasks,
+            signal: Arc::new(Signal::new()?),
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            devices: Vec::new(),
+            clients: Slab::new(),
+            spin_policy: SpinPolicy::from_config(config),
+            round_time: read_clock(),
+            socket_poll_at: 0,
+            busy_client_count: 0,
+            busy_ns: 0,
+        })
+    }
+
     fn run(mut self) {
         while self.signal.take_flags() == 0 || self.run_tasks() {
             let wake_time = self.run_round();
@@ -197,41 +227,70 @@ impl Worker {
         }
     }
 
-    #[cold]
-    fn remove_client(&mut self, index: usize) {
-        let Some(mut client) = self.clients.try_remove(index) else {
-            return;
+    /// Returns `None` if there is no such client, or if `call` panics, which ends only that client.
+    #[inline]
+    fn call_client<T>(&mut self, index: usize, call: impl FnOnce(&mut Client) -> T) -> Option<T> {
+        let client = self.clients.get_mut(index)?;
+        let panic = match catch_unwind(AssertUnwindSafe(|| call(client))) {
+            Ok(result) => return Some(result),
+            Err(panic) => panic,
         };
+        let client = self.take_client(index);
+        client
+            .caller
+            .report_error(&io::Error::other("its engine panicked"));
+        // The drop returns a borrowed device. During a panic, it makes the engine transmit nothing.
+        _ = catch_unwind(AssertUnwindSafe(move || {
+            let _client = client;
+            resume_unwind(panic)
+        }));
+        None
+    }
+
+    #[cold]
+    fn take_client(&mut self, index: usize) -> Box<Client> {
+        let mut client = self.clients.remove(index);
         _ = epoll::delete(&self.epoll, client.endpoint.get_control_descriptor());
         _ = epoll::delete(&self.epoll, client.endpoint.get_streams_descriptor());
-        // The engine may be the one that has just panicked.
-        _ = catch_unwind(AssertUnwindSafe(move || {
-            client.endpoint.reset_flows();
-            drop(client);
-        }));
         self.clients.shrink_to_fit();
+        client
+    }
+
+    #[cold]
+    fn remove_client(&mut self, index: usize) {
+        if self
+            .call_client(index, |client| client.endpoint.reset_flows())
+            .is_none()
+        {
+            return;
+        }
+        let client = self.take_client(index);
+        client.packets.close();
+        // Freeing the memory is slow, and closing a descriptor that the client has passed can block.
+        let builder = std::thread::Builder::new().name("tframe-release".into());
+        _ = builder.spawn(move || drop(client));
     }
 
     fn list_clients(&mut self, filter: StatusFilter) -> Vec<ClientStatus> {
-        let clients = self
-            .clients
-            .iter_mut()
-            .map(|(_, client)| client)
-            .filter(|client| {
-                filter
-                    .user_id
-                    .is_none_or(|user_id| user_id == client.caller.user_id)
-                    && filter
-                        .incarnation
-                        .is_none_or(|incarnation| incarnation == client.endpoint.get_incarnation())
-            });
-        clients
-            .map(|client| ClientStatus {
-                process_id: client.caller.process_id,
-                user_id: client.caller.user_id,
-                worker: self.index,
+        let worker = self.index;
+        let get_status = |client: &mut Client| {
+            let Caller {
+                process_id,
+                user_id,
+                ..
+            } = *client.caller;
+            let incarnation = client.endpoint.get_incarnation();
+            let is_selected = filter.user_id.is_none_or(|other| other == user_id)
+                && filter.incarnation.is_none_or(|other| other == incarnation);
+            is_selected.then(|| ClientStatus {
+                process_id,
+                user_id,
+                worker,
                 endpoint: client.endpoint.get_status(),
             })
+        };
+        (0..self.clients.capacity())
+            .filter_map(|index| self.call_client(index, get_status)?)
             .collect()
     }
 
@@ -261,32 +320,17 @@ impl Worker {
             self.socket_poll_at = now + SOCKET_INTERVAL_NS;
             self.poll_sockets();
         }
-        let (mut wake_time, mut ended_indices) = (Nanos::MAX, Vec::new());
-        for (index, client) in &mut self.clients {
-            if client.packets.has_packets() {
-                client.endpoint.mark_device_readable();
-            }
-            let mut client_time = client.endpoint.get_wake_time();
-            if client_time <= now {
-                // An engine shares no state with the others, so its panic ends only its client.
-                let result = catch_unwind(AssertUnwindSafe(|| client.endpoint.run_pass()))
-                    .unwrap_or_else(|_| Err(io::Error::other("its engine panicked")))
-                    .inspect_err(|error| client.caller.report_error(error));
-                match result {
-                    Ok(is_busy) if !client.endpoint.is_closed() => {
-                        self.busy_client_count += usize::from(is_busy);
-                        client_time = client.endpoint.get_wake_time();
-                    }
-                    _ => ended_indices.push(index),
+        let mut wake_time = Nanos::MAX;
+        for index in 0..self.clients.capacity() {
+            match self.call_client(index, |client| client.run_turn(now)) {
+                Some(Some((is_busy, client_time))) => {
+                    self.busy_client_count += usize::from(is_busy);
+                    wake_time = wake_time.min(client_time);
                 }
-            } else if now > client.endpoint.get_activity_time() + IDLE_CLIENT_NS {
-                client.endpoint.begin_wait();
+                Some(None) => self.remove_client(index),
+                None => {}
             }
-            wake_time = wake_time.min(client_time);
         }
-        ended_indices
-            .into_iter()
-            .for_each(|index| self.remove_client(index));
         wake_time
     }
 
