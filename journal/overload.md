@@ -57,3 +57,33 @@ old ones behind recent ones. Simulated, with eight senders of 4 MiB at twice 1 G
 
 `reply` returns `TooLarge`, and a program may then send a smaller reply. Failing the call at once would
 break that program, so the caller is told 20 ms later, unless a reply has followed.
+
+## Deadlines that hold
+
+At 3d62bdc a reply had no deadline, so one with a 100 ms timeout was delivered 2 s late, and 2 of 18
+million other messages were delivered up to 150 ms after their timeout was reported. Reading found two
+causes for the latter. The offset is an estimate, which a sender's faster clock leaves too late. And an
+echo's clock could be read before a pause that preceded the token's arrival, which moved the offset by the pause.
+
+| Option | Verdict |
+| --- | --- |
+| Only a proven bound, with 2% for drift | Rejected on paper: after 10 s of silence it refuses every timeout below 200 ms |
+| Answer an urgent token in the next pass, with a fresh clock | Rejected on paper: a move between engines would lose the answer |
+| Pair each echo with the peer's next clock reading | Rejected on paper: a sparse pair pays two round trips every 250 s |
+| The estimate refuses, a proven bound delivers, and in between the message waits for an echo | Chosen. A reply and an echo each grow by 8 bytes |
+
+`Poller` reused one clock reading for 32 sends within a timer tick, so timeouts fired up to a tick early. Each
+send now reads the clock; `SendBatch` still shares one reading, and says so.
+
+A call whose reply fails needed a reason. `timeout` would be early, and programs repeat a call after
+`backpressure`, so it has its own.
+
+The sender's rule of refusing what is older than 100 ms shed 7% of the messages with 60 s timeouts among
+others with 300 ms. It is deleted.
+
+## Unread replies
+
+Complete replies left the receive budget, and each peer had one exempt reply, so 800 replies of 4 MiB took
+3.1 GiB against a limit of 256 MiB. A plain limit would deadlock a program that starts many calls and awaits
+them in order, because replies to later calls can fill it. So the reserve above the limit goes to a reply
+whose call is older than those of all replies in memory.

@@ -72,8 +72,8 @@ MUTATIONS = {
         "no previous incarnation",
     ),
     "deadline": Mutation(
-        r"lease\.convert_peer_time\(id\.deadline\)",
-        "lease.convert_peer_time(id.deadline + 5_000_000)",
+        r"_peer_time\(id\.deadline\)",
+        "_peer_time(id.deadline + 5_000_000)",
         partial(
             test_backpressure.test_message_that_expires_at_a_paused_receiver_is_not_delivered,
             pause_s=0.6,

@@ -210,6 +210,8 @@ pub enum FailureReason {
         /// The peer's highest version.
         peer_version: u8,
     },
+    /// The request was delivered, and its reply timed out or was refused before the caller dequeued it.
+    ReplyFailed,
 }
 
 impl FailureReason {
@@ -223,6 +225,7 @@ impl FailureReason {
             Self::PeerRestarted => "peer_restarted",
             Self::Cancelled => "cancelled",
             Self::Closed => "closed",
+            Self::ReplyFailed => "reply_failed",
             Self::Rejected | Self::VersionMismatch { .. } => "rejected",
         }
     }
@@ -289,9 +292,10 @@ pub struct MessageId {
     pub(crate) subflow: SubflowId,
     pub(crate) session: u32,
     pub(crate) number: u64,
-    /// Of a reply: when its call times out, also if the reply is requeued. Of any other message:
-    /// its deadline, in microseconds on the sender's clock.
+    /// In microseconds on the sender's clock.
     pub(crate) deadline: u64,
+    /// Of a reply: when its call times out.
+    pub(crate) call_deadline: Nanos,
     /// How long the receipt may wait for other traffic.
     pub(crate) receipt_policy: AckPolicy,
 }
@@ -331,7 +335,7 @@ impl MessageId {
     /// Returns when the call that this reply answers times out.
     #[doc(hidden)]
     pub fn get_call_deadline(&self) -> Nanos {
-        self.deadline
+        self.call_deadline
     }
 
     /// Returns whether the message is a reply.
@@ -374,8 +378,9 @@ pub struct Message {
     pub kind: MessageKind,
     /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
     pub data: Bytes,
-    /// End of the sender's lease. A layer that queues the message must not hand it to the
-    /// application after this time; it calls [`Engine::requeue`](crate::Engine::requeue) instead.
+    /// End of the sender's lease or of the message's timeout. A layer that queues the message must
+    /// not hand it to the application after this time; it calls
+    /// [`Engine::requeue`](crate::Engine::requeue) instead.
     pub valid_until: Nanos,
 }
 

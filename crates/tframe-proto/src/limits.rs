@@ -27,6 +27,15 @@ pub struct Limits {
     pub max_peers: usize,
 }
 
+impl Limits {
+    /// Keeps the indices of peers and paths, and small multiples of their limits, within 32 bits.
+    pub(crate) fn clamp_table_sizes(&mut self) {
+        for limit in [&mut self.flow_budget, &mut self.max_peers] {
+            *limit = (*limit).min(1 << 28);
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use tframe_proto::Nanos;
 
-/// How many consecutive sends share one reading of the clock.
+/// How many consecutive deliveries share one reading of the clock.
 const REUSE_LIMIT: u32 = 32;
 /// Two timer ticks at the lowest tick rate of Linux.
 const MAX_READING_AGE_NS: Nanos = 20_000_000;
@@ -31,7 +31,7 @@ pub(crate) fn get_deadline(timeout: Duration) -> Nanos {
     read_clock() + convert_to_nanos(timeout)
 }
 
-/// The time for a run of consecutive sends or deliveries.
+/// The time for a run of consecutive deliveries.
 ///
 /// The coarse clock is several times cheaper than the precise one, and changes at each timer tick
 /// and after a suspend. So a reused reading is at most one tick old, even after a pause.
@@ -44,7 +44,7 @@ pub(crate) struct CachedClock {
 
 impl CachedClock {
     #[inline(always)]
-    pub(crate) fn read(&mut self) -> Nanos {
+    fn read(&mut self) -> Nanos {
         let tick = clock_gettime(ClockId::RealtimeCoarse);
         if self.remaining_uses == 0 || tick != self.tick {
             *self = Self {
@@ -61,11 +61,5 @@ impl CachedClock {
     #[inline(always)]
     pub(crate) fn read_upper_bound(&mut self) -> Nanos {
         self.read() + MAX_READING_AGE_NS
-    }
-
-    /// Ends the run. It must precede any other reading, so that the engine's time never decreases.
-    #[inline]
-    pub(crate) fn discard_reading(&mut self) {
-        self.remaining_uses = 0;
     }
 }

@@ -16,7 +16,7 @@ pub const FORMAT: &str = "tframe-fleet-1";
 pub const EXTENSION: &str = "tfr";
 const MAX_HEADER_BYTES: u64 = 1 << 16;
 
-const REASONS: [FailureReason; 8] = {
+const REASONS: [FailureReason; 9] = {
     use FailureReason::*;
     [
         Backpressure,
@@ -27,6 +27,7 @@ const REASONS: [FailureReason; 8] = {
         Cancelled,
         Closed,
         Rejected,
+        ReplyFailed,
     ]
 };
 const DELIVERIES: [Delivery; 3] = [Delivery::No, Delivery::Unknown, Delivery::Yes];

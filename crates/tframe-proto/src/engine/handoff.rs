@@ -113,8 +113,12 @@ impl Engine {
             Command::Refuse(request, Refusal::ReplyTooLarge) => peer
                 .session
                 .record_oversized_reply(now, request.number, request.session),
-            Command::Refuse(message, refusal) => peer.refuse_message(message, refusal),
-            Command::Confirm(message) => peer.confirm_message(now, message),
+            Command::Refuse(message, refusal) => {
+                peer.refuse_message(message, refusal, &mut self.delivery.receive_budget)
+            }
+            Command::Confirm(message) => {
+                peer.confirm_message(now, message, &mut self.delivery.receive_budget)
+            }
             Command::Requeue(held) => self.offer_message(now, *held),
             Command::ApplyForcedTcp => {
                 peer.dialer.is_forced_tcp = self

@@ -64,7 +64,7 @@ impl Engine {
     /// # Panics
     ///
     /// If `name` is not 1 to 255 bytes long or `max_message_bytes` does not fit 32 bits.
-    pub fn create_group(config: Config, now: Nanos) -> Vec<Engine> {
+    pub fn create_group(mut config: Config, now: Nanos) -> Vec<Engine> {
         assert!(
             (1..=255).contains(&config.name.len()),
             "name must be 1 to 255 bytes long"
@@ -73,6 +73,7 @@ impl Engine {
             u32::try_from(config.limits.max_message_bytes).is_ok(),
             "max_message_bytes must be below 4 GiB"
         );
+        config.limits.clamp_table_sizes();
         let mut random = fastrand::Rng::with_seed(config.seed);
         let mut secrets = SecretGenerator::new(config.seed, config.entropy);
         let registry = Registry::new(now, &config, &mut secrets);

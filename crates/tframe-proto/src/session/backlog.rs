@@ -25,9 +25,14 @@ impl QueueTimes {
         }
     }
 
+    #[inline(always)]
+    pub fn get_max_wait(&self) -> Nanos {
+        self.refuse_at.saturating_sub(self.queued_at)
+    }
+
     /// Returns the time from `refuse_at` to the deadline.
     pub fn get_margin(&self) -> Nanos {
-        (self.refuse_at.saturating_sub(self.queued_at) / 7).min(MAX_REFUSAL_MARGIN_NS)
+        (self.get_max_wait() / 7).min(MAX_REFUSAL_MARGIN_NS)
     }
 
     pub fn is_recent(&self, now: Nanos) -> bool {
@@ -54,7 +59,7 @@ impl TransferTime {
         if has_started {
             return minimum;
         }
-        minimum.max(measured.min(times.refuse_at.saturating_sub(times.queued_at) / 2))
+        minimum.max(measured.min(times.get_max_wait() / 2))
     }
 }
 
@@ -83,18 +88,9 @@ impl Backlog {
         now < self.overloaded_until
     }
 
-    /// Starts to shed if the queue is overloaded and `oldest` has used half its time, which a brief stall
-    /// does not cause. Returns whether the queue sheds. Its owner then refuses every message that is not
-    /// recent, so the length says nothing, and the state lasts for as long as the queue stands.
-    pub fn update_shedding(&mut self, now: Nanos, oldest: QueueTimes) -> bool {
-        if self.is_overloaded(now) && now >= oldest.queued_at.midpoint(oldest.refuse_at) {
-            self.overloaded_until = Nanos::MAX;
-        }
-        self.is_shedding()
-    }
-
-    pub fn is_shedding(&self) -> bool {
-        self.overloaded_until == Nanos::MAX
+    /// Returns whether the queue is overloaded with messages that have at least as long as `times`.
+    pub fn is_in_excess(&self, now: Nanos, times: QueueTimes) -> bool {
+        self.is_overloaded(now) && times.refuse_at <= self.overloaded_until
     }
 
     #[inline(always)]
@@ -136,6 +132,10 @@ impl Backlog {
             && 16 * amount < 15 * self.peak_amount
             && oldest.refuse_at.saturating_sub(now) / 5 > drain_ns / 4;
         match (self.is_overloaded(now), newest.is_recent(now)) {
+            // A message with a longer timeout than the rest would wait for the end of the overload.
+            (true, _) if !self.is_in_excess(now, oldest) && oldest.refuse_at > newest.refuse_at => {
+                Choice::Oldest
+            }
             (true, true) => Choice::Newest,
             (true, false) => Choice::OldestIfIdle,
             (false, true) if can_wait => Choice::Newest,
@@ -162,24 +162,5 @@ impl Backlog {
             ];
         }
         self.get_service_time()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_slow_interval_starts_no_shedding_while_the_oldest_message_has_time() {
-        let (mut backlog, oldest) = (Backlog::default(), QueueTimes::new(0, 5 * crate::SECOND));
-        let mut times = (1..50).map(|step| step * 100 * crate::MILLISECOND);
-        let start = times.find(|&now| {
-            backlog.record_service(1);
-            backlog.choose_end(now, 1000, oldest, || {
-                QueueTimes::new(now, now + 5 * crate::SECOND)
-            });
-            backlog.update_shedding(now, oldest)
-        });
-        assert_eq!(start, Some(2500 * crate::MILLISECOND));
     }
 }

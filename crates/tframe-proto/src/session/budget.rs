@@ -1,13 +1,34 @@
 //! The budgets that bound an engine's queues.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::num::NonZeroU32;
+
+use crate::Nanos;
 use crate::collections::{BufferPool, prefetch_element};
+use crate::event::SubflowId;
 use crate::limits::{Limits, SHORT_MESSAGE_BYTES};
+
+/// Replies may exceed the receive limit by one part in this many.
+const REPLY_RESERVE_DIVISOR: usize = 8;
 
 /// What one accepted send takes from the budget of the engine that accepted it.
 #[derive(Clone, Copy, Debug)]
 pub struct Charge {
     peer_index: u32,
+    generation: NonZeroU32,
     length: u32,
+}
+
+/// When a call was accepted, and its tag.
+pub type CallOrder = (Nanos, u64);
+
+/// The memory of one received long message.
+#[derive(Clone, Copy)]
+pub struct Reservation {
+    pub(super) length: usize,
+    /// Set for a reply.
+    pub(super) call_order: Option<CallOrder>,
 }
 
 /// Short messages are counted, and long messages are measured in bytes.
@@ -53,7 +74,8 @@ pub fn is_within_share(
 /// Accepted sends whose outcome the application has not dequeued.
 pub struct SendBudget {
     limits: Limits,
-    by_peer: Vec<Usage>,
+    /// The generation and the usage of the last subflow at each index.
+    by_peer: Vec<(NonZeroU32, Usage)>,
     total: Usage,
 }
 
@@ -73,12 +95,17 @@ impl SendBudget {
     /// A reply has twice the limits. Otherwise two endpoints whose budgets are full of calls to each
     /// other would refuse every reply, and stay full until the calls time out.
     #[inline(always)]
-    pub fn reserve(&mut self, peer_index: u32, length: usize, is_reply: bool) -> Option<Charge> {
+    pub fn reserve(&mut self, subflow: SubflowId, length: usize, is_reply: bool) -> Option<Charge> {
+        let (peer_index, generation) = (subflow.index, NonZeroU32::MIN | subflow.generation << 1);
         if self.by_peer.len() <= peer_index as usize {
             self.by_peer
-                .resize(peer_index as usize + 1, Usage::default());
+                .resize(peer_index as usize + 1, (NonZeroU32::MIN, Usage::default()));
         }
-        let (peer, limits) = (&mut self.by_peer[peer_index as usize], &self.limits);
+        let entry = &mut self.by_peer[peer_index as usize];
+        if entry.0 != generation {
+            *entry = (generation, Usage::default());
+        }
+        let (peer, limits) = (&mut entry.1, &self.limits);
         let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
         let has_room = if length <= SHORT_MESSAGE_BYTES {
             is_within_share(
@@ -102,6 +129,7 @@ impl SendBudget {
             self.total.add_message(length);
             Charge {
                 peer_index,
+                generation,
                 length: length as u32,
             }
         })
@@ -110,7 +138,10 @@ impl SendBudget {
     #[inline(always)]
     pub fn release(&mut self, charge: Option<Charge>) {
         let Some(charge) = charge else { return };
-        self.by_peer[charge.peer_index as usize].remove_message(charge.length as usize);
+        let (generation, peer) = &mut self.by_peer[charge.peer_index as usize];
+        if *generation == charge.generation {
+            peer.remove_message(charge.length as usize);
+        }
         self.total.remove_message(charge.length as usize);
     }
 
@@ -120,11 +151,14 @@ impl SendBudget {
     }
 }
 
-/// Received messages that are in reassembly, held for a lease renewal, or queued.
+/// Received messages that are in reassembly, held for a lease renewal, or not dequeued.
 pub struct ReceiveBudget {
     limit: Usage,
     usage: Usage,
     held_count: usize,
+    /// The long replies in `usage`: their bytes, and their number for each call order.
+    reply_bytes: usize,
+    reply_counts: BTreeMap<CallOrder, u32>,
     pool: BufferPool,
 }
 
@@ -138,6 +172,8 @@ impl ReceiveBudget {
             limit,
             usage: Usage::default(),
             held_count: 0,
+            reply_bytes: 0,
+            reply_counts: BTreeMap::new(),
             pool,
         }
     }
@@ -171,6 +207,53 @@ impl ReceiveBudget {
         }
     }
 
+    /// Like `has_room`, with a reserve for replies. The application may be waiting for one while
+    /// requests, or the replies to its later calls, fill the budget. Half of the reserve is for
+    /// replies to a peer's oldest open call.
+    pub fn can_reserve(
+        &self,
+        reservation: Reservation,
+        peer_bytes: usize,
+        find_oldest_call: impl FnOnce() -> Option<CallOrder>,
+    ) -> bool {
+        if self.has_room(reservation.length, peer_bytes) {
+            return true;
+        }
+        let Some(order) = reservation.call_order.filter(|_| peer_bytes == 0) else {
+            return false;
+        };
+        let Some(&oldest_order) = self.reply_counts.keys().next() else {
+            return true;
+        };
+        let reserve_bytes = self.limit.long_bytes / REPLY_RESERVE_DIVISOR;
+        let excess_bytes = self.usage.long_bytes.saturating_sub(self.limit.long_bytes);
+        (self.reply_bytes < reserve_bytes / 2 || order < oldest_order)
+            && (excess_bytes < reserve_bytes / 2
+                || (excess_bytes < reserve_bytes && find_oldest_call() == Some(order)))
+    }
+
+    pub fn add_reservation(&mut self, reservation: Reservation) {
+        self.add_message(reservation.length);
+        if let Some(order) = reservation.call_order {
+            self.reply_bytes += reservation.length;
+            *self.reply_counts.entry(order).or_default() += 1;
+        }
+    }
+
+    pub fn remove_reservation(&mut self, reservation: Reservation) {
+        self.remove_message(reservation.length);
+        if let Some(Entry::Occupied(mut entry)) = reservation
+            .call_order
+            .map(|order| self.reply_counts.entry(order))
+        {
+            self.reply_bytes -= reservation.length;
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
     #[inline]
     pub fn add_message(&mut self, length: usize) {
         self.usage.add_message(length);
@@ -200,17 +283,35 @@ impl ReceiveBudget {
 mod tests {
     use super::*;
 
+    fn create_id(index: u32, generation: u32) -> SubflowId {
+        SubflowId { index, generation }
+    }
+
+    #[test]
+    fn a_new_subflow_inherits_no_charge_at_its_index() {
+        let mut budget = SendBudget::new(Limits {
+            short_messages_per_peer: 1,
+            ..Limits::default()
+        });
+        let old_charge = budget.reserve(create_id(0, 0), 1, false);
+        assert!(budget.reserve(create_id(0, 1), 1, false).is_some());
+        budget.release(old_charge);
+        assert!(budget.reserve(create_id(0, 1), 1, false).is_none());
+        assert_eq!(budget.get_usage().short_messages, 1);
+    }
+
     #[test]
     fn a_peer_takes_at_most_what_is_still_free() {
         let mut budget = SendBudget::new(Limits {
             short_messages: 16,
             ..Limits::default()
         });
-        let counts =
-            [0, 1, 2].map(|peer| std::iter::from_fn(|| budget.reserve(peer, 1, false)).count());
+        let counts = [0, 1, 2].map(|peer| {
+            std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 1, false)).count()
+        });
         assert_eq!(counts, [8, 4, 2]);
         assert!(
-            budget.reserve(0, 1, true).is_some(),
+            budget.reserve(create_id(0, 0), 1, true).is_some(),
             "a reply has twice the limit"
         );
     }

@@ -104,6 +104,14 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Forgets the pause and the overload of the previous peer at `peer_index`.
+    pub fn reset_peer(&mut self, peer_index: u32) {
+        if let Some(peer) = self.peers.get_mut(peer_index as usize) {
+            peer.backlog = Backlog::default();
+            self.set_paused(peer_index, false);
+        }
+    }
+
     /// Returns when `remove_late` is due.
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
@@ -194,12 +202,13 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Removes a peer's oldest message if its queue is overloaded, to make room for a recent one.
+    /// Removes a peer's oldest message if it cannot finish, to make room for a recent one.
     pub fn evict_oldest(&mut self, now: Nanos, peer_index: u32) -> Option<T> {
-        let peer = self
-            .peers
-            .get_mut(peer_index as usize)
-            .filter(|peer| peer.backlog.is_overloaded(now))?;
+        let peer = self.peers.get_mut(peer_index as usize).filter(|peer| {
+            self.pool
+                .get_front(&peer.entries)
+                .is_some_and(|entry| peer.backlog.is_in_excess(now, entry.0))
+        })?;
         Some(self.pool.pop_end(&mut peer.entries, false)?.1)
     }
 

@@ -1,5 +1,6 @@
 //! Deduplication of received messages, and their receipts.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -7,11 +8,13 @@ use smallvec::SmallVec;
 use super::outgoing::Confirmation;
 use crate::Nanos;
 use crate::collections::{RangeSet, StoredRecord};
-use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, Refusal};
 use crate::wire::record::AckPolicy;
 
 /// Bounds the deduplication sets and the unsent receipts of a session.
 const MAX_RANGES: usize = 1 << 16;
+/// Bounds the refusals that a session can repeat. It is a peer's default budget for replies.
+const MAX_REFUSALS: usize = 1 << 14;
 /// This many consecutive receipts are sent without delay, because each holds budget at its sender.
 const MAX_DELAYED_RECEIPTS: u64 = 512;
 
@@ -25,8 +28,11 @@ pub enum Arrival {
     Request {
         deadline_us: u64,
     },
-    /// It has ended this call.
-    Reply(Confirmation),
+    /// It has ended `call`.
+    Reply {
+        call: Confirmation,
+        deadline_us: u64,
+    },
 }
 
 pub struct Inbox {
@@ -34,6 +40,8 @@ pub struct Inbox {
     accepted: RangeSet,
     /// Numbers that the application has dequeued, or that the sender has resolved.
     confirmed: RangeSet,
+    /// The refusals that the sender has not resolved.
+    refusals: BTreeMap<u64, Refusal>,
     receipts: SmallVec<[Range<u64>; 2]>,
     receipt_deadline: Nanos,
     /// For a record that carries only these receipts.
@@ -45,6 +53,7 @@ impl Default for Inbox {
         Self {
             accepted: RangeSet::default(),
             confirmed: RangeSet::default(),
+            refusals: BTreeMap::new(),
             receipts: SmallVec::new(),
             receipt_deadline: Nanos::MAX,
             receipt_ack_policy: AckPolicy::Background,
@@ -81,6 +90,15 @@ impl Inbox {
     #[inline(always)]
     pub fn accept_number(&mut self, number: u64) {
         self.accepted.insert(number..number + 1);
+    }
+
+    /// Records that a message is never accepted again, and what to answer a query for it.
+    pub fn refuse_number(&mut self, number: u64, refusal: Refusal) {
+        self.accept_number(number);
+        self.refusals.insert(number, refusal);
+        if self.refusals.len() > MAX_REFUSALS {
+            self.refusals.pop_first();
+        }
     }
 
     /// Records that the application has a message, whose receipt must leave by `deadline`.
@@ -155,6 +173,7 @@ impl Inbox {
     pub fn handle_resolved(&mut self, end: u64) {
         self.accepted.insert(0..end);
         self.confirmed.insert(0..end);
+        self.refusals = self.refusals.split_off(&end);
     }
 
     /// Repeats the receipts in `numbers`, and passes the other answers to `push_answer`. Messages
@@ -165,6 +184,9 @@ impl Inbox {
         numbers: Range<u64>,
         mut push_answer: impl FnMut(Frame<'static>),
     ) {
+        for (&number, &refusal) in self.refusals.range(numbers.clone()) {
+            push_answer(Frame::Refuse { number, refusal });
+        }
         let mut start = numbers.start;
         while start < numbers.end {
             let unconfirmed = self

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::backlog::QueueTimes;
+use super::budget::{CallOrder, Reservation};
 use crate::Nanos;
 use crate::collections::RangeSet;
 use crate::collections::prefetch_bytes;
@@ -31,6 +32,7 @@ pub struct CompleteMessage {
     pub number: u64,
     pub role: Role,
     pub data: Bytes,
+    pub reservation: Reservation,
 }
 
 /// Totals over announced messages that are not granted completely.
@@ -73,6 +75,8 @@ pub struct Incoming {
     /// Whether it yields to recent messages.
     pub(super) is_deferred: bool,
     pub(super) role: Role,
+    /// Set for a reply to an open call.
+    pub(super) call_order: Option<CallOrder>,
     pub(super) length: usize,
     pub(super) is_unscheduled: bool,
     /// Memory is reserved once this is not 0.
@@ -91,6 +95,7 @@ pub struct Incoming {
 impl Incoming {
     pub fn new(
         announcement: Announcement,
+        call_order: Option<CallOrder>,
         times: QueueTimes,
         age_priority: u64,
         digest: Option<Digest>,
@@ -99,6 +104,7 @@ impl Incoming {
             times,
             is_deferred: false,
             role: announcement.role,
+            call_order,
             length: announcement.length as usize,
             is_unscheduled: announcement.is_unscheduled,
             granted_bytes: 0,
@@ -122,6 +128,13 @@ impl Incoming {
             self.age_priority
         };
         (self.length - self.granted_bytes) as u64 + age_priority
+    }
+
+    pub fn get_reservation(&self) -> Reservation {
+        Reservation {
+            length: self.length,
+            call_order: self.call_order,
+        }
     }
 
     pub fn get_received_bytes(&self) -> usize {

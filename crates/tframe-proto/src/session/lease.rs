@@ -21,7 +21,14 @@ fn convert_to_nanos(clock_us: u64) -> i64 {
     (clock_us.min(MAX_CLOCK_US) * MICROSECOND) as i64
 }
 
-/// The peer's newest token on the current path.
+/// Returns the least that any clock advances while another advances by `duration`.
+#[inline(always)]
+fn subtract_drift(duration: i64) -> i64 {
+    duration - duration / CLOCK_RATE_DIVISOR as i64
+}
+
+/// A token of the peer on the current path.
+#[derive(Clone, Copy)]
 struct PeerToken {
     value: u64,
     held_since: Nanos,
@@ -41,10 +48,16 @@ impl PeerToken {
 #[derive(Default)]
 pub struct Lease {
     valid_until: Nanos,
+    /// A time before the path's first token was created, until that token arrives.
+    handshake_at: Option<Nanos>,
     shared: Option<SharedLease>,
     /// This endpoint's clock less the peer's. It moves only when a token or an echo excludes it, so
     /// a delayed frame does not make the messages beside it look recent.
     clock_offset_ns: Option<i64>,
+    /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
+    proven_offset_ns: Option<i64>,
+    /// The newest token whose holding time has started.
+    timed_token: Option<PeerToken>,
     next_token_at: Nanos,
     peer_token: Option<PeerToken>,
     is_echo_due: bool,
@@ -57,6 +70,8 @@ impl Lease {
     pub fn restart(&mut self, valid_until: Nanos) {
         *self = Self {
             valid_until: self.valid_until.max(valid_until),
+            proven_offset_ns: self.proven_offset_ns,
+            handshake_at: Some(valid_until.saturating_sub(LEASE_NS)),
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
             ..Self::default()
@@ -65,6 +80,7 @@ impl Lease {
 
     /// Forgets the offset, because the next path may lead to another clock.
     pub fn forget_peer_clock(&mut self) {
+        self.proven_offset_ns = None;
         self.clock_offset_ns = None;
     }
 
@@ -87,6 +103,24 @@ impl Lease {
         )
     }
 
+    /// Returns a time before which the peer's clock has certainly not reached `peer_clock_us`.
+    #[inline(always)]
+    pub fn bound_peer_time(&self, peer_clock_us: u64) -> Nanos {
+        self.proven_offset_ns.map_or(0, |offset| {
+            (subtract_drift(convert_to_nanos(peer_clock_us)) + offset).max(0) as Nanos
+        })
+    }
+
+    /// Records that the peer read `peer_clock_us` at `earliest` or later.
+    fn prove_offset(&mut self, peer_clock_us: u64, earliest: i64) {
+        let offset = earliest - subtract_drift(convert_to_nanos(peer_clock_us + 1));
+        self.proven_offset_ns = self.proven_offset_ns.max(Some(offset));
+    }
+
+    fn compute_earliest(&self, now: Nanos) -> u64 {
+        self.timed_token.map_or(0, |token| token.compute_echo(now))
+    }
+
     /// Starts a new token's holding time, if `now` is a later clock reading than that of its arrival.
     #[inline(always)]
     pub fn start_holding_time(&mut self, now: Nanos) {
@@ -96,6 +130,7 @@ impl Lease {
         {
             token.held_since = now;
             token.is_time_valid = true;
+            self.timed_token = Some(*token);
         }
     }
 
@@ -132,6 +167,7 @@ impl Lease {
                 Frame::Echo {
                     value: token.compute_echo(now),
                     clock: now / MICROSECOND,
+                    earliest: self.compute_earliest(now),
                 }
                 .encode(&mut record.bytes);
             }
@@ -169,6 +205,10 @@ impl Lease {
 
     /// Returns the echo to send at once, if the token is urgent.
     pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) -> Option<Frame<'static>> {
+        self.start_holding_time(now);
+        if let Some(earliest) = self.handshake_at.take() {
+            self.prove_offset(value, earliest as i64);
+        }
         // The first token was sent after the handshake began. A late one may have waited anywhere.
         if self.clock_offset_ns.is_some()
             || now + LEASE_NS < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
@@ -191,12 +231,21 @@ impl Lease {
         urgent.then_some(Frame::Echo {
             value,
             clock: now / MICROSECOND,
+            earliest: self.compute_earliest(now),
         })
     }
 
-    pub fn handle_echo(&mut self, now: Nanos, value: u64, peer_clock_us: u64) {
+    /// Applies the clock readings of an echo.
+    pub fn update_offsets(&mut self, now: Nanos, earliest_us: u64, peer_clock_us: u64) {
+        let earliest = convert_to_nanos(earliest_us);
+        if (1..=now as i64).contains(&earliest) {
+            self.bound_offset(peer_clock_us, earliest, now);
+            self.prove_offset(peer_clock_us, earliest);
+        }
+    }
+
+    pub fn handle_echo(&mut self, now: Nanos, value: u64) {
         let time = convert_to_nanos(value);
-        self.bound_offset(peer_clock_us, time, now);
         // An echo from the future shows that one of the two clocks stopped or jumped.
         let end = time as Nanos + LEASE_NS;
         if time as Nanos <= now
@@ -217,9 +266,9 @@ mod tests {
     #[test]
     fn an_echo_renews_the_lease_from_the_echoed_time() {
         let mut lease = Lease::default();
-        lease.handle_echo(SECOND + 40 * MILLISECOND, 1_000_000, 0);
+        lease.handle_echo(SECOND + 40 * MILLISECOND, 1_000_000);
         assert_eq!(lease.get_end(), SECOND + LEASE_NS);
-        lease.handle_echo(2 * SECOND, 2_000_001, 0);
+        lease.handle_echo(2 * SECOND, 2_000_001);
         assert_eq!(
             lease.get_end(),
             SECOND + LEASE_NS,
@@ -231,9 +280,9 @@ mod tests {
     fn an_echo_renews_nothing_after_another_engine_has_revoked_the_lease() {
         let (mut lease, shared) = (Lease::default(), SharedLease::default());
         lease.set_shared(shared.clone());
-        lease.handle_echo(SECOND, 1_000_000, 0);
+        lease.handle_echo(SECOND, 1_000_000);
         assert!(!shared.revoke(SECOND) && shared.revoke(2 * SECOND));
-        lease.handle_echo(2 * SECOND, 2_000_000, 0);
+        lease.handle_echo(2 * SECOND, 2_000_000);
         assert_eq!(lease.get_end(), SECOND + LEASE_NS);
     }
 
@@ -266,7 +315,7 @@ mod tests {
         let now = 10 * SECOND + 200 * MILLISECOND;
         lease.handle_token(now, 1_000_000, false);
         assert_eq!(lease.convert_peer_time(1_000_000), None);
-        lease.handle_echo(now + MILLISECOND, now / MICROSECOND, 1_200_000);
+        lease.update_offsets(now + MILLISECOND, now / MICROSECOND, 1_200_000);
         assert_eq!(lease.convert_peer_time(1_000_000), Some(10 * SECOND));
     }
 
@@ -275,7 +324,20 @@ mod tests {
         let mut lease = Lease::default();
         lease.restart(10 * SECOND + LEASE_NS);
         lease.handle_token(10 * SECOND, 1_000_000, false);
-        lease.handle_echo(30 * SECOND + MILLISECOND, 30_000_000, 2_000_000);
+        lease.update_offsets(30 * SECOND + MILLISECOND, 30_000_000, 2_000_000);
         assert_eq!(lease.convert_peer_time(3_000_000), Some(31 * SECOND));
+    }
+
+    #[test]
+    fn a_clock_reading_from_before_a_token_arrived_proves_nothing() {
+        let mut lease = Lease::default();
+        let echoes = [SECOND, 2 * SECOND].map(|now| lease.handle_token(now, 500, true));
+        assert!(matches!(
+            echoes,
+            [
+                Some(Frame::Echo { earliest: 0, .. }),
+                Some(Frame::Echo { earliest: 500, .. })
+            ]
+        ));
     }
 }

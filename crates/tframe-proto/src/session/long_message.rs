@@ -7,13 +7,13 @@ use crate::collections::RecordStore;
 use crate::driver::Output;
 use crate::path::{Carrier, Class, PacketWriter, Path, RecordBatch};
 use crate::wire::checksum::Digest;
-use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, MAX_DATA_HEADER_BYTES, Role};
+use crate::wire::frame::{Frame, MAX_CHUNK_HEADER_BYTES, MAX_CONTROL_BYTES, Role};
 use crate::wire::record::{self, AckPolicy};
 
 /// The longest message that may be sent without a grant.
 pub const MAX_UNSCHEDULED_BYTES: usize = 256 << 10;
 /// Bytes of a record that holds one granted chunk, apart from the chunk's data.
-pub const CHUNK_OVERHEAD_BYTES: usize = record::OVERHEAD_BYTES + MAX_DATA_HEADER_BYTES;
+pub const CHUNK_OVERHEAD_BYTES: usize = record::OVERHEAD_BYTES + MAX_CHUNK_HEADER_BYTES;
 /// A record of this length is copied and hashed within the first-level cache.
 const STREAM_RECORD_BYTES: usize = 16 << 10;
 

@@ -23,7 +23,7 @@ mod slots;
 mod state;
 
 pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
-pub use budget::{Charge, ReceiveBudget, SendBudget, Usage, is_within_share};
+pub use budget::{Charge, ReceiveBudget, Reservation, SendBudget, Usage, is_within_share};
 pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::backlog::{Backlog, Choice, QueueTimes};
+use super::budget::CallOrder;
 use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use crate::Nanos;
@@ -11,7 +12,6 @@ use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord, prefe
 use crate::driver::Output;
 use crate::event::{Delivery, Payload};
 use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
-use crate::timeouts::STANDING_QUEUE_NS;
 use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES};
 use crate::wire::record::{self, AckPolicy};
 
@@ -37,6 +37,8 @@ pub struct Outbox {
     expiry_at: Nanos,
     /// The highest failed message that no `Resolved` frame has covered.
     uncovered_failure: Option<u64>,
+    /// The value of the last `Resolved` frame.
+    reported_end: u64,
 }
 
 impl Default for Outbox {
@@ -49,6 +51,7 @@ impl Default for Outbox {
             record_capacity: MAX_SHORT_RECORD_BYTES,
             expiry_at: Nanos::MAX,
             uncovered_failure: None,
+            reported_end: 0,
         }
     }
 }
@@ -105,6 +108,11 @@ impl Outbox {
         }
     }
 
+    pub fn find_oldest_call(&self) -> Option<CallOrder> {
+        self.iter()
+            .find_map(|(_, message)| message.submission.get_call_order())
+    }
+
     pub fn select_numbers(&self, predicate: impl Fn(&Outgoing) -> bool) -> Vec<u64> {
         self.iter()
             .filter(|(_, message)| predicate(message))
@@ -154,14 +162,15 @@ impl Outbox {
         } else {
             AckPolicy::Prompt
         };
-        let id = match self.unsent.back() {
-            Some(&(id, _)) if records[id].has_room(frame_length, self.record_capacity) => id,
+        let new_times = QueueTimes::new(submission.accepted_at, submission.deadline);
+        let id = match self.unsent.back_mut() {
+            Some((id, times)) if records[*id].has_room(frame_length, self.record_capacity) => {
+                times.refuse_at = times.refuse_at.max(new_times.refuse_at);
+                *id
+            }
             _ => {
                 let id = records.allocate(ack_policy);
-                self.unsent.push_back((
-                    id,
-                    QueueTimes::new(submission.accepted_at, submission.deadline),
-                ));
+                self.unsent.push_back((id, new_times));
                 id
             }
         };
@@ -272,24 +281,14 @@ impl Outbox {
 
     /// Returns whether a `Resolved` frame would close a gap in the receiver's sets.
     pub fn has_coverable_failure(&self) -> bool {
-        self.uncovered_failure
-            .is_some_and(|number| number < self.get_resolved_end())
+        self.uncovered_failure.is_some() && self.get_resolved_end() > self.reported_end
     }
 
     pub fn build_resolved_frame(&mut self) -> Option<Frame<'static>> {
         let end = self.get_resolved_end();
         self.uncovered_failure.take_if(|number| *number < end);
+        self.reported_end = end;
         (end > 0).then_some(Frame::Resolved(end))
-    }
-
-    /// Returns whether unsent short messages that are not recent must be refused. They cannot wait for
-    /// spare capacity, because a sender does not know what the others have queued.
-    pub fn is_shedding(&self, now: Nanos) -> bool {
-        self.backlog.is_shedding()
-            && self
-                .unsent
-                .back()
-                .is_some_and(|(_, newest)| newest.is_recent(now))
     }
 
     /// Recomputes the expiry time after expired messages have been removed.
@@ -328,7 +327,8 @@ impl Outbox {
         let Some(&(_, oldest)) = self.unsent.front() else {
             return false;
         };
-        let room = path.admit_unscheduled(now, oldest.refuse_at.saturating_sub(oldest.queued_at));
+        let newest = self.unsent.back().map_or(oldest, |entry| entry.1);
+        let room = path.admit_unscheduled(now, oldest.get_max_wait().min(newest.get_max_wait()));
         if room < self.record_capacity {
             return false;
         }
@@ -337,16 +337,12 @@ impl Outbox {
             return true;
         }
         writer.record_short_messages();
-        let get_newest = || self.unsent.back().map_or(oldest, |entry| entry.1);
         let is_newest_first =
             self.backlog
-                .choose_end(now, self.unsent.len() as u64, oldest, get_newest)
-                == Choice::Newest;
+                .choose_end(now, self.unsent.len() as u64, oldest, || newest)
+                != Choice::Oldest;
         if is_newest_first {
             self.unsent.rotate_right(1);
-            if self.backlog.update_shedding(now, oldest) {
-                self.expiry_at = self.expiry_at.min(now + STANDING_QUEUE_NS);
-            }
         }
         let first = self.unsent[0].0;
         append_frames(&mut records[first]);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::budget::Charge;
+use super::budget::{CallOrder, Charge};
 use super::long_message::LongMessage;
 use crate::Nanos;
 use crate::collections::{RecordId, RecordStore};
@@ -39,6 +39,11 @@ pub struct Submission {
 impl Submission {
     pub fn is_call(&self) -> bool {
         matches!(self.role, Role::Request { .. })
+    }
+
+    pub fn get_call_order(&self) -> Option<CallOrder> {
+        self.is_call()
+            .then_some((self.accepted_at, self.ticket.tag))
     }
 
     pub fn is_reply(&self) -> bool {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::backlog::{QueueTimes, TransferTime};
-use super::budget::ReceiveBudget;
+use super::budget::{CallOrder, ReceiveBudget, Reservation};
 use super::incoming::{CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
+use super::outbox::Outbox;
 use super::slots::{Slot, SlotTable};
 use crate::Nanos;
 use crate::congestion::{Demand, GrantWindow, LinkShare, LinkState, PathProfile};
@@ -25,7 +26,7 @@ pub struct Reassembly {
     /// Messages without a grant, by priority.
     waiting: BTreeSet<(u64, u64)>,
     /// Those among them that answer a call of this endpoint.
-    waiting_replies: BTreeSet<(u64, u64)>,
+    waiting_replies: BTreeSet<(CallOrder, u64)>,
     /// Messages that are granted in part.
     started: Vec<u64>,
     slots: SlotTable,
@@ -101,11 +102,11 @@ impl Reassembly {
             .any(|(_, message)| message.granted_bytes > 0 && !message.is_unscheduled)
     }
 
-    pub fn iter_reserved_lengths(&self) -> impl Iterator<Item = usize> {
+    pub fn iter_reservations(&self) -> impl Iterator<Item = Reservation> {
         self.messages
             .values()
             .filter(|message| message.granted_bytes > 0)
-            .map(|message| message.length)
+            .map(|message| message.get_reservation())
     }
 
     /// Returns the priority of the best message with bytes to grant, whether or not it can have them.
@@ -124,24 +125,21 @@ impl Reassembly {
             .min()
     }
 
-    /// Returns whether a reply may exceed the receive budget. The reader of other messages may be
-    /// waiting for it, and one per peer bounds the excess.
-    fn can_exempt_reply(&self) -> bool {
-        self.reserved_bytes == 0
-    }
-
     /// Returns the best message that has memory or can reserve it.
-    fn find_grantable(&self, budget: &ReceiveBudget) -> Option<u64> {
-        let waiting = self.waiting.first().copied().filter(|(_, number)| {
-            self.started.len() < SLOT_COUNT
-                && budget.has_room(self.messages[number].length, self.reserved_bytes)
-        });
-        let waiting = waiting.or_else(|| {
-            self.waiting_replies
-                .first()
-                .copied()
-                .filter(|_| self.can_exempt_reply())
-        });
+    pub(super) fn find_grantable(&self, budget: &ReceiveBudget, outbox: &Outbox) -> Option<u64> {
+        let oldest_reply = self.waiting_replies.first().map(|entry| entry.1);
+        let waiting = [self.waiting.first().map(|entry| entry.1), oldest_reply]
+            .into_iter()
+            .flatten()
+            .find(|number| {
+                self.started.len() < SLOT_COUNT
+                    && budget.can_reserve(
+                        self.messages[number].get_reservation(),
+                        self.reserved_bytes,
+                        || outbox.find_oldest_call(),
+                    )
+            })
+            .map(|number| (self.messages[&number].get_priority(), number));
         self.find_best_started()
             .into_iter()
             .chain(waiting)
@@ -200,10 +198,8 @@ impl Reassembly {
             }
         }
         for (number, previous_priority, priority) in changes {
-            for set in [&mut self.waiting, &mut self.waiting_replies] {
-                if set.remove(&(previous_priority, number)) {
-                    set.insert((priority, number));
-                }
+            if self.waiting.remove(&(previous_priority, number)) {
+                self.waiting.insert((priority, number));
             }
         }
         late_numbers
@@ -230,12 +226,14 @@ impl Reassembly {
         now: Nanos,
         number: u64,
         mut message: Incoming,
-        is_awaited_reply: bool,
+        outbox: &Outbox,
         budget: &mut ReceiveBudget,
     ) -> bool {
         if message.is_unscheduled {
-            let has_room = (is_awaited_reply && self.can_exempt_reply())
-                || budget.has_room(message.length, self.reserved_bytes);
+            let has_room =
+                budget.can_reserve(message.get_reservation(), self.reserved_bytes, || {
+                    outbox.find_oldest_call()
+                });
             if message.length > MAX_UNSCHEDULED_BYTES || !has_room {
                 return false;
             }
@@ -248,29 +246,26 @@ impl Reassembly {
             if self.waiting.len() >= MAX_ANNOUNCEMENTS {
                 return false;
             }
-            let key = (message.get_priority(), number);
-            self.waiting.insert(key);
-            if is_awaited_reply {
-                self.waiting_replies.insert(key);
-            }
+            self.waiting.insert((message.get_priority(), number));
+            self.waiting_replies
+                .extend(message.call_order.map(|order| (order, number)));
             self.has_grant_update = true;
         }
         self.messages.insert(number, Box::new(message));
         true
     }
 
-    /// Grants bytes of the best message. Returns the bytes granted, which are 0 if `share` has too
+    /// Grants bytes of message `number`. Returns the bytes granted, which are 0 if `share` has too
     /// little room, or `None` if the peer can take no grant.
     pub fn issue_grant(
         &mut self,
         now: Nanos,
         share: LinkShare<impl FnOnce(Nanos) -> usize>,
-        allows_tags: bool,
+        (number, allows_tags): (u64, bool),
         path: &mut Path,
         link_state: &LinkState,
         budget: &mut ReceiveBudget,
     ) -> Option<usize> {
-        let number = self.find_grantable(budget)?;
         let message = self.messages.get_mut(&number)?;
         let ungranted_bytes = message.length - message.granted_bytes;
         let flow = path.get_flow();
@@ -322,9 +317,9 @@ impl Reassembly {
         };
 
         if is_first {
-            let key = (message.get_priority(), number);
-            self.waiting.remove(&key);
-            self.waiting_replies.remove(&key);
+            self.waiting.remove(&(message.get_priority(), number));
+            self.waiting_replies
+                .remove(&(message.call_order.unwrap_or_default(), number));
             self.started.push(number);
 
             self.reserved_bytes += reserve_memory(message, budget);
@@ -438,7 +433,7 @@ impl Reassembly {
         if !message.is_complete() {
             return Ok(None);
         }
-        let role = message.role;
+        let (role, reservation) = (message.role, message.get_reservation());
         let buffer = self
             .remove_message(number, 0, budget)
             .and_then(|message| message.into_verified_buffer());
@@ -446,7 +441,12 @@ impl Reassembly {
         let data = budget
             .get_pool()
             .freeze_buffer(buffer.ok_or(PathLoss::TagsFailed)?);
-        Ok(Some(CompleteMessage { number, role, data }))
+        Ok(Some(CompleteMessage {
+            number,
+            role,
+            data,
+            reservation,
+        }))
     }
 
     /// Discards unfinished messages of which the sender sends nothing after `position`.
@@ -471,14 +471,14 @@ impl Reassembly {
     ) -> Option<Box<Incoming>> {
         let message = self.messages.remove(&number)?;
         if message.granted_bytes == 0 {
-            let key = (message.get_priority(), number);
-            self.waiting.remove(&key);
-            self.waiting_replies.remove(&key);
+            self.waiting.remove(&(message.get_priority(), number));
+            self.waiting_replies
+                .remove(&(message.call_order.unwrap_or_default(), number));
             return Some(message);
         }
         self.started.retain(|&started| started != number);
         self.reserved_bytes -= message.length;
-        budget.remove_message(message.length);
+        budget.remove_reservation(message.get_reservation());
         let received_bytes = message.get_received_bytes();
         if !message.is_unscheduled {
             self.window
@@ -495,6 +495,6 @@ impl Reassembly {
 /// Gives `message` its buffer, and returns the bytes reserved.
 fn reserve_memory(message: &mut Incoming, budget: &mut ReceiveBudget) -> usize {
     message.set_buffer(budget.get_pool().allocate_buffer(message.length));
-    budget.add_message(message.length);
+    budget.add_reservation(message.get_reservation());
     message.length
 }

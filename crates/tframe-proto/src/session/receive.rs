@@ -33,7 +33,7 @@ impl Session {
 
     /// Records that a message is never delivered, and tells its sender.
     pub fn refuse_message(&mut self, number: u64, refusal: Refusal) {
-        self.inbox.accept_number(number);
+        self.inbox.refuse_number(number, refusal);
         self.push_control(Frame::Refuse { number, refusal });
     }
 
@@ -46,7 +46,7 @@ impl Session {
         records: &mut RecordStore,
     ) -> Option<Failure> {
         self.refuse_message(number, Refusal::TooLarge);
-        let Role::Reply { request } = role else {
+        let Role::Reply { request, .. } = role else {
             return None;
         };
         self.handle_refusal(request, Refusal::ReplyTooLarge, records)
@@ -84,10 +84,19 @@ impl Session {
             Role::OneWay { deadline_us } | Role::Request { deadline_us } => {
                 self.lease.convert_peer_time(deadline_us)
             }
-            Role::Reply { request } => self
-                .outbox
-                .get_mut(request)
-                .map(|call| call.submission.deadline),
+            Role::Reply {
+                request,
+                deadline_us,
+            } => {
+                let call_deadline = self
+                    .outbox
+                    .get_mut(request)
+                    .map(|call| call.submission.deadline);
+                call_deadline
+                    .into_iter()
+                    .chain(self.lease.convert_peer_time(deadline_us))
+                    .min()
+            }
             Role::Probe => None,
         };
         deadline.unwrap_or(Nanos::MAX)
@@ -107,13 +116,16 @@ impl Session {
         match role {
             Role::OneWay { deadline_us } => Some(Arrival::OneWay { deadline_us }),
             Role::Request { deadline_us } => Some(Arrival::Request { deadline_us }),
-            Role::Reply { request } => {
+            Role::Reply {
+                request,
+                deadline_us,
+            } => {
                 let Some(call) = self.outbox.take_call(request, records) else {
                     self.refuse_message(number, Refusal::CallEnded);
                     return None;
                 };
                 self.unconfirmed_replies += 1;
-                Some(Arrival::Reply(call))
+                Some(Arrival::Reply { call, deadline_us })
             }
             Role::Probe => {
                 self.confirm_message(now, number, AckPolicy::Immediate);
@@ -165,15 +177,25 @@ impl Session {
             && self.is_acceptable(number, counters)
             && let Some(path) = &self.path
         {
-            let is_awaited_reply = matches!(role, Role::Reply { request } if self.outbox.get_mut(request).is_some_and(|call| call.submission.is_call()));
+            let call = match role {
+                Role::Reply { request, .. } => self.outbox.get_mut(request),
+                _ => None,
+            };
+            let call_order = call.and_then(|call| call.submission.get_call_order());
             let digest = create_digest(path, path.get_receive_key(), number, length as usize);
             let times = QueueTimes::new(now, self.convert_deadline(role));
-            let message = Incoming::new(announcement, times, self.settings.age_priority, digest);
+            let message = Incoming::new(
+                announcement,
+                call_order,
+                times,
+                self.settings.age_priority,
+                digest,
+            );
             let is_added = self.reassembly.get_or_insert_default().add_message(
                 now,
                 number,
                 message,
-                is_awaited_reply,
+                &self.outbox,
                 budget,
             );
             counters.dropped_queue_full += u64::from(!is_added);
@@ -190,10 +212,12 @@ impl Session {
         link_state: &LinkState,
         budget: &mut ReceiveBudget,
     ) -> Option<usize> {
-        self.reassembly.as_mut()?.issue_grant(
+        let reassembly = self.reassembly.as_mut()?;
+        let number = reassembly.find_grantable(budget, &self.outbox)?;
+        reassembly.issue_grant(
             now,
             share,
-            allows_tags,
+            (number, allows_tags),
             self.path.as_mut()?,
             link_state,
             budget,
@@ -294,8 +318,9 @@ impl Session {
         }
     }
 
-    pub fn handle_echo(&mut self, now: Nanos, value: u64, peer_clock_us: u64) {
-        self.lease.handle_echo(now, value, peer_clock_us);
+    pub fn handle_echo(&mut self, now: Nanos, value: u64, peer_clock_us: u64, earliest_us: u64) {
+        self.lease.update_offsets(now, earliest_us, peer_clock_us);
+        self.lease.handle_echo(now, value);
     }
 
     /// Returns whether this is the peer's first `Closing` on the path.

@@ -22,7 +22,13 @@ impl Session {
         records: &mut RecordStore,
     ) -> Vec<(Submission, Bytes)> {
         let mut numbers = Vec::new();
-        for (number, message) in self.outbox.iter() {
+        let mut candidates = if missing.is_empty() {
+            0..u64::MAX
+        } else {
+            missing.clone()
+        };
+        while let Some((number, message)) = self.outbox.find_first(candidates.clone()) {
+            candidates.start = number + 1;
             let is_movable = match message.get_delivery(records) {
                 Delivery::No => missing.is_empty(),
                 Delivery::Unknown => message.is_carried_over && missing.contains(&number),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::budget::ReceiveBudget;
 use super::drain::Drain;
 use super::inbox::Inbox;
-use super::outgoing::{Body, Failure};
+use super::outgoing::{Body, Failure, Outgoing};
 use super::state::Session;
 use crate::Nanos;
 use crate::collections::RecordStore;
@@ -16,7 +16,7 @@ use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS};
-use crate::wire::frame::{Frame, Refusal};
+use crate::wire::frame::{Frame, MAX_QUERY_LENGTH, Refusal};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
 
@@ -43,7 +43,10 @@ impl Session {
             .prepare_restart(path.get_short_capacity(), records);
         self.path = Some(path);
         self.queries.start_unlimited_round();
-        self.send_queries(Nanos::MAX, records);
+        // The failure of a reply may have been lost too.
+        self.send_queries(|message| {
+            matches!(message.body, Body::Delivered) || message.get_sent_time(records).is_some()
+        });
         self.sendable.clear();
         for number in unsent_numbers {
             self.resend_message(now, number, records);
@@ -138,16 +141,11 @@ impl Session {
         random: &mut fastrand::Rng,
         counters: &mut Counters,
     ) -> Result<(), PathLoss> {
-        if let Some(path) = &mut self.path {
-            for (_, number) in self
-                .oversized_replies
-                .extract_if(.., |entry| now >= entry.0)
-            {
-                path.push_control(Frame::Refuse {
-                    number,
-                    refusal: Refusal::ReplyTooLarge,
-                });
-            }
+        for (_, number) in Vec::from_iter(
+            self.oversized_replies
+                .extract_if(.., |entry| now >= entry.0),
+        ) {
+            self.refuse_message(number, Refusal::ReplyTooLarge);
         }
         self.query_messages(now, records, random);
         if let Some(reassembly) = &mut self.reassembly {
@@ -210,7 +208,11 @@ impl Session {
             is_resending = self
                 .queries
                 .start_round(self.outbox.get_next_number() - self.outbox.len() as u64);
-            is_overdue = self.send_queries(cutoff, records) | self.repeat_announcements(cutoff);
+            is_overdue = self.send_queries(|message| {
+                message
+                    .get_sent_time(records)
+                    .is_some_and(|time| time <= cutoff)
+            }) | self.repeat_announcements(cutoff);
         }
         if self.outbox.has_coverable_failure()
             && let Some(frame) = self.outbox.build_resolved_frame()
@@ -227,14 +229,12 @@ impl Session {
             .schedule_round(now, is_resending, is_overdue, random);
     }
 
-    /// Queries the messages that were sent completely by `cutoff`, and returns whether there are any.
-    fn send_queries(&mut self, cutoff: Nanos, records: &RecordStore) -> bool {
-        let numbers = self.outbox.select_numbers(|message| {
-            message
-                .get_sent_time(records)
-                .is_some_and(|time| time <= cutoff)
-        });
-        for run in numbers.chunk_by(|previous, next| previous + 1 == *next) {
+    /// Queries the messages that `predicate` selects, and returns whether there are any.
+    fn send_queries(&mut self, predicate: impl Fn(&Outgoing) -> bool) -> bool {
+        let numbers = self.outbox.select_numbers(predicate);
+        for run in numbers.chunk_by(|previous, next| {
+            previous + 1 == *next && !next.is_multiple_of(MAX_QUERY_LENGTH)
+        }) {
             self.push_control(Frame::Query(run[0]..run[0] + run.len() as u64));
         }
         !numbers.is_empty()

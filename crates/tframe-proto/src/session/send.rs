@@ -14,7 +14,7 @@ use crate::collections::RecordStore;
 use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
 use crate::path::{Class, PacketWriter, Path, PathLoss, Stream};
-use crate::timeouts::{MAX_QUERY_INTERVAL_NS, RECENT_MESSAGE_NS, STANDING_QUEUE_NS};
+use crate::timeouts::{MAX_QUERY_INTERVAL_NS, STANDING_QUEUE_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 
@@ -47,7 +47,7 @@ impl Session {
         if let Some(number) = self.outbox.push(submission, payload, records) {
             self.start_long_message(now, number);
         }
-        if let Role::Reply { request } = submission.role {
+        if let Role::Reply { request, .. } = submission.role {
             self.inbox.confirm_by_reply(request);
             self.oversized_replies.retain(|entry| entry.1 != request);
         }
@@ -251,6 +251,14 @@ impl Session {
         {
             self.push_control(Frame::Cancel { number });
         }
+        // An application that cancels a reply may send another. In the other cases of these two
+        // reasons, the call has ended.
+        if let Role::Reply { request, .. } = message.submission.role
+            && message.submission.session == self.serial
+            && !matches!(reason, FailureReason::Cancelled | FailureReason::TooLarge)
+        {
+            self.refuse_message(request, Refusal::ReplyFailed);
+        }
         message.body.release(records);
         Some(Failure {
             ticket: message.submission.ticket,
@@ -301,10 +309,14 @@ impl Session {
         let (reason, delivery) = match refusal {
             Refusal::CallEnded => (FailureReason::Cancelled, Delivery::No),
             Refusal::TooLarge => (FailureReason::TooLarge, Delivery::No),
-            Refusal::LeaseExpired => (FailureReason::Timeout, Delivery::No),
+            Refusal::LeaseExpired => (FailureReason::Unreachable, Delivery::No),
             Refusal::Overloaded => (FailureReason::Backpressure, Delivery::No),
             Refusal::ReplyTooLarge => (FailureReason::TooLarge, Delivery::Yes),
+            Refusal::ReplyFailed => (FailureReason::ReplyFailed, Delivery::Yes),
         };
+        if delivery == Delivery::Yes && !self.outbox.get_mut(number)?.submission.is_call() {
+            return None;
+        }
         Some(Failure {
             delivery,
             ..self.fail_message(number, reason, records)?
@@ -324,15 +336,7 @@ impl Session {
             }
             Some(_) => FailureReason::Timeout,
         };
-        let is_shedding = self.outbox.is_shedding(now);
         let failures = self.fail_outgoing(records, |message, records| {
-            if is_shedding
-                && matches!(message.body, Body::Inline { .. })
-                && now >= message.submission.accepted_at + RECENT_MESSAGE_NS
-                && message.is_unsent(records)
-            {
-                return Some(FailureReason::Backpressure);
-            }
             (message.submission.deadline <= now).then(|| {
                 if message.is_unsent(records) {
                     unsent_reason

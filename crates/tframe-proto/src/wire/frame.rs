@@ -7,11 +7,15 @@ use super::field::{encode_integer, write_bytes, write_integer};
 use super::hello::{Bind, Hello};
 use super::offer::{self, Offer};
 
-/// Upper bound on the bytes of a message or chunk frame that precede its data.
-pub const MAX_DATA_HEADER_BYTES: usize = 21;
+/// Upper bound on the bytes of a message frame that precede its data.
+pub const MAX_DATA_HEADER_BYTES: usize = 29;
+/// The same for a chunk frame.
+pub const MAX_CHUNK_HEADER_BYTES: usize = 21;
+/// A `Query` or a `Missing` covers at most this many numbers, which bounds the work per frame.
+pub const MAX_QUERY_LENGTH: u64 = 64;
 
 /// Upper bound on the length of any frame without data, except `Hello` and `Bind`.
-pub const MAX_CONTROL_BYTES: usize = 27;
+pub const MAX_CONTROL_BYTES: usize = 35;
 
 const PADDING: u8 = 0;
 const MESSAGE: u8 = 1;
@@ -51,6 +55,7 @@ pub enum Role {
     },
     Reply {
         request: u64,
+        deadline_us: u64,
     },
     /// Checked and confirmed by the receiving engine, and not delivered.
     Probe,
@@ -66,6 +71,8 @@ pub enum Refusal {
     Overloaded,
     /// The request was delivered, and its reply exceeds the replier's size limit.
     ReplyTooLarge,
+    /// The request was delivered, and its reply has failed.
+    ReplyFailed,
 }
 
 /// Why a path is not accepted.
@@ -130,10 +137,12 @@ pub enum Frame<'a> {
         value: u64,
         urgent: bool,
     },
-    /// `clock` is the sender's, and `value` the recipient's, both in microseconds.
+    /// `clock` is the sender's, and `value` the recipient's, both in microseconds. When `clock` was
+    /// read, the recipient's clock showed at least `earliest`, which is 0 if unknown.
     Echo {
         value: u64,
         clock: u64,
+        earliest: u64,
     },
     /// On a stream, asks for a `Pong`.
     Ping,
@@ -170,7 +179,14 @@ fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role, 
         Role::Request { deadline_us } => {
             write_fields(buffer, base_type + 1, [number, deadline_us, length])
         }
-        Role::Reply { request } => write_fields(buffer, base_type + 2, [number, request, length]),
+        Role::Reply {
+            request,
+            deadline_us,
+        } => write_fields(
+            buffer,
+            base_type + 2,
+            [number, request, deadline_us, length],
+        ),
         Role::Probe => write_fields(buffer, base_type + 3, [number, length]),
     }
 }
@@ -226,7 +242,11 @@ impl Frame<'_> {
             }
             Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
-            Self::Echo { value, clock } => write_fields(buffer, ECHO, [value, clock]),
+            Self::Echo {
+                value,
+                clock,
+                earliest,
+            } => write_fields(buffer, ECHO, [value, clock, earliest]),
             Self::Ping => buffer.push(PING),
             Self::Pong => buffer.push(PONG),
             Self::Closing => buffer.push(CLOSING),
@@ -253,6 +273,11 @@ impl<'a> Reader<'a> {
         Some(start..start + self.read_integer()?).filter(|range| range.end <= MAX_INTEGER)
     }
 
+    fn read_query_range(&mut self) -> Option<Range<u64>> {
+        let range = self.read_range()?;
+        Some(range.start..range.end.min(range.start + MAX_QUERY_LENGTH))
+    }
+
     #[inline(always)]
     fn read_role(&mut self, index: u8) -> Option<Role> {
         Some(match index {
@@ -264,6 +289,7 @@ impl<'a> Reader<'a> {
             },
             2 => Role::Reply {
                 request: self.read_integer()?,
+                deadline_us: self.read_integer()?,
             },
             _ => Role::Probe,
         })
@@ -313,8 +339,8 @@ impl<'a> Reader<'a> {
                 number: self.read_integer()?,
             },
             RECEIPT => Frame::Receipt(self.read_range()?),
-            QUERY => Frame::Query(self.read_range()?),
-            MISSING => Frame::Missing(self.read_range()?),
+            QUERY => Frame::Query(self.read_query_range()?),
+            MISSING => Frame::Missing(self.read_query_range()?),
             REFUSE => Frame::Refuse {
                 number: self.read_integer()?,
                 refusal: match self.read_integer()? {
@@ -322,6 +348,7 @@ impl<'a> Reader<'a> {
                     2 => Refusal::LeaseExpired,
                     3 => Refusal::Overloaded,
                     4 => Refusal::ReplyTooLarge,
+                    5 => Refusal::ReplyFailed,
                     0 => Refusal::CallEnded,
                     // An unknown refusal does not say whether the message was delivered.
                     _ => return None,
@@ -335,6 +362,7 @@ impl<'a> Reader<'a> {
             ECHO => Frame::Echo {
                 value: self.read_integer()?,
                 clock: self.read_integer()?,
+                earliest: self.read_integer()?,
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,
@@ -353,5 +381,19 @@ impl<'a> Reader<'a> {
             FIRST_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
             _ => return None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_and_missing_cover_a_bounded_range() {
+        for create_frame in [Frame::Query, Frame::Missing] {
+            let mut bytes = Vec::new();
+            create_frame(5..1 << 20).encode(&mut bytes);
+            assert_eq!(Reader(&bytes).read_frame(), Some(create_frame(5..69)));
+        }
     }
 }

@@ -16,7 +16,7 @@ pub use offer::{OFFER_PREFIX, starts_with_offer};
 pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;
 
 /// The protocol version that this implementation speaks.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// The largest window scale that a flow applies. The smallest tag then advertises 4 MiB.
 pub(crate) const WINDOW_SCALE: u8 = 7;

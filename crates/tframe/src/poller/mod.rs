@@ -23,7 +23,7 @@ pub(crate) use self::handle::PollerKind;
 pub use self::send_batch::SendBatch;
 use self::signal::Signal;
 use crate::bind::Resources;
-use crate::clock::{CachedClock, convert_to_nanos, get_deadline};
+use crate::clock::{convert_to_nanos, get_deadline};
 use crate::driver::{Driver, SpinPolicy};
 use crate::monitor::Snapshot;
 use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
@@ -45,7 +45,6 @@ pub(crate) struct EmbeddedPoller {
     signal: Arc<Signal>,
     resources: Arc<Resources>,
     index: usize,
-    clock: CachedClock,
     /// Until then, `poll_event` waits for messages that are held for a lease renewal.
     renewal_deadline: Nanos,
     /// The value of `messages_delivered` once the messages of the application's last poll are dequeued.
@@ -75,7 +74,6 @@ impl EmbeddedPoller {
             driver: Driver::new(read_clock(), spin_policy),
             resources,
             index,
-            clock: CachedClock::default(),
             renewal_deadline: 0,
             batch_end: 0,
             has_extra_pass: false,
@@ -116,7 +114,6 @@ impl EmbeddedPoller {
     }
 
     pub(crate) fn run_pass(&mut self, handler: &mut Option<impl Handler>) -> bool {
-        self.clock.discard_reading();
         let flags = self.signal.take_flags();
         // The sends that this engine has handed to that one would never get an outcome.
         assert!(
@@ -166,7 +163,6 @@ impl EmbeddedPoller {
     }
 
     pub(crate) fn flush(&mut self) {
-        self.clock.discard_reading();
         self.driver
             .flush_output(&mut self.engine, &mut self.backend);
     }
@@ -220,7 +216,7 @@ impl EmbeddedPoller {
 
     #[inline]
     fn get_send_time(&mut self) -> Nanos {
-        let now = self.clock.read();
+        let now = read_clock();
         self.driver.record_activity(now);
         now
     }
@@ -254,7 +250,6 @@ impl EmbeddedPoller {
     ) -> Option<T> {
         let mut has_waited = false;
         let event = loop {
-            self.clock.discard_reading();
             let mut now = read_clock();
             if self.driver.is_pass_late(now, &self.engine)
                 && now >= self.extra_pass_at

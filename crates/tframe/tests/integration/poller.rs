@@ -153,3 +153,24 @@ fn pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet() {
         handler.message_count == 3
     });
 }
+
+#[test]
+fn timeout_counts_from_its_own_send() {
+    const SEND_TIMEOUT: Duration = Duration::from_millis(5);
+    let network = MemoryNetwork::new();
+    let (peer, mut poller) = connect_to_poller(&network);
+    for _ in 0..10 {
+        let address = peer.get_info().address;
+        poller.connect(address).unwrap();
+        thread::sleep(Duration::from_micros(700));
+        let (start, timeout_ns) = (Instant::now(), SEND_TIMEOUT.as_nanos() as u64);
+        poller
+            .send(address, b"unread", SendOptions { tag: 0, timeout_ns })
+            .unwrap();
+        network.set_connected(address.ip(), false);
+        while !matches!(poller.poll_event(), Some(Event::Failed { .. })) {
+            poller.poll();
+        }
+        assert!(start.elapsed() >= SEND_TIMEOUT, "{:?}", start.elapsed());
+    }
+}

@@ -28,6 +28,7 @@ impl Engine {
 
     pub(crate) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
         if let Some(peer) = self.data.subflows.get_mut(index) {
+            peer.release_unread_replies(&mut self.delivery.receive_budget);
             let messages = peer.held.take_all(&mut self.delivery.receive_budget);
             self.delivery.events.report_failures(
                 messages
@@ -216,6 +217,7 @@ impl Engine {
         self.discard_held_messages(id.index, reason);
         self.group
             .with_registry(|registry| registry.remove_subflow(id));
+        self.delivery.events.reset_sender(id.index);
         self.detach_peer(id.index);
     }
 }

@@ -138,7 +138,7 @@ impl Engine {
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
             if !handler.defers_receipts() {
-                subflow.confirm_message(now, id);
+                subflow.confirm_message(now, id, &mut self.delivery.receive_budget);
             }
             handler.handle_message(MessageView {
                 valid_until,
@@ -192,8 +192,11 @@ impl Engine {
                     subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
                     None,
                 ),
-                Arrival::Reply(call) => {
-                    let id = subflow.build_message_id(number, AckPolicy::Delayed, call.deadline);
+                Arrival::Reply { call, deadline_us } => {
+                    let id = MessageId {
+                        call_deadline: call.deadline,
+                        ..subflow.build_message_id(number, AckPolicy::Delayed, deadline_us)
+                    };
                     self.record_confirmation(now, index, &call);
                     (id, Some(call.ticket))
                 }
@@ -305,6 +308,12 @@ impl Engine {
                 self.accept_message(now, index, message.number, message.role)
         {
             self.bulk.admission.record_completion(message.data.len());
+            if let Some(subflow) = self.data.subflows.get_mut(index).filter(|_| id.is_reply()) {
+                self.delivery
+                    .receive_budget
+                    .add_reservation(message.reservation);
+                subflow.unread_replies.insert(number, message.reservation);
+            }
             self.queue_message(now, id, ticket, message.data);
         }
         Ok(())
@@ -397,6 +406,7 @@ impl Engine {
                 }
             }
             Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,
+            Some(Frame::Missing(numbers)) if numbers.is_empty() => {}
             Some(Frame::Missing(numbers)) => {
                 let id = subflow.id;
                 self.redirect_messages(now, id, numbers.clone());
@@ -423,8 +433,12 @@ impl Engine {
                 }
                 return Ok(());
             }
-            Some(Frame::Echo { value, clock }) => {
-                session.handle_echo(now, value, clock);
+            Some(Frame::Echo {
+                value,
+                clock,
+                earliest,
+            }) => {
+                session.handle_echo(now, value, clock, earliest);
                 self.offer_held_messages(now, index);
                 return Ok(());
             }

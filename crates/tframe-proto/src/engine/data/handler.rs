@@ -154,7 +154,8 @@ impl<'a> MessageView<'a> {
         self.get_payload().to_bytes()
     }
 
-    /// Queues the reply to this request, as [`Engine::reply`] does.
+    /// Queues the reply to this request, as [`Engine::reply`] does. Its timeout counts from
+    /// [`get_delivery_time`](Self::get_delivery_time).
     #[inline(always)]
     pub fn reply<'payload>(
         &mut self,

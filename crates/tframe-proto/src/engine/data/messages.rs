@@ -7,6 +7,7 @@ use crate::engine::group::{Command, Handoff, Target};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Submission, Ticket};
 use crate::wire::frame::{Refusal, Role};
+use crate::wire::record::AckPolicy;
 use crate::{Destination, MICROSECOND, MessageId, Nanos, Payload, SendError, SendOptions};
 
 #[inline(always)]
@@ -88,11 +89,18 @@ impl Engine {
             Destination::Peer(request.peer),
             Role::Reply {
                 request: request.number,
+                deadline_us: compute_deadline_us(now, options),
             },
             Some(&request),
             payload,
             options,
-        )
+        )?;
+        // The sender of a one-way message does not take a reply for its receipt.
+        if request.receipt_policy == AckPolicy::Immediate {
+            std::hint::cold_path();
+            self.confirm(now, request);
+        }
+        Ok(())
     }
 
     /// Fails the call of `request` as too large, unless a reply follows within 20 ms. `reply` does this
@@ -170,10 +178,7 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
-        let charge = self
-            .delivery
-            .send_budget
-            .reserve(primary.index, length, is_reply);
+        let charge = self.delivery.send_budget.reserve(primary, length, is_reply);
         if charge.is_none() {
             self.counters.messages_refused += 1;
             return Err(SendError::Backpressure);

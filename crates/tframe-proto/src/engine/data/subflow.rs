@@ -1,6 +1,6 @@
 //! A subflow: one session, the identity at its other end, and the dialer that keeps it connected.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use crate::event::{
     Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SubflowId,
 };
 use crate::path::Path;
-use crate::session::{ReceiveBudget, Session, Submission, Ticket};
+use crate::session::{ReceiveBudget, Reservation, Session, Submission, Ticket};
 use crate::stats::{Counters, PeerStatus};
 use crate::wire::frame::Refusal;
 use crate::wire::record::AckPolicy;
@@ -38,6 +38,8 @@ pub struct Subflow {
     pub served_at: Nanos,
     pub session: Session,
     pub held: HeldMessages,
+    /// Long replies that the application has not dequeued, by number.
+    pub unread_replies: BTreeMap<u64, Reservation>,
     pub identity: Option<Arc<PeerIdentity>>,
     /// The address that its unsent messages are for, unless they are for the peer.
     pub address: Option<SocketAddr>,
@@ -65,6 +67,7 @@ impl Subflow {
             served_at: 0,
             session,
             held: HeldMessages::default(),
+            unread_replies: BTreeMap::new(),
             identity: None,
             address: None,
             released_address: None,
@@ -131,10 +134,11 @@ impl Subflow {
             number,
             receipt_policy,
             deadline,
+            call_deadline: Nanos::MAX,
         }
     }
 
-    /// Returns `None` unless the lease is valid at `now`.
+    /// Returns `None` if it takes an echo to decide whether the message may be delivered at `now`.
     #[inline(always)]
     pub fn check_lease(
         &self,
@@ -146,49 +150,61 @@ impl Subflow {
         if now >= lease.get_end() {
             return None;
         }
-        if let Some(ticket) = ticket {
-            return Some(Validity {
-                kind: MessageKind::Reply { tag: ticket.tag },
-                deadline: id.deadline,
-                valid_until: lease.get_end(),
-            });
-        }
         let deadline = lease.convert_peer_time(id.deadline)?;
-        let kind = if id.receipt_policy == AckPolicy::Prompt {
-            MessageKind::Request { deadline }
-        } else {
-            MessageKind::OneWay
+        let valid_until = deadline
+            .min(lease.get_end())
+            .min(lease.bound_peer_time(id.deadline));
+        let kind = match ticket {
+            Some(ticket) => MessageKind::Reply { tag: ticket.tag },
+            None if id.receipt_policy == AckPolicy::Prompt => MessageKind::Request { deadline },
+            None => MessageKind::OneWay,
         };
-        Some(Validity {
+        (now < valid_until || now >= deadline).then_some(Validity {
             kind,
             deadline,
-            valid_until: deadline.min(lease.get_end()),
+            valid_until,
         })
     }
 
     /// Returns the session of a received message, if it is still current, for its receipt or refusal.
     #[inline(always)]
-    fn release_message(&mut self, id: MessageId) -> Option<&mut Session> {
+    fn release_message(
+        &mut self,
+        id: MessageId,
+        budget: &mut ReceiveBudget,
+    ) -> Option<&mut Session> {
         let session =
             Some(&mut self.session).filter(|session| session.get_serial() == id.session)?;
         if id.is_reply() {
             session.release_reply();
+            if !self.unread_replies.is_empty()
+                && let Some(reservation) = self.unread_replies.remove(&id.number)
+            {
+                budget.remove_reservation(reservation);
+            }
         }
         Some(session)
     }
 
     /// Records that the application has a message, and schedules its receipt.
     #[inline(always)]
-    pub fn confirm_message(&mut self, now: Nanos, id: MessageId) {
-        if let Some(session) = self.release_message(id) {
+    pub fn confirm_message(&mut self, now: Nanos, id: MessageId, budget: &mut ReceiveBudget) {
+        if let Some(session) = self.release_message(id, budget) {
             session.confirm_message(now, id.number, id.receipt_policy);
         }
     }
 
     /// Tells the sender that an accepted message is never delivered.
-    pub fn refuse_message(&mut self, id: MessageId, refusal: Refusal) {
-        if let Some(session) = self.release_message(id) {
+    pub fn refuse_message(&mut self, id: MessageId, refusal: Refusal, budget: &mut ReceiveBudget) {
+        if let Some(session) = self.release_message(id, budget) {
             session.refuse_message(id.number, refusal);
+        }
+    }
+
+    /// Follows the end of the session, whose replies are then neither confirmed nor refused.
+    pub fn release_unread_replies(&mut self, budget: &mut ReceiveBudget) {
+        for reservation in std::mem::take(&mut self.unread_replies).into_values() {
+            budget.remove_reservation(reservation);
         }
     }
 
@@ -230,16 +246,17 @@ impl Subflow {
 
     /// Adds the subflow's received messages to an engine's budget, or removes them.
     pub fn account_received(&self, is_added: bool, budget: &mut ReceiveBudget) {
-        for length in self
+        for reservation in self
             .session
             .get_reassembly()
             .into_iter()
-            .flat_map(|reassembly| reassembly.iter_reserved_lengths())
+            .flat_map(|reassembly| reassembly.iter_reservations())
+            .chain(self.unread_replies.values().copied())
         {
             if is_added {
-                budget.add_message(length)
+                budget.add_reservation(reservation)
             } else {
-                budget.remove_message(length)
+                budget.remove_reservation(reservation)
             }
         }
         for length in self.held.iter_lengths() {

@@ -163,7 +163,9 @@ impl Engine {
     #[inline(always)]
     pub fn confirm(&mut self, now: Nanos, message: MessageId) {
         match self.data.subflows.activate(message.subflow) {
-            Some(subflow) => subflow.confirm_message(now, message),
+            Some(subflow) => {
+                subflow.confirm_message(now, message, &mut self.delivery.receive_budget)
+            }
             None => self.route_command(
                 now,
                 Target::Subflow(message.subflow),
@@ -307,6 +309,9 @@ impl Engine {
         held.message.kind = validity.kind;
         held.message.valid_until = validity.valid_until;
         match held.ticket {
+            Some(_) if now >= validity.deadline => {
+                self.refuse_held_message(now, held, Refusal::Overloaded)
+            }
             Some(ticket) => self
                 .delivery
                 .events
@@ -330,16 +335,29 @@ impl Engine {
         else {
             return;
         };
-        let mut messages = subflow.held.take_all(&mut self.delivery.receive_budget);
-        for held in messages.extract_if(.., |held| now >= held.expires_at) {
-            subflow.refuse_message(held.message.id, Refusal::LeaseExpired);
-            self.delivery.events.report_failures(
-                held.into_failure(FailureReason::Timeout),
-                &mut self.counters,
-            );
+        for held in subflow.held.take_all(&mut self.delivery.receive_budget) {
+            if now >= held.expires_at {
+                self.refuse_held_message(now, held, Refusal::LeaseExpired);
+            } else {
+                self.offer_message(now, held);
+            }
         }
-        messages
-            .into_iter()
-            .for_each(|held| self.offer_message(now, held));
+    }
+
+    /// Refuses a message of a ready subflow, and fails its call if it is a reply.
+    #[cold]
+    fn refuse_held_message(&mut self, now: Nanos, held: HeldMessage, refusal: Refusal) {
+        let id = held.message.id;
+        let (refusal, reason) = if now >= id.call_deadline {
+            (Refusal::CallEnded, FailureReason::Timeout)
+        } else {
+            (refusal, FailureReason::ReplyFailed)
+        };
+        if let Some(subflow) = self.data.subflows.get_mut(id.subflow.index) {
+            subflow.refuse_message(id, refusal, &mut self.delivery.receive_budget);
+        }
+        self.delivery
+            .events
+            .report_failures(held.into_failure(reason), &mut self.counters);
     }
 }

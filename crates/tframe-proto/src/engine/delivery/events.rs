@@ -55,6 +55,10 @@ impl EventQueues {
         self.inbound.set_paused(peer_index, is_paused);
     }
 
+    pub fn reset_sender(&mut self, peer_index: u32) {
+        self.inbound.reset_peer(peer_index);
+    }
+
     /// Returns whether this engine accepted the send of `ticket`.
     #[inline(always)]
     pub fn is_local(&self, ticket: Ticket) -> bool {

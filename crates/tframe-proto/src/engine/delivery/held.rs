@@ -16,9 +16,8 @@ pub struct HeldMessage {
 impl HeldMessage {
     #[inline(always)]
     pub fn new(now: Nanos, message: Message, ticket: Option<Ticket>) -> Self {
-        let call_deadline = ticket.map_or(Nanos::MAX, |_| message.id.deadline);
         Self {
-            expires_at: call_deadline.min(now + MAX_HOLD_NS),
+            expires_at: message.id.call_deadline.min(now + MAX_HOLD_NS),
             message,
             ticket,
         }

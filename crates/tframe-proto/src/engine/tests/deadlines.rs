@@ -1,9 +1,9 @@
 //! Messages that cannot be delivered in time, and replies that cannot be delivered at all.
 
-use super::{Pair, get_address};
+use super::{Packets, Pair, get_address};
 use crate::{Delivery, Event, FailureReason, MILLISECOND, Nanos, SECOND, SendOptions};
 
-fn start_call(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
+pub(super) fn start_call(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
     let options = SendOptions { tag: 9, timeout_ns };
     pair.engines[0]
         .call(
@@ -15,7 +15,7 @@ fn start_call(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
         .unwrap();
 }
 
-fn create_connected_pair(size_limits: [usize; 2]) -> Pair {
+pub(super) fn create_connected_pair(size_limits: [usize; 2]) -> Pair {
     let mut pair = Pair::new();
     for (engine, limit) in pair.engines.iter_mut().zip(size_limits) {
         std::sync::Arc::make_mut(&mut engine.config)
@@ -28,7 +28,7 @@ fn create_connected_pair(size_limits: [usize; 2]) -> Pair {
     pair
 }
 
-fn list_failures(events: &[Event]) -> Vec<(FailureReason, Delivery)> {
+pub(super) fn list_failures(events: &[Event]) -> Vec<(FailureReason, Delivery)> {
     let get_failure = |event: &Event| match *event {
         Event::Failed {
             reason, delivery, ..
@@ -135,5 +135,61 @@ fn message_times_out_while_the_device_takes_nothing() {
     assert_eq!(
         list_failures(&events),
         [(FailureReason::Timeout, Delivery::No)]
+    );
+}
+
+/// Runs both sides once, with side 0's clock ahead by `lead_ns`. Returns side 0's packets.
+fn run_with_clock_lead(pair: &mut Pair, lead_ns: Nanos) -> Vec<Vec<u8>> {
+    let mut packets = [Packets::default(), Packets::default()];
+    for (side, now) in [(0, pair.now + lead_ns), (1, pair.now)] {
+        let engine = &mut pair.engines[side];
+        engine.handle_timers(now);
+        pair.events[side].extend(std::iter::from_fn(|| engine.poll_event(now)));
+        engine.transmit(now, &mut packets[side]);
+    }
+    for packet in &packets[1].0 {
+        pair.engines[0].handle_packet(pair.now + lead_ns, packet, true);
+    }
+    pair.now += MILLISECOND / 10;
+    std::mem::take(&mut packets[0].0)
+}
+
+#[test]
+fn message_is_not_delivered_after_a_faster_clock_has_reported_its_timeout() {
+    // The sender's clock gains 1% of the silence.
+    const LEAD_NS: Nanos = 50 * MILLISECOND;
+    for (delay_ns, expected_count) in [(30 * MILLISECOND, 0), (0, 1)] {
+        let mut pair = create_connected_pair([4096; 2]);
+        pair.run(5 * SECOND);
+        pair.now += LEAD_NS;
+        start_call(&mut pair, 100, 20 * MILLISECOND);
+        pair.now -= LEAD_NS;
+        let (start, mut packets) = (pair.now, Vec::new());
+        while pair.now < start + 100 * MILLISECOND {
+            packets.extend(run_with_clock_lead(&mut pair, LEAD_NS));
+            for packet in packets.extract_if(.., |_| pair.now >= start + delay_ns) {
+                pair.engines[1].handle_packet(pair.now, &packet, true);
+            }
+        }
+        assert_eq!(
+            pair.list_payloads(1).len(),
+            expected_count,
+            "delay_ns = {delay_ns}"
+        );
+    }
+}
+
+#[test]
+fn refusal_that_is_lost_with_its_path_is_repeated() {
+    let mut pair = create_connected_pair([4096, 50]);
+    start_call(&mut pair, 100, 60 * SECOND);
+    pair.run_with(MILLISECOND, super::drop_packets_of(1));
+    pair.engines[0].reconnect_all(pair.now);
+    pair.run_with(MILLISECOND, super::drop_packets_of(1));
+    pair.engines[1].reconnect_all(pair.now);
+    pair.run(2 * SECOND);
+    assert_eq!(
+        list_failures(&pair.events[0]),
+        [(FailureReason::TooLarge, Delivery::No)]
     );
 }

@@ -43,13 +43,17 @@ fn pick_integer(random: &mut Rng) -> u64 {
 fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
     let (number, value) = (pick_integer(random), pick_integer(random));
     let range = number..number + value.min(MAX_INTEGER - number);
+    let query_range = number..range.end.min(number + crate::wire::frame::MAX_QUERY_LENGTH);
     let role = [
         Role::OneWay {
             deadline_us: MAX_INTEGER,
         },
         Role::Probe,
         Role::Request { deadline_us: value },
-        Role::Reply { request: value },
+        Role::Reply {
+            request: value,
+            deadline_us: MAX_INTEGER,
+        },
     ][random.usize(..4)];
     let data = &data[..random.usize(..=data.len())];
     match random.u8(..39) {
@@ -76,8 +80,8 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
         },
         21..23 => Frame::Cancel { number },
         23..25 => Frame::Receipt(range),
-        25..27 => Frame::Query(range),
-        27..30 => Frame::Missing(range),
+        25..27 => Frame::Query(query_range),
+        27..30 => Frame::Missing(query_range),
         30 => Frame::Refuse {
             number,
             refusal: Refusal::TooLarge,
@@ -88,6 +92,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
             urgent: random.bool(),
         },
         34 | 35 => Frame::Echo {
+            earliest: value,
             value,
             clock: value,
         },

@@ -23,3 +23,32 @@ fn cancellations_are_bounded_while_delivery_is_paused() {
     let event_count = std::iter::from_fn(|| pair.engines[1].poll_event(pair.now)).count();
     assert_eq!(event_count, 1 << 16);
 }
+
+#[test]
+fn largest_limits_do_not_overflow() {
+    let mut pair = super::Pair::new();
+    for engine in &mut pair.engines {
+        let mut config = (*engine.config).clone();
+        config.limits.max_peers = usize::MAX;
+        config.limits.flow_budget = usize::MAX;
+        config.limits.receive_long_bytes = usize::MAX;
+        *engine = crate::Engine::create_group(config, 0).remove(0);
+    }
+    pair.send_to(1, 0, 100_000);
+    pair.run(crate::SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+}
+
+#[test]
+fn new_subflow_does_not_inherit_the_pause_at_its_index() {
+    let mut pair = super::Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(crate::SECOND);
+    pair.engines[1].set_sender_paused(0, true);
+    pair.engines[0].shut_down(pair.now, pair.now + crate::SECOND);
+    pair.run(2 * crate::timeouts::FORGET_NS);
+    pair.engines[0] = super::create_engine(0, 3, pair.now);
+    pair.send_to(1, 1, 10);
+    pair.run(crate::SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0, 1]);
+}

@@ -8,6 +8,7 @@ mod lease;
 mod limits;
 mod messages;
 mod overload;
+mod replies;
 mod shutdown;
 
 use std::net::SocketAddr;
@@ -57,6 +58,12 @@ fn create_payload(tag: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(tag).fill(&mut bytes);
     bytes
+}
+
+/// Returns a `forward` function for [`Pair::run_with`].
+fn drop_packets_of(side: u8) -> impl Fn(Vec<u8>) -> Vec<Vec<u8>> {
+    const LAST_SOURCE_BYTE_OFFSET: usize = 15;
+    move |packet| Vec::from_iter((packet[LAST_SOURCE_BYTE_OFFSET] != 1 + side).then_some(packet))
 }
 
 struct Pair {

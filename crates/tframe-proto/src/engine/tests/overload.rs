@@ -50,3 +50,30 @@ fn lost_burst_is_repaired_after_the_round_trip_falls_below_its_minimum() {
     pair.run(150 * MILLISECOND);
     assert_eq!(pair.list_confirmed_tags(), [0]);
 }
+
+#[test]
+fn overloaded_link_sheds_no_message_that_can_still_finish() {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[0].config).clone();
+    config.link = crate::Link::new(Some(10_000_000));
+    pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
+    let mut expected_tags = Vec::new();
+    for tag in 0..6000 {
+        let has_time = tag % 20 == 0;
+        let timeout_ns = if has_time { 60_000 } else { 300 } * MILLISECOND;
+        let result = pair.engines[0].send(
+            pair.now,
+            super::get_address(1).into(),
+            (&[0; 600]).into(),
+            crate::SendOptions { tag, timeout_ns },
+        );
+        expected_tags.extend((has_time && result.is_ok()).then_some(tag));
+        pair.run(MILLISECOND / 4);
+    }
+    pair.run(1000 * MILLISECOND);
+    let mut tags = pair.list_confirmed_tags();
+    assert!(tags.len() < 4500 && expected_tags.len() > 100);
+    tags.retain(|tag| tag % 20 == 0);
+    tags.sort();
+    assert_eq!(tags, expected_tags);
+}

@@ -10,6 +10,7 @@ use tframe_proto::{
 
 use super::AttachedPoller;
 use crate::attached::sends::{OpenSend, SendState};
+use crate::clock::CachedClock;
 use crate::clock::get_deadline;
 use crate::endpoint::budget::Charge;
 use crate::interface::{Command, MessageHeader, Operation, Target};
@@ -19,7 +20,7 @@ use crate::read_clock;
 impl AttachedPoller {
     #[inline]
     pub(crate) fn get_send_time(&mut self) -> Nanos {
-        let now = self.clock.read();
+        let now = read_clock();
         self.driver.record_activity(now);
         now
     }
@@ -207,18 +208,16 @@ impl AttachedPoller {
 
     #[inline(never)]
     pub(crate) fn poll_event(&mut self) -> Option<Event> {
-        self.clock.discard_reading();
         self.dequeue_event(true, read_clock)
     }
 
     #[inline(never)]
     pub(crate) fn poll_event_deferred(&mut self) -> Option<Event> {
-        self.clock.discard_reading();
         self.dequeue_event(false, read_clock)
     }
 
     pub(crate) fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
-        let (start_length, mut clock) = (events.len(), std::mem::take(&mut self.clock));
+        let (start_length, mut clock) = (events.len(), CachedClock::default());
         events.extend(
             std::iter::from_fn(|| self.dequeue_event(true, || clock.read_upper_bound()))
                 .take(limit),
@@ -244,7 +243,7 @@ impl AttachedPoller {
 
     #[inline(never)]
     fn dispatch_events(&mut self, handler: &mut impl Handler) {
-        let mut clock = std::mem::take(&mut self.clock);
+        let mut clock = CachedClock::default();
         while let Some(event) =
             self.dequeue_event(!handler.defers_receipts(), || clock.read_upper_bound())
         {

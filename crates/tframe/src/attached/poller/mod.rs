@@ -18,7 +18,7 @@ use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
 use super::sends::{OUTCOME_GRACE_NS, OpenSends};
 use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT, ProcessHistory};
-use crate::clock::{CachedClock, get_deadline};
+use crate::clock::get_deadline;
 use crate::driver::{Driver, SpinPolicy};
 use crate::interface::Command;
 use crate::metrics::MetricsServer;
@@ -52,7 +52,6 @@ pub(crate) struct AttachedPoller {
     events: EventQueue,
     pub(crate) driver: Driver,
     signal: Arc<Signal>,
-    clock: CachedClock,
     counters: Counters,
     is_fail_fast: bool,
     /// The setting for all peers, which a new engine gets too.
@@ -175,7 +174,6 @@ impl AttachedPoller {
             events: EventQueue::new(),
             driver: Driver::new(read_clock(), SpinPolicy::from_config(config)),
             signal: Arc::new(Signal::new().map_err(BindError::System)?),
-            clock: CachedClock::default(),
             counters: Counters::default(),
             is_fail_fast: false,
             is_forced_tcp: false,
@@ -194,7 +192,6 @@ impl AttachedPoller {
     }
 
     pub(crate) fn poll(&mut self) -> bool {
-        self.clock.discard_reading();
         let mut is_busy = self.signal.take_flags() != 0;
         is_busy |= self.connection.as_mut().is_some_and(Connection::flush);
         let (previous_time, now) = (self.driver.get_pass_time(), read_clock());
@@ -329,7 +326,6 @@ impl AttachedPoller {
     }
 
     pub(crate) fn flush(&mut self) {
-        self.clock.discard_reading();
         self.connection.as_mut().map(Connection::flush);
     }
 

@@ -350,9 +350,7 @@ impl<'a> Checker<'a> {
             Outcome::Failed(_, Delivery::No) if trail.delivered.is_some() => {
                 Some(Promise::FailureIsTrue)
             }
-            Outcome::Failed(FailureReason::Timeout, _)
-                if end < deadline && message.role != Role::Reply =>
-            {
+            Outcome::Failed(FailureReason::Timeout, _) if end < deadline => {
                 Some(Promise::OneOutcome)
             }
             Outcome::Failed(FailureReason::Rejected, _) if !self.plan.uses_spare() => {

@@ -1,0 +1,170 @@
+//! The timeouts, failures and memory of replies.
+
+use bytes::Bytes;
+
+use super::deadlines::{create_connected_pair, list_failures, start_call};
+use super::{Packets, Pair, drop_packets_of, get_address};
+use crate::{
+    Delivery, Engine, Event, FailureReason, MICROSECOND, MILLISECOND, Message, MessageKind, Nanos,
+    SECOND, SendOptions,
+};
+
+fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<Item = Message> {
+    events.into_iter().filter_map(|event| match event {
+        Event::Message(message) => Some(message),
+        _ => None,
+    })
+}
+
+/// Replies to side 1's messages, from the newest to the oldest.
+fn reply_to_all(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
+    let data = Bytes::from(vec![0; length]);
+    for request in extract_messages(pair.events[1].drain(..).rev()) {
+        let options = SendOptions { tag: 0, timeout_ns };
+        pair.engines[1]
+            .reply(pair.now, request.id, (&data).into(), options)
+            .unwrap();
+    }
+}
+
+fn create_pair_with_request(timeout_ns: Nanos) -> Pair {
+    let mut pair = create_connected_pair([1 << 20; 2]);
+    start_call(&mut pair, 100, timeout_ns);
+    pair.run(MILLISECOND);
+    pair
+}
+
+/// Runs for `duration`, with `read_events` as side 0's application.
+fn run_with_reader(
+    pair: &mut Pair,
+    duration: Nanos,
+    mut read_events: impl FnMut(&mut Engine, Nanos),
+) {
+    const STEP_NS: Nanos = 20 * MICROSECOND;
+    for _ in 0..duration / STEP_NS {
+        let now = pair.now;
+        read_events(&mut pair.engines[0], now);
+        pair.events[1].extend(std::iter::from_fn(|| pair.engines[1].poll_event(now)));
+        for side in 0..2 {
+            let mut packets = Packets::default();
+            pair.engines[side].handle_timers(now);
+            pair.engines[side].transmit(now, &mut packets);
+            for packet in packets.0 {
+                pair.engines[1 - side].handle_packet(now, &packet, true);
+            }
+        }
+        pair.now += STEP_NS;
+    }
+}
+
+fn assert_reply_failed(pair: &Pair) {
+    assert!(pair.list_payloads(0).is_empty());
+    let failures = list_failures(&pair.events[0]);
+    assert!(
+        matches!(failures[..], [(reason, Delivery::Yes)] if reason.as_str() == "reply_failed"),
+        "{failures:?}"
+    );
+}
+
+#[test]
+fn reply_is_not_dequeued_after_its_timeout() {
+    for (length, unread_ms) in [(100, 110), (100, 2000), (100_000, 110)] {
+        let mut pair = create_pair_with_request(60 * SECOND);
+        reply_to_all(&mut pair, length, 100 * MILLISECOND);
+        run_with_reader(&mut pair, unread_ms * MILLISECOND, |_, _| {});
+        assert_eq!(
+            list_failures(&pair.events[1]),
+            [(FailureReason::Timeout, Delivery::Unknown)]
+        );
+        pair.run(10 * MILLISECOND);
+        assert_reply_failed(&pair);
+    }
+}
+
+#[test]
+fn reply_that_expires_unsent_fails_its_call() {
+    let mut pair = create_pair_with_request(60 * SECOND);
+    reply_to_all(&mut pair, 1 << 20, 10 * MILLISECOND);
+    pair.run_with(20 * MILLISECOND, drop_packets_of(0));
+    pair.run(100 * MILLISECOND);
+    assert_reply_failed(&pair);
+}
+
+#[test]
+fn reply_that_expires_during_an_outage_fails_its_call_on_the_next_path() {
+    let mut pair = create_pair_with_request(60 * SECOND);
+    reply_to_all(&mut pair, 100, 10 * MILLISECOND);
+    pair.run_with(20 * MILLISECOND, |_| Vec::new());
+    for engine in &mut pair.engines {
+        engine.reconnect_all(pair.now);
+    }
+    pair.run(2 * SECOND);
+    assert_reply_failed(&pair);
+}
+
+#[test]
+fn held_reply_does_not_time_out_with_its_call() {
+    let mut pair = create_pair_with_request(380 * MILLISECOND);
+    reply_to_all(&mut pair, 100, 5 * SECOND);
+    run_with_reader(&mut pair, 370 * MILLISECOND, |_, _| {});
+    pair.now += 330 * MILLISECOND;
+    pair.run(100 * MILLISECOND);
+    assert_eq!(
+        pair.events.each_ref().map(|events| list_failures(events)),
+        [
+            [(FailureReason::Timeout, Delivery::Yes)],
+            [(FailureReason::Cancelled, Delivery::No)]
+        ]
+    );
+}
+
+#[test]
+fn reply_to_a_one_way_message_does_not_delay_its_receipt() {
+    let mut pair = create_connected_pair([4096; 2]);
+    pair.send_to(1, 7, 100);
+    run_with_reader(&mut pair, 20 * MICROSECOND, |_, _| {});
+    pair.events[1].push(pair.engines[1].poll_event(pair.now).unwrap());
+    reply_to_all(&mut pair, 100, SECOND);
+    pair.run(MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [7]);
+}
+
+#[test]
+fn unread_replies_are_bounded_and_can_be_read_in_the_order_of_their_calls() {
+    const LIMIT_BYTES: usize = 4 << 20;
+    const REPLY_BYTES: usize = LIMIT_BYTES / 64;
+    const CALL_COUNT: u64 = 800;
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[0].config).clone();
+    config.limits.receive_long_bytes = LIMIT_BYTES;
+    pair.engines[0] = Engine::create_group(config, 0).remove(0);
+    for tag in 0..CALL_COUNT {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        pair.engines[0]
+            .call(pair.now, get_address(1).into(), b"call".into(), options)
+            .unwrap();
+    }
+    pair.run(20 * MILLISECOND);
+    reply_to_all(&mut pair, REPLY_BYTES, 5 * SECOND);
+    let (mut unread, mut next_tag) = (Vec::new(), 0);
+    for is_reading in [false, true] {
+        run_with_reader(&mut pair, SECOND, |engine, now| {
+            unread.extend(extract_messages(std::iter::from_fn(|| {
+                engine.poll_event_deferred(now)
+            })));
+            assert!(unread.len() * REPLY_BYTES <= LIMIT_BYTES + LIMIT_BYTES / 8);
+            let kind = MessageKind::Reply { tag: next_tag };
+            for reply in unread.extract_if(.., |reply| is_reading && reply.kind == kind) {
+                engine.confirm(now, reply.id);
+                next_tag += 1;
+            }
+        });
+    }
+    assert_eq!(
+        (next_tag, pair.engines[0].get_receive_usage()),
+        (CALL_COUNT, (0, 0))
+    );
+}
