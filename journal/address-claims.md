@@ -41,4 +41,30 @@ second RST as invalid. So copies get one answer, and the prober waits a second b
 - The connection that wins two simultaneous dials counts as a reconnection. The short p99 of the 200-host cold start
   rose from 5.4 to 8.7 ms with the 8 ms delay, probably for that reason.
 - A pair with a TCP-only endpoint, or behind a device that strips timestamps, dials back, and has a second entry for 10 s.
-- A claimant's own host conntrack sees the probe but not the answer, so it should keep an unreplied entry for 120 s. Not measured.
+
+## Proofs that expire
+
+One proof at the handshake was not enough. A server dialled a client, its forwarded port moved to another
+server while its own connection stayed, and it confirmed 246 of the client's 246 first messages. An endpoint
+that had once been reached at its advertised address delivered 50 of 50 to itself after that address had moved.
+
+Now the first message causes the proof, which lasts 10 s. That is the schedule rejected above. It works
+because of the random delay and because a lost probe is retried for 160 ms before a dial. With a delay of 1 ms,
+`idle-35-s` peaked at 106 of 107 entries, so the delay is 2 ms. The cost is that delay for the first reverse
+message after an idle period: that case's short p99 became 0.8 ms at 1 ms (simulated).
+
+An endpoint's own address has no special case any more. It is dialled, and the endpoint recognizes its own hello by
+its key. That also lets a backend reach itself through its load balancer, which equal names used to deny.
+
+## Probes and the hosts' NAT
+
+A device sees a probe before the host's netfilter rules, so a claimant answered for a port that its host redirected.
+
+| Option | Result |
+| --- | --- |
+| Send only the answer through the kernel | On paper: a RST that matches no entry still leaves |
+| Let the listener answer with SYN-ACK | On paper: the entry then stays for 10 s |
+| Ask conntrack over netlink | On paper: needs `CAP_NET_ADMIN` after `drop_capabilities`, and races with the packet |
+| A raw TCP socket, which receives after NAT and the input chain | Right, but the kernel clones every TCP packet to the address for each such socket |
+| The same, connected elsewhere until the first probe | Failed: `connect(AF_UNSPEC)` unhashes a raw socket, so it received nothing |
+| **The same, bound to a multicast address until the first probe** | An endpoint that is never probed pays nothing. The first probe of its life needs a retransmission, 5 to 10 ms |

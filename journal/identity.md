@@ -66,3 +66,12 @@ after the incumbent's handshake.
 | With several engines, eviction ran on to newcomers that awaited `Bind` | They are exempt, and a pending eviction makes room at once |
 | Hosts behind one NAT saw each other's bound addresses, so their flows counted as undialable and filled the firewall (640 of 640 entries; now 564) | The hello states both addresses |
 | A superseded sender refused a live clone of the receiver that had told it | Only a later start is that receiver's successor |
+
+## Lockouts and a stale lease, found from outside
+
+| Case | Cause | Choice |
+| --- | --- | --- |
+| A paused sender's address moved to its successor on another host, and it still delivered a message | An echo plus holding time proves that the sender runs, not that it still has its address | A sender with an explicit name adds no holding time, and pays a round trip after 300 ms of silence |
+| Token 2 delivered nothing while token 1 ran | The incumbent won by answering | The lease is not renewed for 600 ms after each attempt of the higher token. Revoking at once would let both deliver for one lease; refusing renewals for good would lock the name if the newcomer died |
+| A receive-only client behind NAT never returned after 60 s, or after its server's draining restart | It redialled for 60 s, and not after an orderly close | It redials without end. One such dial per 10 ms and engine bounds the cost of dead servers |
+| A replaced DNAT backend was unreachable for 180 s | Each refused dial refreshed the old translation of its port | A refused dial changes the port |

@@ -30,6 +30,21 @@ and RST pass the host's conntrack and go no further. That matters: an entry that
 SYN on its 4-tuple past a new deny rule. The loopback interface does reach local peers, and IPv6 has no route through
 it, so those sockets are bound to an absent interface and their entries stay.
 
+That gap is now closed by one mechanism for all cases. Every socket is bound to the absent interface, and the engine
+sends its own host a FIN and a RST in the peer's name through a raw socket. A RST alone would not do: conntrack reopens
+a closed entry only after a FIN or a RST in the SYN's direction, and in the established state it requires the exact
+acknowledged number, which depends on how many framed segments the socket has seen.
+
+## Marks, VRFs and IPsec after NAT
+
+With `fwmark 5 lookup 7` and a rule that marks the port, 452 packets took the default route. The mark that netfilter
+sets cannot be read from the socket, so each handshake queries the route for every mark that a rule names, and for the
+socket's bound interface. Any other next hop keeps the connection in the kernel. Refusing on any mark rule would have
+ended framing on every host with a transparent-proxy rule. This kernel has no VRF or GRE device, so neither was run.
+
+IPsec policies apply after NAT, and the translated addresses are known only once the device has seen the offer. Asking the
+driver again would add a step to each handshake, so a translated connection on a host with any policy stays a stream.
+
 ## Finding the connection on the device
 
 The offer has a constant prefix for the filter and echoes a nonce. Matching by nonce instead of by address

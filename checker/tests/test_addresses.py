@@ -5,7 +5,7 @@ import pytest
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address, by_name
-from tframe_checker.network import HOST_INTERFACE, PORT
+from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, SOURCE_NAT_HOOK
 from tframe_checker.record import Ownership
 from tframe_checker.virtual_address import VirtualAddress
 
@@ -173,3 +173,81 @@ def test_live_client_keeps_its_name_at_the_flow_budget(lab: Lab, path: str, is_b
     lab.figures["takeover_s"] = takeover_s = lab.wait_for_confirmation(claimant, by_address(server))
     cluster.check_promises(allow_failures=True)
     assert takeover_s < 1
+
+
+@pytest.mark.parametrize("is_used", [False, True], ids=["first_message", "renewal"])
+def test_forwarded_port_moves_while_the_connection_of_its_old_owner_stays(lab: Lab, is_used: bool) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    client, old_owner, new_owner = cluster.start_processes(network.hosts)
+    destination = Destination(old_owner.address, Ownership(old_owner.address, new_owner.address))
+    lab.check_delivery(old_owner, by_address(client), client)
+    cluster.run_for(0.1)
+    if is_used:
+        lab.check_delivery(client, destination, old_owner)
+        cluster.add_load(Load(client, [destination], 50))
+    rule = f"ip daddr {old_owner.host.address} tcp dport {PORT} dnat to {new_owner.host.address}"
+    network.set_rules("move", rule, hook=DESTINATION_NAT_HOOK)
+    cluster.run_for(10 * is_used)
+    lab.check_delivery(client, destination, new_owner)
+    lab.check_delivery(client, by_name(old_owner), old_owner)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("chain", ["sender_output", "claimant_prerouting"])
+def test_claim_obeys_the_redirect_rules_of_both_hosts(lab: Lab, chain: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    sender, claimant = cluster.start_processes(network.hosts)
+    owner = cluster.start_process("owner", claimant.host, port=PORT + 10)
+    rule = f"ip daddr {claimant.host.address} tcp dport {PORT} dnat to {owner.address}"
+    host = (sender if chain == "sender_output" else claimant).host
+    host.namespace.set_rules("translation", rule, hook=f"{chain.split('_')[1]} priority -100", is_nat=True)
+    lab.check_delivery(claimant, by_address(sender), sender)
+    cluster.run_for(0.1)
+    lab.check_delivery(sender, Destination(claimant.address, Ownership(owner.address)), owner)
+    cluster.check_promises()
+
+
+def test_former_owner_of_an_advertised_address_stops_delivering_to_itself(lab: Lab) -> None:
+    network, cluster = lab.create_network(2), lab.cluster
+    service = VirtualAddress(network, network.hosts[0])
+    config = f'advertised_address = "{service.destination.to}"'
+    old_owner = cluster.start_process("old_owner", network.hosts[0], config=config)
+    new_owner = cluster.start_process("new_owner", network.hosts[1])
+    lab.check_delivery(new_owner, service.destination, old_owner)
+    service.set_backends(new_owner.host)
+    lab.check_delivery(old_owner, service.destination, new_owner)
+    cluster.check_promises()
+
+
+def test_backend_reaches_itself_through_its_load_balancer_until_it_is_replaced(lab: Lab) -> None:
+    network, cluster = lab.create_network(2), lab.cluster
+    backend, replacement = cluster.start_processes(network.hosts)
+    service = VirtualAddress(network, backend.host)
+    network.set_rules("hairpin", "ct status dnat masquerade", hook=SOURCE_NAT_HOOK)
+    destination = Destination(service.destination.to, Ownership(backend.address, replacement.address))
+    lab.check_delivery(backend, destination, backend)
+    cluster.add_load(Load(backend, [destination, by_address(backend)], 50))
+    service.set_backends(replacement.host)
+    cluster.run_for(10)
+    lab.check_delivery(backend, service.destination, replacement)
+    cluster.check_promises()
+
+
+@PATHS
+@pytest.mark.parametrize("ending", ["kill", "terminate"])
+def test_new_backend_is_reached_although_the_translation_of_the_old_one_remains(
+    lab: Lab, path: str, ending: str
+) -> None:
+    network, cluster, address = lab.create_network(3), lab.cluster, "10.88.100.1"
+    lab.select_path(network, path)
+    client, *backends = cluster.start_processes(network.hosts)
+    destination = Destination(f"{address}:{PORT}", Ownership(*(backend.address for backend in backends)))
+    for backend in backends:
+        network.set_rules(
+            "service", f"ip daddr {address} dnat to {backend.host.address}", hook=DESTINATION_NAT_HOOK
+        )
+        lab.check_delivery(client, destination, backends[0])
+    backends[0].kill() if ending == "kill" else cluster.terminate_process(backends[0])
+    lab.figures["recovery_s"] = recovery_s = lab.wait_for_confirmation(client, destination)
+    cluster.check_promises(allow_failures=True)
+    assert recovery_s < 1

@@ -75,8 +75,6 @@ def test_claim_probe_leaves_no_entry_and_its_failure_causes_a_dial(
     pair = lab.start_pair(network, APPLICATIONS[application])
     network.set_rules("dials", "tcp flags & (syn | ack) == syn tcp option maxseg exists counter name hits")
     lab.check_delivery(pair.client, pair.to_server, pair.server)
-    # A dial waits only 50 ms for the probe, and a loaded machine can delay a process for longer.
-    lab.cluster.run_for(0.5)
     lab.check_delivery(pair.server, by_address(pair.client), pair.client)
     assert network.get_hit_count("probes") > 0
     assert network.get_hit_count("dials") == (1 if probe == "passed" else 2)

@@ -150,6 +150,78 @@ def test_framed_packets_follow_a_routing_rule_for_their_port(lab: Lab) -> None:
     assert network.get_hit_count("default_route") == 0
 
 
+def test_no_packet_bypasses_a_routing_rule_for_marks(lab: Lab) -> None:
+    network = lab.create_network()
+    namespace, (_, gateway) = network.hosts[0].namespace, network.add_second_interface(network.hosts[0])
+    namespace.run_ip(f"route add default via {gateway} table 7", "rule add fwmark 5 table 7")
+    namespace.run_nft(
+        f"table ip marks {{ chain rules {{ type route hook output priority 0; "
+        f"tcp dport {PORT} mark set 5; }}; }}"
+    )
+    network.set_rules("default_route", f"iifname port0 tcp dport {PORT} counter name hits")
+    pair = lab.start_pair(network)
+    lab.check_delivery(pair.client, pair.to_server, pair.server)
+    lab.start_traffic(pair)
+    lab.cluster.run_for(0.5)
+    assert network.get_hit_count("default_route") == 0
+    lab.cluster.stop_loads()
+    namespace.run_ip("route flush table 7")
+    exchange_framed_messages(lab, pair)
+
+
+def test_translated_connection_stays_in_the_kernel_on_a_host_with_ipsec(lab: Lab) -> None:
+    """An optional template passes clear text, as a tunnel's decrypted packets do."""
+    network = lab.create_network()
+    rule = f"ip daddr {SERVICE_ADDRESS} dnat to {SERVER}"
+    network.hosts[0].namespace.set_rules("service", rule, hook="output priority -100", is_nat=True)
+    set_ipsec_policy(f"{FORWARD} dir out", f"{REQUIRE_ESP} level use", network.hosts[0], True)
+    pair = lab.start_pair(network)
+    pair.to_server = pair.to_server._replace(to=f"{SERVICE_ADDRESS}:{PORT}")
+    lab.connect_pair(pair, CONFIRMED_TCP)
+    lab.cluster.check_promises()
+
+
+@pytest.mark.parametrize("hook", ["input", "output"])
+@pytest.mark.parametrize("route", ["ipv4", "ipv6", "same_host"])
+def test_flow_leaves_no_entry_that_admits_a_later_connection(lab: Lab, route: str, hook: str) -> None:
+    """A connection on the flow's ports is new to a rule that is added after `ct state established accept`."""
+    network, cluster = lab.create_network(), lab.cluster
+    hosts = [network.hosts[0], network.hosts[route != "same_host"]]
+    addresses = ["[fd88::1]", "[fd88::2]"] if route == "ipv6" else [host.address for host in hosts]
+    if route == "ipv6":
+        hosts[0].namespace.run_ip(
+            f"link add direct type veth peer name direct netns {hosts[1].namespace.path}"
+        )
+        for host, address in zip(hosts, addresses, strict=True):
+            host.namespace.set_sysctl("net.ipv6.conf.direct.disable_ipv6", 0)
+            host.namespace.run_ip(f"address add {address[1:-1]}/64 dev direct nodad", "link set direct up")
+    namespace = hosts[hook == "input"].namespace
+    namespace.run_nft(
+        f"table inet host {{ chain rules {{ type filter hook {hook} priority 0; "
+        f"ct state established accept; }}; }}"
+    )
+    client = cluster.start_process("client", hosts[0], bound_address=addresses[0], port=PORT + 10)
+    server = cluster.start_process("server", hosts[1], bound_address=addresses[1])
+    pair = Pair(client, server, by_address(server)._replace(to=f"{addresses[1]}:{PORT}"), by_name(client))
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 5)
+    cluster.run_for(0.1)
+    entries = namespace.run_command(
+        f"conntrack --dump -p tcp --dport {PORT} -f {'ipv6' if route == 'ipv6' else 'ipv4'}"
+    )
+    assert entries
+    assert "ESTABLISHED" not in entries
+    namespace.run_nft(f"add rule inet host rules tcp dport {PORT} drop")
+    client.kill()
+    for entry in entries.splitlines():
+        with (
+            hosts[0].namespace.enter(),
+            socket.socket(socket.AF_INET6 if route == "ipv6" else socket.AF_INET) as probe,
+        ):
+            probe.settimeout(0.2)
+            probe.bind((addresses[0].strip("[]"), int(entry.split("sport=")[1].split()[0])))
+            assert probe.connect_ex((addresses[1].strip("[]"), PORT)) != 0, entry
+
+
 def test_framing_with_a_service_address_translated_in_the_output_chain(lab: Lab) -> None:
     network = lab.create_network()
     rule = f"ip daddr {SERVICE_ADDRESS} tcp dport 80 dnat to {SERVER}:{PORT}"

@@ -9,6 +9,7 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.filters import DelayAndReplay
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
+from tframe_checker.network import HOST_INTERFACE
 from tframe_checker.process import PipeProcess
 
 PATHS = pytest.mark.parametrize("path", ["framed", "fallback"])
@@ -267,3 +268,36 @@ def test_fencing_token_overrides_the_start_order(lab: Lab, is_predecessor_known:
     later_index = cluster.send(successor, by_address(server), 100, 2000)
     lab.check_undelivered(indices)
     cluster.check_confirmed([later_index])
+
+
+@PATHS
+def test_higher_fencing_token_replaces_a_running_process(lab: Lab, path: str) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    lab.select_path(network, path)
+    server = cluster.start_process("server", network.hosts[0])
+    predecessor = cluster.start_process("client", network.hosts[1], fencing_token=1)
+    lab.check_delivery(predecessor, by_address(server), server)
+    cluster.add_load(Load(predecessor, [by_address(server)], 200, timeouts_ms=(1000,)))
+    successor = cluster.start_process("client", network.hosts[2], fencing_token=2)
+    lab.check_delivery(successor, by_address(server), server)
+    cluster.wait_until(
+        lambda: any("superseded" in event.values() for event in predecessor.events), 5, "superseded event"
+    )
+    lab.check_undelivered([cluster.send(predecessor, by_address(server), 100)])
+
+
+def test_predecessor_whose_address_has_moved_cannot_renew_its_lease(lab: Lab) -> None:
+    """The predecessor's packets still arrive, and the receiver has not heard from the successor."""
+    network, cluster, address = lab.create_network(3), lab.cluster, "10.88.100.1"
+    server = cluster.start_process("server", network.hosts[0])
+    senders: list[PipeProcess] = []
+    for host in network.hosts[1:]:
+        host.namespace.run_ip(f"address add {address}/32 dev {HOST_INTERFACE}")
+        network.router.run_ip(f"route replace {address} via {host.address}")
+        senders.append(cluster.start_process("client", host, bound_address=address))
+        if len(senders) == 1:
+            lab.check_delivery(senders[0], by_address(server), server)
+            cluster.run_for(0.1)
+            senders[0].stop()
+    cluster.fence_incarnation(senders[0])
+    lab.check_undelivered(resume_predecessor(lab, senders[0], server))

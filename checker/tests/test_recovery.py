@@ -87,6 +87,24 @@ def test_recovery_after_an_outage(lab: Lab, outage: str, is_behind_nat: bool) ->
     measure_outages(lab, network, lab.start_pair(network), OUTAGES[outage], durations_s)
 
 
+@pytest.mark.parametrize("fault", ["draining_restart", pytest.param("long_outage", marks=pytest.mark.full)])
+def test_receiver_behind_nat_returns_without_a_message_to_send(lab: Lab, fault: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    network.enable_masquerading(network.hosts[0])
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    if fault == "long_outage":
+        network.set_rules("outage", "drop")
+        cluster.run_for(75)
+        network.clear_rules("outage")
+    else:
+        cluster.terminate_process(pair.server)
+        pair.server = cluster.start_process(pair.server.name, pair.server.host)
+    lab.figures["recovery_s"] = recovery_s = lab.wait_for_confirmation(pair.server, pair.to_client)
+    cluster.check_promises(allow_failures=True)
+    assert recovery_s < RECOVERY_LIMIT_S
+
+
 @pytest.mark.benchmark
 @pytest.mark.parametrize("firewall", ["model", pytest.param("suricata", marks=pytest.mark.full)])
 def test_recovery_behind_a_firewall_that_keeps_half_open_entries(lab: Lab, firewall: str) -> None:

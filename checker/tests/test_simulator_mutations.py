@@ -50,7 +50,14 @@ MUTATIONS = {
         "Destination",
     ),
     "own_claim_is_verified": Mutation(
-        [("engine/control/binding.rs", "registry.was_reached()", "$0 || MUTANT")],
+        [
+            (
+                "engine/control/dial.rs",
+                "// A probe replaces the path",
+                "if MUTANT && Some(address) == self.config.advertised_address "
+                "{ self.bind_loopback(now, id, address); return None; } $0",
+            )
+        ],
         "false-address",
         "Destination",
     ),

@@ -1,6 +1,6 @@
 //! Classic BPF socket filters that divide a port's packets between the kernel and the engines.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 use libc::{
@@ -146,6 +146,8 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
 pub(crate) fn build_listener_filter() -> Vec<SockFilter> {
     Program::default()
         .load(BPF_B, tcp::FLAGS)
+        // The FIN that ends an entry of the connection tracker has URG.
+        .jump(BPF_JSET, tcp::URG, Reject, NEXT)
         .jump(BPF_JSET, tcp::SYN, NEXT, Skip(4))
         // A claim probe is a SYN whose 32-byte header has the timestamps of a framed packet.
         .load(BPF_B, tcp::DATA_OFFSET)
@@ -164,6 +166,24 @@ pub(crate) fn build_listener_filter() -> Vec<SockFilter> {
         .load_header_length(0)
         .emit(BPF_LDX | BPF_W | BPF_LEN, 0)
         .jump(BPF_JEQ | BPF_X, 0_u8, Accept, Reject)
+        .assemble()
+}
+
+/// Returns the filter of a raw TCP socket that passes the claim probes for `address`.
+pub(crate) fn build_probe_filter(address: SocketAddr) -> Vec<SockFilter> {
+    // Only on an IPv4 socket does the packet start with the IP header.
+    let offset = if address.is_ipv4() {
+        headers::IPV4.header_bytes
+    } else {
+        0
+    };
+    Program::default()
+        .load(BPF_H, offset + tcp::DESTINATION_PORT)
+        .require_equal(address.port())
+        .load(BPF_H, offset + tcp::DATA_OFFSET)
+        .require_equal(u16::from_be_bytes([0x80, tcp::SYN]))
+        .load(BPF_H, offset + tcp::OPTIONS)
+        .require_equal(u16::from_be_bytes(tcp::FRAMED_TIMESTAMP_PREFIX))
         .assemble()
 }
 

@@ -34,6 +34,7 @@ pub(crate) mod tcp {
     pub(crate) const SYN: u8 = 0x02;
     pub(crate) const RST: u8 = 0x04;
     pub(crate) const PSH: u8 = 0x08;
+    pub(crate) const URG: u8 = 0x20;
 
     /// Bits of the window field's first byte.
     pub(crate) const TAG_PRESENT: u8 = 0x80;

@@ -227,6 +227,13 @@ impl IpsecPolicies {
         }
     }
 
+    pub(crate) fn has_any_policy(&self) -> bool {
+        self.lock_table()
+            .policies
+            .values()
+            .any(|policy| !policy.is_bypass)
+    }
+
     /// Returns whether a policy protects or blocks either direction of a TCP connection.
     pub fn covers_connection(&self, local: SocketAddr, remote: SocketAddr) -> bool {
         let table = self.lock_table();

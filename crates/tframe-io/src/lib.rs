@@ -37,7 +37,7 @@ pub use ethtool::{Offloads, set_offloads};
 pub use headers::complete_checksum;
 pub use interface::Interface;
 pub use ipsec::IpsecPolicies;
-pub use ports::{PortSet, Ports, get_peer_credentials};
+pub use ports::{PortSet, Ports, RawSockets, get_peer_credentials};
 pub use shared_link::open_shared_link;
 pub use stream::close_stream;
 pub use sys::{

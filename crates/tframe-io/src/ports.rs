@@ -1,6 +1,7 @@
 //! The kernel sockets that hold an endpoint's ports, and connections to and from them.
 
 mod adopted;
+mod raw;
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
@@ -8,12 +9,14 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use socket2::{Domain, Socket};
+use socket2::Socket;
 use tframe_proto::TcpParameters;
 
 pub use self::adopted::{PortSet, get_peer_credentials};
+pub use self::raw::RawSockets;
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
+use crate::route::PolicyRoutes;
 use crate::{filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
@@ -31,8 +34,10 @@ pub struct Ports {
     dial_listeners: Vec<(u16, Socket)>,
     /// Whether the kernel accepted the filters, for which recent versions require `CAP_NET_ADMIN`.
     pub(crate) is_filtered: bool,
-    /// A raw IP socket for `abandon_connect`, if the process has `CAP_NET_RAW`.
-    reset_socket: Option<Socket>,
+    /// Present if the endpoint can frame and the process has `CAP_NET_RAW`.
+    raw_sockets: Option<RawSockets>,
+    /// Absent if the endpoint cannot frame.
+    policy_routes: Option<PolicyRoutes>,
     /// Absent if the endpoint cannot frame, or the kernel has no IPsec.
     ipsec_policies: Option<IpsecPolicies>,
     /// See `close_before`.
@@ -100,7 +105,13 @@ impl Ports {
             None
         };
         Ok(Self {
-            reset_socket: can_frame.then(|| open_reset_socket(address)).flatten(),
+            raw_sockets: can_frame
+                .then(|| RawSockets::open(replace_port(address, port)))
+                .flatten(),
+            policy_routes: can_frame
+                .then(PolicyRoutes::open)
+                .transpose()
+                .context("read the routing rules")?,
             ipsec_policies,
             duplicates: OnceLock::new(),
             address: replace_port(address, port),
@@ -196,6 +207,12 @@ impl Ports {
     ) -> io::Result<TcpParameters> {
         let mut parameters = stream::configure_connection(stream)?;
         parameters.has_ipsec_policy = self.has_ipsec_policy(parameters.local_port, remote);
+        parameters.host_uses_ipsec = self
+            .get_ipsec_policies()
+            .is_some_and(IpsecPolicies::has_any_policy);
+        let local = replace_port(self.address, parameters.local_port);
+        parameters.has_policy_route = (self.policy_routes.as_ref())
+            .is_some_and(|routes| routes.may_divert_stream(stream, local, remote));
         Ok(parameters)
     }
 
@@ -207,11 +224,14 @@ impl Ports {
             .ok()
             .filter(|_| stream.peer_addr().is_err());
         stream::close_stream(stream, tframe_proto::CloseMode::Reset);
-        if let (Some(socket), Some(local)) = (&self.reset_socket, local) {
-            // The packet passes the host's firewall and routing rules, which may refuse it.
-            let packet = stream::build_syn_reset(local, remote);
-            let _ = socket.send_to(&packet, &replace_port(remote, 0).into());
+        if let (Some(sockets), Some(local)) = (&self.raw_sockets, local) {
+            sockets.send_packet(remote.ip(), &stream::build_syn_reset(local, remote));
         }
+    }
+
+    /// Returns the raw sockets, if the endpoint can frame and had `CAP_NET_RAW`.
+    pub fn get_raw_sockets(&self) -> Option<&RawSockets> {
+        self.raw_sockets.as_ref()
     }
 
     /// Returns the IPsec policies, if they can affect this endpoint's flows.
@@ -231,12 +251,6 @@ impl AsFd for Ports {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.listener.as_fd()
     }
-}
-
-fn open_reset_socket(address: SocketAddr) -> Option<Socket> {
-    let socket = sys::open_raw_socket(Domain::for_address(address), libc::IPPROTO_RAW).ok()?;
-    socket.bind(&replace_port(address, 0).into()).ok()?;
-    Some(socket)
 }
 
 fn replace_port(mut address: SocketAddr, port: u16) -> SocketAddr {

@@ -80,7 +80,7 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
         rtt_ns: u64::from(info.rtt_us) * 1000,
         has_sack: info.options & HAS_SACK != 0,
         has_timestamps: info.options & HAS_TIMESTAMPS != 0,
-        has_ipsec_policy: false,
+        ..TcpParameters::default()
     })
 }
 

@@ -35,6 +35,10 @@ pub struct Config {
     pub dial_ports: Vec<u16>,
     /// Whether the device reaches its peers over a link that kernel TCP does not use.
     pub has_separate_link: bool,
+    /// Whether a peer that states such a link is believed. Only a shared-memory device can have one.
+    pub accepts_separate_link: bool,
+    /// Whether the driver can send and receive single packets through the host's IP layer.
+    pub has_raw_sockets: bool,
     /// Largest IP packet on the wire.
     pub mtu: usize,
     /// Largest IP packet that the device segments. At most `mtu` disables segmentation offload.
@@ -82,6 +86,8 @@ impl Config {
             advertised_address: None,
             dial_ports: Vec::new(),
             has_separate_link: false,
+            accepts_separate_link: false,
+            has_raw_sockets: false,
             mtu: 1500,
             max_burst_bytes: 65_535,
             link: Link::new(None),

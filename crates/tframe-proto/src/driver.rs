@@ -88,6 +88,10 @@ pub struct TcpParameters {
     pub has_timestamps: bool,
     /// Whether an IPsec policy covers the connection, which then stays in the kernel.
     pub has_ipsec_policy: bool,
+    /// Whether the host has any IPsec policy, which may cover the connection's addresses after NAT.
+    pub host_uses_ipsec: bool,
+    /// Whether a packet mark or a VRF can select another route than a flow would take.
+    pub has_policy_route: bool,
 }
 
 impl TcpParameters {
@@ -101,7 +105,7 @@ impl TcpParameters {
             rtt_ns: 0,
             has_sack: true,
             has_timestamps: false,
-            has_ipsec_policy: false,
+            ..Self::default()
         }
     }
 }
@@ -146,6 +150,16 @@ pub enum Action {
         /// Index of the engine that now owns it.
         engine: usize,
     },
+    /// Send an IP packet through the host's firewall, NAT and routes. Only with `has_raw_sockets`.
+    SendThroughHost {
+        /// The address by which the host selects the route.
+        next_hop: IpAddr,
+        /// The whole packet.
+        packet: Vec<u8>,
+    },
+    /// From now on, pass each claim probe that the host delivers to the endpoint's port to
+    /// `handle_host_probe`. Only with `has_raw_sockets`.
+    ReceiveProbes,
     /// Packets of this flow are now handled by `engine`. A device that can steer flows should do
     /// so; otherwise the engines forward the packets to each other.
     Steer {

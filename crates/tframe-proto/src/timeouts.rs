@@ -40,22 +40,29 @@ const _: () = assert!(2 * LEASE_NS < CHALLENGE_LIFETIME_NS);
 /// At `max_peers`, a peer that has been without a path for this long is evicted although messages
 /// wait for it.
 pub const DEPARTURE_NS: Nanos = 500 * MILLISECOND;
-/// The probe of an address claim follows its handshake at a random time within this one. Each probe
-/// takes a firewall entry for a round trip, and a whole fleet may connect at once.
-pub const CLAIM_PROBE_DELAY_NS: Nanos = MILLISECOND;
+/// A connection that was not dialled at an address carries its messages for this long after a proof.
+pub const CLAIM_LIFETIME_NS: Nanos = 10 * SECOND;
+/// The renewal of a used claim starts at a random time between half of this and this before it expires.
+pub const CLAIM_RENEWAL_NS: Nanos = 4 * SECOND;
+/// The probe of an address claim follows its first message at a random time within this one. Each probe
+/// takes a firewall entry for a round trip, and a whole fleet may start to send at once.
+pub const CLAIM_PROBE_DELAY_NS: Nanos = 2 * MILLISECOND;
 /// The same after a reconnection. One fault ends many connections at once, with the table already full.
 pub const CLAIM_REPROBE_DELAY_NS: Nanos = 8 * MILLISECOND;
-/// The longest interval between the probe's `CLAIM_PROBE_COUNT` transmissions.
+/// The longest interval after the first of the probe's `CLAIM_PROBE_COUNT` transmissions. It doubles.
 pub const CLAIM_PROBE_INTERVAL_NS: Nanos = 10 * MILLISECOND;
-pub const CLAIM_PROBE_COUNT: u64 = 4;
+pub const CLAIM_PROBE_COUNT: u64 = 5;
 /// The wait for an answer after the last one. A firewall would count a later answer as invalid.
 pub const CLAIM_PROBE_TIMEOUT_NS: Nanos = SECOND;
 /// Copies of a probe that are read within this time share one firewall entry, and so one answer.
 pub const CLAIM_ANSWER_INTERVAL_NS: Nanos = CLAIM_PROBE_INTERVAL_NS / 4;
 /// A dial to a claimed address waits at most this long for the result.
-pub const CLAIM_WAIT_NS: Nanos = 50 * MILLISECOND;
-const _: () =
-    assert!(CLAIM_REPROBE_DELAY_NS + CLAIM_PROBE_COUNT * CLAIM_PROBE_INTERVAL_NS < CLAIM_WAIT_NS);
+pub const CLAIM_WAIT_NS: Nanos = CLAIM_PROBE_INTERVAL_NS << (CLAIM_PROBE_COUNT - 1);
+const _: () = assert!(CLAIM_REPROBE_DELAY_NS < CLAIM_PROBE_INTERVAL_NS);
+// After an unanswered probe, a dial can still renew the claim.
+const _: () = assert!(
+    CLAIM_WAIT_NS + CLAIM_PROBE_TIMEOUT_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < CLAIM_RENEWAL_NS / 2
+);
 
 /// However short their timeout, bytes may queue in the network for this long.
 pub const MIN_DRAIN_TIME_NS: Nanos = 4 * MILLISECOND;
@@ -190,8 +197,9 @@ const _: () = assert!(
 pub const CONNECT_NS: Nanos = 5 * SECOND;
 /// An initiator redials a lost path for this long even if no message waits.
 pub const REDIAL_NS: Nanos = SECOND;
-/// The same behind NAT, where the peer cannot dial.
-pub const NAT_REDIAL_NS: Nanos = 60 * SECOND;
+/// Behind NAT, where the peer cannot dial, it continues without end. An engine starts at most one such
+/// dial in this time.
+pub const PERSISTENT_DIAL_GAP_NS: Nanos = 10 * MILLISECOND;
 /// The interval between attempts to dial while the flow budget is exhausted.
 pub const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;
 /// The range of the delay between dials that the peer's host has answered.

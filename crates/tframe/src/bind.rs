@@ -134,6 +134,7 @@ pub(crate) struct Attachment {
     pub(crate) address: SocketAddr,
     pub(crate) dial_ports: Vec<u16>,
     pub(crate) has_separate_link: bool,
+    pub(crate) is_ring: bool,
     pub(crate) mtu: usize,
     pub(crate) max_burst_bytes: usize,
     pub(crate) min_burst_ns: u64,
@@ -292,6 +293,7 @@ impl Attachment {
             address: ports.get_address(),
             dial_ports: ports.get_dial_ports(),
             has_separate_link: false,
+            is_ring: false,
             mtu: 1500,
             max_burst_bytes: 0,
             min_burst_ns: 0,
@@ -312,6 +314,7 @@ impl Attachment {
     ) -> Self {
         let link_rate = config.get_link_rate().or(info.link_bits_per_second);
         Self {
+            is_ring: info.kind == DeviceKind::Ring,
             mtu: info.mtu,
             max_burst_bytes: info.max_burst_bytes,
             min_burst_ns: match (info.kind, link_rate) {
@@ -408,6 +411,12 @@ pub(crate) fn create_embedded_pollers(
         advertised_address: config.advertised_address,
         dial_ports: attachment.dial_ports,
         has_separate_link: attachment.has_separate_link,
+        accepts_separate_link: attachment.is_ring,
+        has_raw_sockets: !attachment.is_ring
+            && attachment
+                .ports
+                .as_ref()
+                .is_some_and(|ports| ports.get_raw_sockets().is_some()),
         mtu: attachment.mtu,
         max_burst_bytes: attachment.max_burst_bytes,
         link: Link::clone(&attachment.link),

@@ -144,6 +144,7 @@ impl MemoryNetwork {
             address,
             dial_ports: vec![dial_address.port()],
             has_separate_link: true,
+            is_ring: false,
             mtu: MTU,
             min_burst_ns: 0,
             max_burst_bytes: MTU,

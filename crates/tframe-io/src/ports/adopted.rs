@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use socket2::{Protocol, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, Ports, bind_socket, describe_failure, open_reset_socket, replace_port,
+    ACCEPT_BACKLOG, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure, replace_port,
 };
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
@@ -75,7 +75,8 @@ impl Ports {
             listener,
             dial_listeners: Vec::new(),
             is_filtered: false,
-            reset_socket: None,
+            raw_sockets: None,
+            policy_routes: None,
             ipsec_policies: None,
             duplicates: OnceLock::new(),
         }
@@ -139,7 +140,8 @@ impl Ports {
             .listener
             .attach_filter(&filter::build_listener_filter())?;
         ports.is_filtered = true;
-        ports.reset_socket = open_reset_socket(address);
+        ports.raw_sockets = RawSockets::open(address);
+        ports.policy_routes = Some(PolicyRoutes::open()?);
         ports.ipsec_policies = IpsecPolicies::open()?;
         Ok(ports)
     }

@@ -5,6 +5,7 @@
 //! without a known next hop goes through the
 //! kernel's IP layer instead of waiting, which also makes the kernel resolve the neighbour.
 
+mod policy;
 mod resolver;
 
 use std::net::{IpAddr, SocketAddr};
@@ -19,6 +20,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
 use tframe_proto::{Ipv4Key, Ipv4Map, Nanos};
 
+pub(crate) use self::policy::PolicyRoutes;
 use self::resolver::{Resolver, lock_resolver};
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};

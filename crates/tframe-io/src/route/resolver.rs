@@ -28,7 +28,7 @@ use crate::netlink::{self, Netlink};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An interface index and the address of a neighbour on that interface.
-type NeighbourKey = (u32, IpAddr);
+pub(super) type NeighbourKey = (u32, IpAddr);
 
 #[derive(Clone, Copy)]
 struct Neighbour {
@@ -218,7 +218,7 @@ impl Resolver {
     }
 
     fn resolve_destination(&mut self, destination: Destination) -> Option<NextHop> {
-        let route = self.query_route(destination);
+        let route = query_route(&self.netlink, self.source, destination, None);
         self.routes.insert(destination, route);
         self.build_next_hop(route)
     }
@@ -229,52 +229,6 @@ impl Resolver {
             let _ = subscriber.send(update);
         }
         self.signals.update_count.fetch_add(1, Ordering::Release);
-    }
-
-    fn query_route(&self, destination: Destination) -> Option<NeighbourKey> {
-        let mut query = RouteMessage::default();
-        let prefix_length = if destination.ip.is_ipv4() { 32 } else { 128 };
-        query.header.address_family = netlink::get_family(destination.ip);
-        query.header.destination_prefix_length = prefix_length;
-        query.header.source_prefix_length = prefix_length;
-        query.attributes = vec![
-            RouteAttribute::Destination(destination.ip.into()),
-            RouteAttribute::IpProtocol(netlink_packet_route::IpProtocol::Tcp),
-            RouteAttribute::Dport(destination.port),
-            RouteAttribute::Sport(destination.source_port),
-            RouteAttribute::Source(self.source.ip().into()),
-        ];
-        if let SocketAddr::V6(source) = self.source {
-            query
-                .attributes
-                .push(RouteAttribute::Oif(source.scope_id()));
-        }
-        let mut replies = self
-            .netlink
-            .request(RouteNetlinkMessage::GetRoute(query), 0)
-            .ok()?;
-        let RouteNetlinkMessage::NewRoute(route) = replies.pop()? else {
-            return None;
-        };
-        match route.header.kind {
-            RouteType::Local => return Some((LOOPBACK_INDEX, destination.ip)),
-            RouteType::Unicast => {}
-            _ => return None,
-        }
-        let (mut interface_index, mut neighbour) = (None, destination.ip);
-        for attribute in route.attributes {
-            match attribute {
-                RouteAttribute::Oif(index) => interface_index = Some(index),
-                RouteAttribute::Gateway(RouteAddress::Inet(gateway)) => neighbour = gateway.into(),
-                RouteAttribute::Gateway(RouteAddress::Inet6(gateway))
-                | RouteAttribute::Via(RouteVia::Inet6(gateway)) => {
-                    neighbour = gateway.into();
-                }
-                RouteAttribute::EncapType(_) => return None,
-                _ => {}
-            }
-        }
-        Some((interface_index?, neighbour))
     }
 
     fn build_next_hop(&self, route: Option<NeighbourKey>) -> Option<NextHop> {
@@ -340,4 +294,56 @@ fn parse_neighbour(message: &NeighbourMessage) -> Option<(NeighbourKey, Option<N
         is_stale,
     });
     Some(((message.header.ifindex, address?), neighbour))
+}
+
+/// Returns the neighbour for packets from `source` that also have the attribute `selector`.
+pub(super) fn query_route(
+    netlink: &Netlink,
+    source: SocketAddr,
+    destination: Destination,
+    selector: Option<RouteAttribute>,
+) -> Option<NeighbourKey> {
+    let mut query = RouteMessage::default();
+    let prefix_length = if destination.ip.is_ipv4() { 32 } else { 128 };
+    query.header.address_family = netlink::get_family(destination.ip);
+    query.header.destination_prefix_length = prefix_length;
+    query.header.source_prefix_length = prefix_length;
+    query.attributes = vec![
+        RouteAttribute::Destination(destination.ip.into()),
+        RouteAttribute::IpProtocol(netlink_packet_route::IpProtocol::Tcp),
+        RouteAttribute::Dport(destination.port),
+        RouteAttribute::Sport(destination.source_port),
+        RouteAttribute::Source(source.ip().into()),
+    ];
+    if let SocketAddr::V6(source) = source {
+        query
+            .attributes
+            .push(RouteAttribute::Oif(source.scope_id()));
+    }
+    query.attributes.extend(selector);
+    let mut replies = netlink
+        .request(RouteNetlinkMessage::GetRoute(query), 0)
+        .ok()?;
+    let RouteNetlinkMessage::NewRoute(route) = replies.pop()? else {
+        return None;
+    };
+    match route.header.kind {
+        RouteType::Local => return Some((LOOPBACK_INDEX, destination.ip)),
+        RouteType::Unicast => {}
+        _ => return None,
+    }
+    let (mut interface_index, mut neighbour) = (None, destination.ip);
+    for attribute in route.attributes {
+        match attribute {
+            RouteAttribute::Oif(index) => interface_index = Some(index),
+            RouteAttribute::Gateway(RouteAddress::Inet(gateway)) => neighbour = gateway.into(),
+            RouteAttribute::Gateway(RouteAddress::Inet6(gateway))
+            | RouteAttribute::Via(RouteVia::Inet6(gateway)) => {
+                neighbour = gateway.into();
+            }
+            RouteAttribute::EncapType(_) => return None,
+            _ => {}
+        }
+    }
+    Some((interface_index?, neighbour))
 }

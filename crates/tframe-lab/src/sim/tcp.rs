@@ -140,7 +140,7 @@ impl Connection {
             rtt_ns: self.rtt_ns,
             has_sack: self.permits_sack,
             has_timestamps: self.uses_timestamps,
-            has_ipsec_policy: false,
+            ..TcpParameters::default()
         }
     }
 

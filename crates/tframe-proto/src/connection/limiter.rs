@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 
 use crate::Nanos;
 use crate::timeouts::{
-    DIAL_SLOT_NS, HANDSHAKE_SAMPLE_LIFETIME_NS, SLOW_HANDSHAKE_NS, YIELDED_DIAL_DELAY_NS,
+    DIAL_SLOT_NS, HANDSHAKE_SAMPLE_LIFETIME_NS, PERSISTENT_DIAL_GAP_NS, SLOW_HANDSHAKE_NS,
+    YIELDED_DIAL_DELAY_NS,
 };
 
 const SLOT_COUNT: usize = 32;
@@ -40,6 +41,7 @@ pub struct DialLimiter<K> {
     /// Of the latest successful handshakes, newest first.
     durations_ns: [Nanos; SAMPLE_COUNT],
     sampled_at: Nanos,
+    next_persistent_at: Nanos,
 }
 
 impl<K> Default for DialLimiter<K> {
@@ -51,6 +53,7 @@ impl<K> Default for DialLimiter<K> {
             burst_until: 0,
             durations_ns: [0; SAMPLE_COUNT],
             sampled_at: 0,
+            next_persistent_at: 0,
         }
     }
 }
@@ -65,6 +68,15 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
         } else {
             self.waiting.push_back(key);
         }
+    }
+
+    /// Returns whether a dial for which no message waits may request a slot.
+    pub fn admit_persistent_dial(&mut self, now: Nanos) -> bool {
+        let is_admitted = now >= self.next_persistent_at;
+        if is_admitted {
+            self.next_persistent_at = now + PERSISTENT_DIAL_GAP_NS;
+        }
+        is_admitted
     }
 
     /// Records a dial that has opened a path after `duration_ns`.

@@ -231,6 +231,10 @@ impl LocalIdentity {
         }
     }
 
+    pub fn is_sender_of(&self, hello: &Hello) -> bool {
+        (hello.incarnation, &hello.name) == (self.incarnation, &self.name)
+    }
+
     fn derive_secret(&self, peer: &Hello) -> Secret {
         let parts = [&peer.incarnation.to_be_bytes(), peer.name.as_bytes()];
         self.root_secret.derive(&parts)

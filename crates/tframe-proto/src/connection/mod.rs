@@ -21,6 +21,7 @@ pub use closing::ClosingPath;
 pub use dialer::{DialPlan, DialPurpose, DialResult, Dialer, MessageFailure, add_jitter};
 pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};
+pub use incarnation::is_default_name;
 
 pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::{derive_incarnation, format_default_name};
@@ -32,4 +33,4 @@ pub use registry::{
 };
 pub use secret::SecretGenerator;
 pub use table_check::{PathUsage, TableCheck};
-pub use takeover::FramingSettings;
+pub use takeover::{FramingSettings, build_tracker_close};

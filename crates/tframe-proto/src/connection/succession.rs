@@ -73,7 +73,9 @@ impl Succession {
             || (reachability == Reachability::Disconnected
                 && incumbent.location == candidate.location);
         let order = self.order_candidate(&candidate, &incumbent);
-        if order != Some(Ordering::Less)
+        if order == Some(Ordering::Greater) && candidate.fencing_token > incumbent.fencing_token {
+            self.lease.suspend_renewals(now);
+        } else if order != Some(Ordering::Less)
             && !is_absent
             && let Some(ruling) = self.challenge_incumbent(now)
         {
@@ -272,7 +274,20 @@ mod tests {
             fencing_token: 5,
             ..create_incarnation(2, 2, 40 * SECOND)
         };
-        assert_eq!(list_rulings(&mut succession, older), UNANSWERED_CHALLENGE);
+        let lease = succession.get_lease().clone();
+        assert!(lease.extend(NOW + LEASE_NS));
+        assert_eq!(
+            succession.judge_candidate(NOW, older, Connected),
+            Ruling::Wait
+        );
+        assert!(
+            !lease.extend(NOW + 1 + LEASE_NS),
+            "an answer does not help the lower token"
+        );
+        assert_eq!(
+            list_rulings(&mut succession, older),
+            [Ruling::Wait, Ruling::Wait, Ruling::Successor]
+        );
         let younger = Incarnation {
             fencing_token: 4,
             ..create_incarnation(3, 2, 60 * SECOND)

@@ -3,10 +3,13 @@
 //! The kernel does not disclose its sequence numbers without a capability, nor the addresses after
 //! NAT. The segment that carries the peer's offer shows both to the device.
 
+use std::net::IpAddr;
+
 use crate::path::{FlowKey, FlowSetup};
 use crate::timeouts::DISTANT_PEER_RTT_NS;
+use crate::wire::host_packet::{URG, build_packet, encode_kernel_timestamps};
 use crate::wire::offer::Offer;
-use crate::wire::packet::{Segment, TIMESTAMP_OPTION_BYTES, Timestamps};
+use crate::wire::packet::{ACK, FIN, RST, Segment, TIMESTAMP_OPTION_BYTES, TcpHeader, Timestamps};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
 use crate::{MILLISECOND, Nanos, TcpParameters};
 
@@ -20,6 +23,7 @@ pub struct FramingSettings {
     /// The largest payload that the dial policy allows.
     pub segment_limit: usize,
     pub has_separate_link: bool,
+    pub accepts_separate_link: bool,
     pub has_ecn: bool,
     pub has_tags: bool,
     pub probe_allowance_ns: Nanos,
@@ -64,6 +68,11 @@ impl Takeover {
 
     pub fn get_kernel_rtt(&self) -> Nanos {
         self.parameters.rtt_ns
+    }
+
+    /// Returns whether a flow may use other addresses than its socket.
+    pub fn allows_translation(&self) -> bool {
+        !self.parameters.host_uses_ipsec
     }
 
     pub fn set_parameters(&mut self, parameters: TcpParameters) {
@@ -123,7 +132,12 @@ impl Takeover {
     /// Records an offer that was read at `positions` of the stream with `stream_key`.
     pub fn handle_offer(&mut self, offer: Offer, positions: Positions, stream_key: FlowKey) {
         self.peer_offer = Some((offer, positions));
-        if offer.has_separate_link || self.settings.has_separate_link {
+        if offer.has_separate_link
+            && !self.settings.has_separate_link
+            && !self.settings.accepts_separate_link
+        {
+            self.decline_framing();
+        } else if offer.has_separate_link || self.settings.has_separate_link {
             // No device sees the kernel's segments, and no middlebox compares the flow with them.
             self.settings.has_separate_link = true;
             self.observation = Some(Observation {
@@ -187,4 +201,29 @@ impl Takeover {
             arrival_engine: 0,
         })
     }
+}
+
+/// Returns a FIN and a RST from the peer, which end the stream's entry in this host's connection
+/// tracker. An established entry would admit a later connection past a new firewall rule.
+///
+/// The device's filter drops both for their timestamps, and the listener's drops the FIN for its URG.
+pub fn build_tracker_close(setup: &FlowSetup, local_ip: IpAddr) -> [Vec<u8>; 2] {
+    /// Above what the socket has acknowledged of the first framed segments, and within its window.
+    const OFFSET: u32 = 20 << 10;
+    let timestamps = setup.timestamps.unwrap_or(Timestamps {
+        local: 0,
+        remote: 0,
+    });
+    let options = encode_kernel_timestamps(timestamps.remote, timestamps.local);
+    [(FIN | ACK | URG, OFFSET), (RST | ACK, OFFSET + 1)].map(|(flags, offset)| {
+        let header = TcpHeader {
+            source_port: setup.key.remote_port,
+            destination_port: setup.key.local_port,
+            sequence: setup.remote_sequence.wrapping_add(offset),
+            acknowledgment: setup.local_sequence,
+            flags,
+            window: 0,
+        };
+        build_packet(setup.key.remote_ip, local_ip, &header, &options)
+    })
 }

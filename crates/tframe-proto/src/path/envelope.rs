@@ -1,8 +1,11 @@
 //! The headers of one outgoing packet.
 
+use std::net::IpAddr;
+
 use super::FlowKey;
 use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
-use crate::driver::{Class, Output, Packet, PacketPayload};
+use crate::driver::{Action, Class, Output, Packet, PacketPayload};
+use crate::wire::host_packet::build_packet;
 use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, SYN, TcpHeader, Timestamps};
 
 /// Everything in an outgoing packet's headers except SACK blocks.
@@ -55,6 +58,27 @@ impl Envelope {
         }
     }
 
+    #[inline(always)]
+    fn build_tcp_header(&self) -> TcpHeader {
+        TcpHeader {
+            source_port: self.key.local_port,
+            destination_port: self.key.remote_port,
+            sequence: self.sequence,
+            acknowledgment: self.acknowledgment,
+            flags: self.flags,
+            window: self.window,
+        }
+    }
+
+    /// Returns the action that sends the packet from `source` through the host's IP layer.
+    pub fn build_host_action(&self, source: IpAddr, options: &[u8]) -> Action {
+        let next_hop = self.key.remote_ip;
+        Action::SendThroughHost {
+            next_hop,
+            packet: build_packet(source, next_hop, &self.build_tcp_header(), options),
+        }
+    }
+
     /// Sends one packet and returns its number of segments.
     #[inline(always)]
     pub(super) fn send(
@@ -76,14 +100,7 @@ impl Envelope {
             traffic_class: dscp << 2 | if self.is_ecn_capable { ECN_CAPABLE } else { 0 },
             identification: self.identification,
         };
-        let tcp = TcpHeader {
-            source_port: self.key.local_port,
-            destination_port: self.key.remote_port,
-            sequence: self.sequence,
-            acknowledgment: self.acknowledgment,
-            flags: self.flags,
-            window: self.window,
-        };
+        let tcp = self.build_tcp_header();
         let timestamps = self
             .timestamps
             .map(|Timestamps { local, remote }| Timestamps {

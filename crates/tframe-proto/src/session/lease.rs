@@ -4,8 +4,9 @@
 //! successor of the peer is silent for one lease after the peer stopped. So no successor is ready
 //! before the echoed time plus the lease.
 //!
-//! The peer adds the time for which it has held the token, so a message that follows a silence
-//! renews the lease without a round trip.
+//! A peer with a default name adds the time for which it has held the token, so a message that follows
+//! a silence renews the lease without a round trip. A peer with an explicit name does not: its address
+//! may have moved to a successor on another host while it held the token.
 
 use super::shared_lease::SharedLease;
 use crate::collections::StoredRecord;
@@ -61,6 +62,7 @@ pub struct Lease {
     next_token_at: Nanos,
     peer_token: Option<PeerToken>,
     is_echo_due: bool,
+    adds_holding_time: bool,
     /// When the unanswered urgent token was queued.
     requested_at: Option<Nanos>,
 }
@@ -74,6 +76,7 @@ impl Lease {
             handshake_at: Some(valid_until.saturating_sub(LEASE_NS)),
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
+            adds_holding_time: self.adds_holding_time,
             ..Self::default()
         };
     }
@@ -84,7 +87,9 @@ impl Lease {
         self.clock_offset_ns = None;
     }
 
-    pub fn set_shared(&mut self, shared: SharedLease) {
+    /// `has_default_name` refers to this endpoint.
+    pub fn configure(&mut self, shared: SharedLease, has_default_name: bool) {
+        self.adds_holding_time = has_default_name;
         self.shared = Some(shared);
     }
 
@@ -165,7 +170,10 @@ impl Lease {
             self.is_echo_due = false;
             if let Some(token) = &self.peer_token {
                 Frame::Echo {
-                    value: token.compute_echo(now),
+                    value: match self.adds_holding_time {
+                        true => token.compute_echo(now),
+                        false => token.value,
+                    },
                     clock: now / MICROSECOND,
                     earliest: self.compute_earliest(now),
                 }
@@ -279,7 +287,7 @@ mod tests {
     #[test]
     fn an_echo_renews_nothing_after_another_engine_has_revoked_the_lease() {
         let (mut lease, shared) = (Lease::default(), SharedLease::default());
-        lease.set_shared(shared.clone());
+        lease.configure(shared.clone(), false);
         lease.handle_echo(SECOND, 1_000_000);
         assert!(!shared.revoke(SECOND) && shared.revoke(2 * SECOND));
         lease.handle_echo(2 * SECOND, 2_000_000);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::Nanos;
+use crate::timeouts::LEASE_NS;
 
 const REVOKED: Nanos = Nanos::MAX;
 
@@ -14,25 +15,38 @@ const REVOKED: Nanos = Nanos::MAX;
 /// after that time. So once it has, no engine delivers another message of the incarnation, whether
 /// or not that engine has been told.
 #[derive(Clone, Debug, Default)]
-pub struct SharedLease(Arc<AtomicU64>);
+pub struct SharedLease(Arc<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    end: AtomicU64,
+    /// No extension to an earlier time succeeds.
+    min_extension: AtomicU64,
+}
 
 impl SharedLease {
     /// Returns whether the lease now lasts until `end` at least.
     #[must_use]
     pub fn extend(&self, end: Nanos) -> bool {
-        self.0.fetch_max(end.min(REVOKED - 1), SeqCst) != REVOKED
+        end >= self.0.min_extension.load(SeqCst)
+            && self.0.end.fetch_max(end.min(REVOKED - 1), SeqCst) != REVOKED
+    }
+
+    /// Refuses renewals for two leases, so that the lease expires although its holder answers.
+    pub fn suspend_renewals(&self, now: Nanos) {
+        self.0.min_extension.store(now + 3 * LEASE_NS, SeqCst);
     }
 
     /// Returns `None` after a revocation.
     pub fn get_end(&self) -> Option<Nanos> {
-        Some(self.0.load(SeqCst)).filter(|&end| end != REVOKED)
+        Some(self.0.end.load(SeqCst)).filter(|&end| end != REVOKED)
     }
 
     /// Ends the lease for good if it has expired by `now`, and returns whether it had.
     #[must_use]
     pub fn revoke(&self, now: Nanos) -> bool {
         let update = |end| (end <= now).then_some(REVOKED);
-        self.0.fetch_update(SeqCst, SeqCst, update).is_ok()
+        self.0.end.fetch_update(SeqCst, SeqCst, update).is_ok()
     }
 }
 

@@ -101,8 +101,8 @@ impl Session {
     }
 
     /// Makes every renewal of the lease depend on that of the peer's incarnation.
-    pub fn share_lease(&mut self, shared: SharedLease) {
-        self.lease.set_shared(shared);
+    pub fn share_lease(&mut self, shared: SharedLease, has_default_name: bool) {
+        self.lease.configure(shared, has_default_name);
     }
 
     pub fn get_sent_count(&self) -> u64 {

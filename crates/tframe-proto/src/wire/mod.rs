@@ -5,6 +5,7 @@ pub(crate) mod claim;
 mod field;
 pub(crate) mod frame;
 pub(crate) mod hello;
+pub(crate) mod host_packet;
 pub(crate) mod offer;
 pub(crate) mod packet;
 pub(crate) mod record;

@@ -43,7 +43,7 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.extend([
             FRAME_TYPE,
             BODY_BYTES as u8,

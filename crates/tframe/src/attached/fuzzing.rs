@@ -1,23 +1,53 @@
 //! The check of the `client_memory` fuzz target.
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
 use borsh::BorshDeserialize;
 use tframe_io::queue::{Consumer, Producer, QueueMemory, Urgency};
-use tframe_proto::{Engine, Limits, Output, Packet, StreamId};
+use tframe_proto::{Action, Engine, Limits, Output, Packet, StreamId, TcpParameters};
 
 use super::commands::ClientQueues;
 use super::connection::map_queues;
 use crate::interface::{Command, Completion, MessageHeader, Operation, Target, read_record};
 
-struct NullOutput;
+/// The connections on which an engine dials itself.
+#[derive(Default)]
+struct OwnStreams {
+    other_ends: HashMap<StreamId, StreamId>,
+    writes: Vec<(StreamId, Vec<u8>)>,
+}
 
-impl Output for NullOutput {
+impl OwnStreams {
+    fn serve_engine(&mut self, now: u64, engine: &mut Engine, address: SocketAddr) {
+        for (stream, bytes) in self.writes.drain(..) {
+            engine.handle_stream_data(now, stream, &bytes);
+        }
+        let parameters = TcpParameters::new_unrestricted(address.port());
+        while let Some(action) = engine.poll_action() {
+            if let Action::Connect { stream, remote, .. } = action
+                && remote == address
+                && let Some(accepted) = engine.accept_stream(now, address, parameters)
+            {
+                self.other_ends
+                    .extend([(stream, accepted), (accepted, stream)]);
+                engine.handle_stream_connected(now, stream, parameters);
+            }
+        }
+    }
+}
+
+impl Output for OwnStreams {
     fn has_capacity(&mut self) -> bool {
         true
     }
 
     fn send_packet(&mut self, _: Packet<'_>) {}
 
-    fn write_stream(&mut self, _: StreamId, bytes: &[u8]) -> usize {
+    fn write_stream(&mut self, stream: StreamId, bytes: &[u8]) -> usize {
+        let other_end = self.other_ends.get(&stream);
+        self.writes
+            .extend(other_end.map(|&end| (end, bytes.to_vec())));
         bytes.len()
     }
 }
@@ -79,6 +109,7 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
     let mut completions = Consumer::new(completions);
     let mut queues = ClientQueues::new(map_files(), Limits::default());
     let (mut now, mut headers) = (engine.get_ready_time(), Vec::new());
+    let mut streams = OwnStreams::default();
     while let Ok(step) = Step::deserialize(&mut input) {
         now += u64::from(step.elapsed_ms).pow(3) * 30;
         let header = headers
@@ -105,9 +136,9 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
             _ = queues.apply_commands(now, &mut engine);
         }
         for _ in 0..4 {
-            engine.transmit(now, &mut NullOutput);
+            engine.transmit(now, &mut streams);
             engine.handle_timers(now);
-            while engine.poll_action().is_some() {}
+            streams.serve_engine(now, &mut engine, address);
             queues.adapter.reporter.report_events(now, &mut engine);
         }
         queues.publish_completions();

@@ -176,6 +176,10 @@ impl Platform for Backend {
             Action::Close { stream, .. } | Action::Transfer { stream, .. } => {
                 streams.release(stream, action)
             }
+            Action::SendThroughHost { next_hop, packet } => {
+                streams.send_through_host(next_hop, &packet)
+            }
+            Action::ReceiveProbes => streams.receive_probes(),
             Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),
         }
     }

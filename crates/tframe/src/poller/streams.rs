@@ -5,7 +5,7 @@ mod delegated;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
@@ -21,6 +21,7 @@ use super::signal::{self, Signal};
 
 const LISTENER_KEY: u64 = u64::MAX;
 const IPSEC_KEY: u64 = u64::MAX - 1;
+const PROBE_KEY: u64 = u64::MAX - 2;
 const READY_BATCH_LENGTH: usize = 64;
 /// Further connections wait in the kernel, so that the handshakes in progress finish first.
 const ACCEPT_BATCH_LENGTH: usize = 2;
@@ -176,6 +177,9 @@ impl Streams {
         };
         if key == LISTENER_KEY {
             return self.accept_streams(now, engine);
+        }
+        if key == PROBE_KEY {
+            return self.read_probes(now, engine);
         }
         if key == IPSEC_KEY {
             self.enforce_ipsec(now, engine);
@@ -355,6 +359,38 @@ impl Streams {
             }
             (Action::Close { mode, .. }, _) => tframe_io::close_stream(socket, mode),
             _ => {}
+        }
+    }
+
+    pub(super) fn send_through_host(&self, next_hop: IpAddr, packet: &[u8]) {
+        if let Some(sockets) = self.ports.get_raw_sockets() {
+            sockets.send_packet(next_hop, packet);
+        }
+    }
+
+    pub(super) fn receive_probes(&self) {
+        if let Some(sockets) = self.ports.get_raw_sockets()
+            && sockets.enable_probes()
+        {
+            // After a failure the peers dial instead.
+            _ = epoll::add(
+                &self.epoll,
+                sockets,
+                EventData::new_u64(PROBE_KEY),
+                EventFlags::IN,
+            );
+        }
+    }
+
+    fn read_probes(&mut self, now: Nanos, engine: &mut Engine) {
+        for _ in 0..READY_BATCH_LENGTH {
+            let sockets = self.ports.get_raw_sockets();
+            let Some((source, header)) =
+                sockets.and_then(|sockets| sockets.read_probe(&mut self.buffer))
+            else {
+                return;
+            };
+            engine.handle_host_probe(now, source, header);
         }
     }
 

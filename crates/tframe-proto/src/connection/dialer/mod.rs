@@ -18,7 +18,7 @@ use crate::timeouts::{
     CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS,
     FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS,
     MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS,
-    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, NAT_REDIAL_NS, REDIAL_NS, RESPONDER_DELAY_NS,
+    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, REDIAL_NS, RESPONDER_DELAY_NS,
     RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
@@ -111,6 +111,10 @@ pub struct Dialer {
     earliest_at: Nanos,
     /// Until this time a path is opened even if no message waits.
     required_until: Nanos,
+    /// Whether dials continue without messages after that, because the peer cannot dial this side.
+    is_persistent: bool,
+    /// The session's count of sent messages when the peer last proved its address.
+    pub sent_count_at_proof: u64,
     /// When the flow budget first delayed a dial, since the dialer was last idle.
     budget_wait_start: Option<Nanos>,
     /// Round trip of the last path, if there was one.
@@ -142,6 +146,8 @@ impl Dialer {
             backoff_count: 0,
             earliest_at: 0,
             required_until: 0,
+            is_persistent: false,
+            sent_count_at_proof: 0,
             budget_wait_start: None,
             last_rtt_ns: None,
         }
@@ -215,6 +221,10 @@ impl Dialer {
 
     pub fn is_required(&self, now: Nanos) -> bool {
         now < self.required_until
+    }
+
+    pub fn is_persistent(&self) -> bool {
+        self.is_persistent
     }
 
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
@@ -374,13 +384,14 @@ impl Dialer {
         }
         if path.is_initiator && (!is_orderly || loss == PathLoss::Rejected(Rejection::Retry)) {
             // The peer may have messages for this side and no way to dial it.
-            self.required_until = now
-                + if self.is_behind_nat {
-                    NAT_REDIAL_NS
-                } else {
-                    REDIAL_NS
-                };
+            self.required_until = now + REDIAL_NS;
         }
+        self.is_persistent = self.is_behind_nat
+            && path.is_initiator
+            && !matches!(
+                loss,
+                PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
+            );
         // The next connection must be new to every connection tracker.
         if matches!(loss, PathLoss::Displaced | PathLoss::Revoked)
             || (loss == PathLoss::Rejected(Rejection::Retry) && !is_early)
@@ -444,9 +455,10 @@ impl Dialer {
                 self.ports.handle_ephemeral_answer();
                 self.connect_rtt_ns = Some(now.saturating_sub(self.dialled_at));
             }
-            DialFailure::Lost(PathLoss::ResetByPeer | PathLoss::ProtocolError) => {
-                self.ports.rotate_port()
-            }
+            // A connection tracker may keep translating this port to a former backend.
+            DialFailure::Lost(
+                PathLoss::ResetByPeer | PathLoss::ProtocolError | PathLoss::Refused,
+            ) => self.ports.rotate_port(),
             _ => {}
         }
         self.unanswered_count = if failure == DialFailure::Unanswered && !has_path {

@@ -64,7 +64,7 @@ pub enum Step {
     /// Pass the segments of this flow to `handle_segment`.
     RouteFlow(FlowKey),
     /// A flow has replaced this stream. Close its socket without a packet to the peer.
-    ReleaseStream(Stream),
+    ReleaseStream(Stream, Box<FlowSetup>),
     /// The path is ready for its session. A responder has read this `Bind`.
     Finish(Option<Bind>),
 }
@@ -84,7 +84,7 @@ pub struct Handshake {
     deadline: Nanos,
     takeover: Takeover,
     routed_key: Option<FlowKey>,
-    replaced_stream: Option<Stream>,
+    replaced_stream: Option<(Stream, Box<FlowSetup>)>,
     /// The sequence number of the flow's position 0.
     first_sequence: u32,
     hello_sent_at: Nanos,
@@ -237,8 +237,8 @@ impl Handshake {
         counters: &mut Counters,
     ) -> Result<Option<Step>, DialFailure> {
         loop {
-            if let Some(stream) = self.replaced_stream.take() {
-                return Ok(Some(Step::ReleaseStream(stream)));
+            if let Some((stream, setup)) = self.replaced_stream.take() {
+                return Ok(Some(Step::ReleaseStream(stream, setup)));
             }
             match self.state {
                 State::AwaitingFlow if !self.can_frame() => return Ok(Some(Step::Finish(None))),
@@ -248,13 +248,16 @@ impl Handshake {
                     let Some(setup) = self.build_setup(now) else {
                         return Ok(None);
                     };
+                    if setup.key != self.path.get_key() && !self.takeover.allows_translation() {
+                        return Err(DialFailure::FramingBlocked);
+                    }
                     if self.routed_key.replace(setup.key).is_none() {
                         return Ok(Some(Step::RouteFlow(setup.key)));
                     }
                     if !self.path.is_initiator() {
                         return Ok(None);
                     }
-                    self.start_flow(now, &setup);
+                    self.start_flow(now, setup);
                     continue;
                 }
                 State::Verifying
@@ -373,15 +376,15 @@ impl Handshake {
             .build_setup(now, self.get_stream_positions()?, self.rtt_ns)
     }
 
-    fn start_flow(&mut self, now: Nanos, setup: &FlowSetup) {
-        let flow = Carrier::Flow(Flow::new(now, setup));
-        if let Carrier::Stream(stream) = std::mem::replace(self.path.get_carrier_mut(), flow) {
-            self.replaced_stream = Some(stream);
-        }
+    fn start_flow(&mut self, now: Nanos, setup: FlowSetup) {
+        let flow = Carrier::Flow(Flow::new(now, &setup));
+        let segment_size = setup.send_segment_size;
         self.first_sequence = setup.local_sequence;
+        if let Carrier::Stream(stream) = std::mem::replace(self.path.get_carrier_mut(), flow) {
+            self.replaced_stream = Some((stream, Box::new(setup)));
+        }
         self.path.push_handshake_frame(Frame::Padding, 0);
-        self.path
-            .push_handshake_frame(Frame::Padding, setup.send_segment_size);
+        self.path.push_handshake_frame(Frame::Padding, segment_size);
         self.state = if self.path.is_initiator() {
             State::Verifying
         } else {
@@ -413,7 +416,7 @@ impl Handshake {
             }
             self.finish_step(now);
             setup.rtt_ns = self.rtt_ns;
-            self.start_flow(now, &setup);
+            self.start_flow(now, setup);
         }
         let Some(cursor) = self
             .path

@@ -66,6 +66,7 @@ impl Pair {
             device_segment_size: 1460,
             segment_limit: usize::MAX,
             has_separate_link: false,
+            accepts_separate_link: false,
             has_ecn: true,
             has_tags: true,
             probe_allowance_ns: MILLISECOND,

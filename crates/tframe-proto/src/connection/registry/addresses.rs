@@ -19,12 +19,17 @@ impl Registry {
 
     /// Creates a subflow on `engine` that dials `address`, which has none. Returns `None` at the limit.
     pub fn add_address(&mut self, address: SocketAddr, engine: usize) -> Option<SubflowId> {
-        let id = self.has_room().then(|| self.add_subflow(engine))?;
+        let id = self.add_unaddressed_subflow(engine)?;
         self.bind_address(id, address, &mut Notices::new());
         Some(id)
     }
 
-    /// Gives `address` to a subflow, unless another one has a connection for it.
+    /// Creates a subflow on `engine` that gets no messages. Returns `None` at the limit.
+    pub fn add_unaddressed_subflow(&mut self, engine: usize) -> Option<SubflowId> {
+        self.has_room().then(|| self.add_subflow(engine))
+    }
+
+    /// Gives `address` to a subflow, unless another one has a connection that was dialled there.
     pub(super) fn bind_address(
         &mut self,
         id: SubflowId,
@@ -38,7 +43,10 @@ impl Registry {
             if self.entries[holder.index as usize].connection.is_some() {
                 // Its connections may all be dead, and would otherwise stall one after another.
                 self.retire_extras(holder);
-                return notices.push((holder, Notice::Probe));
+                notices.push((holder, Notice::Probe));
+                if self.get_proof_expiry(holder).is_none() {
+                    return;
+                }
             }
             self.release_address(holder);
             notices.push((holder, Notice::Reroute));
@@ -54,10 +62,5 @@ impl Registry {
             self.addresses.remove(&address);
             self.version += 1;
         }
-    }
-
-    /// Returns whether any peer has connected to the advertised address.
-    pub fn was_reached(&self) -> bool {
-        self.was_reached
     }
 }

@@ -12,6 +12,8 @@ use crate::wire::hello::{Credentials, Hello, SubflowRequest};
 
 /// Bounds the searches among one name's subflows.
 const MAX_SUBFLOWS_PER_PEER: usize = 1024;
+/// Concurrent dials that can reach this endpoint itself. Further ones are repeated.
+const MAX_OWN_HELLOS: usize = 64;
 
 /// A handshake whose hellos are known. Nothing in the peer's hello has been judged yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +49,24 @@ impl Registry {
         }
     }
 
+    /// Returns whether an initiator's hello is this endpoint's, and then remembers it for `take_own_hello`.
+    pub fn record_own_hello(&mut self, hello: &Hello) -> bool {
+        let is_own = self.local.is_sender_of(hello);
+        if is_own {
+            self.own_hello_keys.truncate(MAX_OWN_HELLOS - 1);
+            self.own_hello_keys.push_front(hello.key);
+        }
+        is_own
+    }
+
+    /// Returns whether `sent` has reached this endpoint itself, which so answers at the dialled address.
+    pub fn take_own_hello(&mut self, sent: &Hello) -> bool {
+        let index = self.own_hello_keys.iter().position(|&key| key == sent.key);
+        index
+            .and_then(|index| self.own_hello_keys.remove(index))
+            .is_some()
+    }
+
     /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.
     pub fn admit_initiator(
         &mut self,
@@ -61,13 +81,6 @@ impl Registry {
             remote: hello.clone(),
             is_initiator: false,
         };
-        if hellos.is_direct() {
-            self.was_reached |= !hellos.uses_bound_address(false);
-            if (hello.incarnation, &hello.name) == (hellos.local.incarnation, &hellos.local.name) {
-                // The next attempt needs no connection.
-                return Err(AdmissionError::Rejected(Rejection::Retry));
-            }
-        }
         self.check_hellos(&hellos)?;
         let mut admission = self.assign_subflow(hellos, None, engine)?;
         if admission.is_new

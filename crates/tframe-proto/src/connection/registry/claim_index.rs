@@ -14,9 +14,7 @@ pub(super) enum Claim {
     /// This endpoint opened the connection, and answers probes for it.
     Local(ClaimToken),
     /// The peer opened the connection, and states this address.
-    Unverified(SocketAddr, ClaimToken),
-    /// The engine that owns the subflow may bind this address.
-    Verified(SocketAddr),
+    Remote(SocketAddr, ClaimToken),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,14 +22,17 @@ pub struct ClaimProbe {
     pub key: FlowKey,
     /// Unpredictable, so that only a recipient of the SYN can acknowledge it.
     pub sequence: u32,
+    pub started_at: Nanos,
     pub token: ClaimToken,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct PendingClaim {
+pub(super) struct RemoteClaim {
     pub claimant: SubflowId,
     pub token: ClaimToken,
     pub probe: Option<ClaimProbe>,
+    /// Whether the last probe got no answer.
+    pub was_unanswered: bool,
 }
 
 /// Indexes the claims of all connections. A later claim replaces one with the same key.
@@ -39,29 +40,30 @@ pub(super) struct PendingClaim {
 pub(super) struct ClaimIndex {
     /// Each token by its `id`, and the earliest time of its next answer.
     pub local: FxHashMap<u32, (ClaimToken, Nanos)>,
-    pub pending: FxHashMap<SocketAddr, PendingClaim>,
+    pub remote: FxHashMap<SocketAddr, RemoteClaim>,
 }
 
 impl ClaimIndex {
     pub fn replace_claim(&mut self, id: SubflowId, previous: Option<Claim>, next: Option<Claim>) {
         match previous {
             Some(Claim::Local(token)) => _ = self.local.remove(&token.id),
-            Some(Claim::Unverified(address, _) | Claim::Verified(address))
-                if (self.pending.get(&address)).is_some_and(|claim| claim.claimant == id) =>
+            Some(Claim::Remote(address, _))
+                if (self.remote.get(&address)).is_some_and(|claim| claim.claimant == id) =>
             {
-                self.pending.remove(&address);
+                self.remote.remove(&address);
             }
             _ => {}
         }
         match next {
             Some(Claim::Local(token)) => _ = self.local.insert(token.id, (token, 0)),
-            Some(Claim::Unverified(address, token)) => {
-                let claim = PendingClaim {
+            Some(Claim::Remote(address, token)) => {
+                let claim = RemoteClaim {
                     claimant: id,
                     token,
                     probe: None,
+                    was_unanswered: false,
                 };
-                self.pending.insert(address, claim);
+                self.remote.insert(address, claim);
             }
             _ => {}
         }

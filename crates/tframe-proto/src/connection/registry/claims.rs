@@ -1,21 +1,22 @@
 //! Verifying that the peer which opened a connection owns the address that it states.
 //!
-//! The responder sends a probe to that address. If the owner of the port proves that it opened the
-//! connection, the connection gets the address. Otherwise a message for the address causes a dial.
+//! The first message for that address causes a probe of it. If the owner of the port proves that it
+//! opened the connection, the connection holds the address for `CLAIM_LIFETIME_NS`. Otherwise the message
+//! causes a dial, which is also a proof if it reaches the same peer.
 
 use std::net::SocketAddr;
 
-use super::claim_index::{Claim, ClaimProbe};
+use super::claim_index::ClaimProbe;
 use super::{Notice, Notices, Registry};
 use crate::Nanos;
 use crate::event::SubflowId;
 use crate::path::FlowKey;
-use crate::timeouts::CLAIM_ANSWER_INTERVAL_NS;
+use crate::timeouts::{CLAIM_ANSWER_INTERVAL_NS, CLAIM_LIFETIME_NS};
 use crate::wire::claim::ClaimToken;
 
 impl Registry {
-    fn get_claim(&self, id: SubflowId) -> Option<Claim> {
-        self.get_entry(id)?.connection?.claim
+    fn get_proof(&self, id: SubflowId) -> Option<(SocketAddr, Nanos)> {
+        self.get_entry(id)?.connection?.proof
     }
 
     /// Returns the token with `token_id` of a connection that this endpoint has opened.
@@ -33,20 +34,30 @@ impl Registry {
         true
     }
 
-    /// Returns the address that the peer claims on a subflow's connection, if a probe could verify it.
-    pub fn get_unverified_address(&self, id: SubflowId) -> Option<SocketAddr> {
-        match self.get_claim(id)? {
-            Claim::Unverified(address, _) => Some(address),
-            _ => None,
-        }
+    /// Returns the subflow whose connection claims `address`, unless a probe is in progress.
+    pub fn find_unprobed_claimant(&self, address: SocketAddr) -> Option<SubflowId> {
+        let claim = self.claims.remote.get(&address)?;
+        claim.probe.is_none().then_some(claim.claimant)
     }
 
-    /// Creates the probe for the pending claim of the remote address of `key`.
-    pub fn begin_claim_probe(&mut self, key: FlowKey, sequence: u32) -> Option<ClaimProbe> {
-        let claim = self.claims.pending.get_mut(&key.get_remote())?;
+    /// Returns whether a subflow's connection has replaced another.
+    pub fn has_reconnected(&self, id: SubflowId) -> bool {
+        self.get_entry(id)
+            .is_some_and(|entry| entry.has_reconnected)
+    }
+
+    /// Creates the probe for the claim of the remote address of `key`.
+    pub fn begin_claim_probe(
+        &mut self,
+        now: Nanos,
+        key: FlowKey,
+        sequence: u32,
+    ) -> Option<ClaimProbe> {
+        let claim = self.claims.remote.get_mut(&key.get_remote())?;
         claim.probe = Some(ClaimProbe {
             key,
             sequence,
+            started_at: now,
             token: claim.token,
         });
         claim.probe
@@ -54,27 +65,50 @@ impl Registry {
 
     /// Returns the probe of `address` that awaits its answer.
     pub fn find_claim_probe(&self, address: SocketAddr) -> Option<ClaimProbe> {
-        self.claims.pending.get(&address)?.probe
+        self.claims.remote.get(&address)?.probe
     }
 
-    /// Ends the probe of `address`.
+    /// Ends the probe of `address` with its answer.
     pub fn finish_claim_probe(&mut self, address: SocketAddr, is_proven: bool) -> Notices {
-        if let Some(claim) = self.claims.pending.get_mut(&address).filter(|_| is_proven)
-            && let Some(connection) = &mut self.entries[claim.claimant.index as usize].connection
-        {
-            // It stays pending until `bind_claim`, so that no dial starts meanwhile.
-            claim.probe = None;
-            connection.claim = Some(Claim::Verified(address));
-            return vec![(claim.claimant, Notice::BindClaim)];
+        let Some(claim) = self.claims.remote.get_mut(&address) else {
+            return Notices::new();
+        };
+        let claimant = claim.claimant;
+        if let Some(probe) = claim.probe.take().filter(|_| is_proven) {
+            claim.was_unanswered = false;
+            self.record_proof(claimant, address, probe.started_at);
+            return vec![(claimant, Notice::BindClaim)];
         }
-        self.claims.pending.remove(&address);
-        Notices::from_iter(self.find_waiting_subflow(address).zip(Some(Notice::Redial)))
+        self.claims.remote.remove(&address);
+        match self.find_address(address) == Some(claimant) {
+            true => self.expire_proof(claimant),
+            false => {
+                Notices::from_iter(self.find_waiting_subflow(address).zip(Some(Notice::Redial)))
+            }
+        }
     }
 
-    /// Returns whether a subflow should postpone its dial for a pending claim of its address. It does
-    /// so once between two connections, so that claimants cannot keep it from dialling.
+    /// Ends the probe of `address`, which got no answer.
+    pub fn abandon_claim_probe(&mut self, address: SocketAddr) -> Notices {
+        let claim = self.claims.remote.get_mut(&address);
+        Notices::from_iter(claim.map(|claim| {
+            (claim.probe, claim.was_unanswered) = (None, true);
+            (claim.claimant, Notice::RenewClaim)
+        }))
+    }
+
+    /// Returns whether a probe of `address` is likely to make a dial unnecessary.
+    pub fn expects_claim_answer(&self, address: SocketAddr) -> bool {
+        self.claims
+            .remote
+            .get(&address)
+            .is_some_and(|claim| !claim.was_unanswered)
+    }
+
+    /// Returns whether a subflow should postpone its dial for a probe of its address. It does so once
+    /// between two connections, so that claimants cannot keep it from dialling.
     pub fn begin_claim_wait(&mut self, id: SubflowId) -> bool {
-        (self.get_address(id)).is_some_and(|address| self.claims.pending.contains_key(&address))
+        (self.get_address(id)).is_some_and(|address| self.expects_claim_answer(address))
             && self.get_entry_mut(id).is_some_and(|entry| {
                 entry.connection.is_none() && !std::mem::replace(&mut entry.has_awaited_claim, true)
             })
@@ -84,14 +118,32 @@ impl Registry {
         (self.find_address(address)).filter(|id| self.entries[id.index as usize].has_awaited_claim)
     }
 
-    /// Gives a connection its verified address. Call on the engine that owns the subflow.
-    pub fn bind_claim(&mut self, id: SubflowId, notices: &mut Notices) {
-        if let claim @ Some(Claim::Verified(address)) = self.get_claim(id) {
-            self.claims.replace_claim(id, claim, None);
+    /// Gives a connection the address that a probe has verified. Call on the engine that owns the subflow.
+    pub fn bind_claim(&mut self, now: Nanos, id: SubflowId, notices: &mut Notices) {
+        if let Some((address, _)) = self.get_proof(id).filter(|&(_, expiry)| now < expiry) {
             let waiting = self.find_waiting_subflow(address);
             self.bind_address(id, address, notices);
             // Only a dial resolves the messages that it has sent to the address's previous owner.
             notices.extend(waiting.zip(Some(Notice::Redial)));
         }
+    }
+
+    /// Records that the peer of a connection answered at `address` after `asked_at`.
+    pub(super) fn record_proof(&mut self, id: SubflowId, address: SocketAddr, asked_at: Nanos) {
+        if let Some(connection) = &mut self.entries[id.index as usize].connection {
+            connection.proof = Some((address, asked_at + CLAIM_LIFETIME_NS));
+        }
+    }
+
+    /// Returns when a subflow loses its address, if its connection was not dialled there.
+    pub fn get_proof_expiry(&self, id: SubflowId) -> Option<Nanos> {
+        let (address, expiry) = self.get_proof(id)?;
+        (self.get_address(id) == Some(address)).then_some(expiry)
+    }
+
+    /// Takes the address from a subflow whose proof is no longer valid.
+    pub fn expire_proof(&mut self, id: SubflowId) -> Notices {
+        self.release_address(id);
+        vec![(id, Notice::Reroute)]
     }
 }

@@ -15,6 +15,7 @@ mod peers;
 mod tests;
 mod verdict;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 pub use admission::{Admission, AdmissionError};
@@ -49,6 +50,8 @@ pub enum Notice {
     Reroute,
     /// A probe has verified the address that the peer states. Call `bind_claim`.
     BindClaim,
+    /// The proof of the subflow's address expires soon.
+    RenewClaim,
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
 }
@@ -68,6 +71,8 @@ struct Connection {
     kind: PathKind,
     protects_name: bool,
     claim: Option<claim_index::Claim>,
+    /// An address that the connection was not dialled at, and until when it may hold that address.
+    proof: Option<(SocketAddr, Nanos)>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -86,6 +91,7 @@ struct Entry {
     rank: (u64, u64),
     /// Whether a dial has waited for a claim of `address` since the last connection.
     has_awaited_claim: bool,
+    has_reconnected: bool,
     /// The address whose messages the subflow carries, or dials for if it has no connection.
     address: Option<SocketAddr>,
     is_being_evicted: bool,
@@ -108,8 +114,8 @@ pub struct Registry {
     addresses: FxHashMap<SocketAddr, SubflowId>,
     /// Subflows without a connection, longest first.
     disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
-    /// Whether any peer has connected to the advertised address.
-    was_reached: bool,
+    /// The keys of the latest hellos that this endpoint has received from itself.
+    own_hello_keys: VecDeque<u64>,
     eviction_count: usize,
     /// Connections with `protects_name`.
     protected_count: usize,
@@ -133,7 +139,7 @@ impl Registry {
             entries: Slab::new(),
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
-            was_reached: false,
+            own_hello_keys: VecDeque::new(),
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,
@@ -380,5 +386,5 @@ struct Extras {
     /// Each extra subflow, and the primary one whose messages it may take.
     subflows: Vec<(SubflowId, Option<SubflowId>)>,
     /// When each recent handshake began. A failed one leaves a firewall entry and no subflow.
-    attempts: std::collections::VecDeque<Nanos>,
+    attempts: VecDeque<Nanos>,
 }

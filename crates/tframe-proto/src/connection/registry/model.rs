@@ -21,7 +21,7 @@ const CLONE: usize = 2;
 
 impl Hash for Registry {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.local, self.was_reached, self.last_session).hash(state);
+        (&self.local, &self.own_hello_keys, self.last_session).hash(state);
         self.entries.iter().for_each(|entry| entry.hash(state));
         self.peers.iter().for_each(|peer| peer.hash(state));
     }

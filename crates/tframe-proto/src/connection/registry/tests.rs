@@ -240,12 +240,12 @@ fn create_framing_node(name: &str, host: u8, incarnation: u64) -> Node {
 fn probe_claim(verifier: &mut Node, owner: &Node) -> Option<SubflowId> {
     let (registry, address) = (&mut verifier.registry, owner.address);
     let token = registry
-        .begin_claim_probe(FlowKey::new(address, 40_000), 7)?
+        .begin_claim_probe(NOW, FlowKey::new(address, 40_000), 7)?
         .token;
     let is_proven = owner.registry.find_local_claim(token.id) == Some(token);
     let notices = registry.finish_claim_probe(address, is_proven);
     assert_eq!(registry.find_claim_probe(address), None);
-    registry.bind_claim(notices.first()?.0, &mut verifier.notices);
+    registry.bind_claim(NOW, notices.first()?.0, &mut verifier.notices);
     registry.find_address(address)
 }
 
@@ -433,7 +433,6 @@ fn endpoints_behind_one_nat_share_a_subflow_between_their_bound_addresses() {
         Ok([second_id, first_id])
     );
     assert_eq!(second.registry.get_protected_count(), 0);
-    assert!(!second.registry.was_reached());
 }
 
 #[test]

@@ -100,7 +100,16 @@ impl Registry {
         match session_order {
             Some(Ordering::Less) => return Err(Rejection::Retry),
             Some(Ordering::Equal) if !entry.connection.is_none_or(is_better) => {
+                let address = hellos.local.recipient_address;
+                let was_dialled_there =
+                    entry.address == Some(address) && self.get_proof_expiry(id).is_none();
                 self.bind_dialled_address(admission, notices);
+                if hellos.is_initiator
+                    && !was_dialled_there
+                    && self.get_address(id) == Some(address)
+                {
+                    self.record_proof(id, address, completion.started_at);
+                }
                 return Ok(Verdict::Redundant);
             }
             // A connection since this side's hello may have reported the messages that follow the
@@ -116,6 +125,7 @@ impl Registry {
             .is_some_and(|peer| std::mem::take(&mut peer.is_restart_unreported))
             || self.replaces_default_name(admission);
         self.entries[id.index as usize].remote_session = Some(credentials.session);
+        self.entries[id.index as usize].has_reconnected = session_order.is_some();
         let bind = match completion.bind {
             Some(bind) => {
                 self.open_incoming(admission, completion.kind, bind, notices);
@@ -123,6 +133,9 @@ impl Registry {
             }
             None => Some(self.open_outgoing(now, admission, completion.kind, notices)),
         };
+        if self.local.is_sender_of(&hellos.remote) {
+            self.record_proof(id, hellos.local.recipient_address, completion.started_at);
+        }
         if session_order.is_none() && hellos.select_subflow().is_extra() {
             let address = match hellos.is_initiator {
                 true => Some(hellos.local.recipient_address),
@@ -270,6 +283,7 @@ impl Registry {
                 protects_name: hellos.protects_name(),
                 kind,
                 claim: token.map(Claim::Local),
+                proof: None,
             }),
         );
         Bind {
@@ -294,13 +308,14 @@ impl Registry {
         let token = hellos
             .derive_claim_token()
             .filter(|_| bind.answers_probes && self.has_device);
-        let claim = (stated.zip(token)).map(|(address, token)| Claim::Unverified(address, token));
+        let claim = (stated.zip(token)).map(|(address, token)| Claim::Remote(address, token));
         self.set_connection(
             id,
             Some(Connection {
                 protects_name: hellos.protects_name(),
                 kind,
                 claim,
+                proof: None,
             }),
         );
         self.release_address(id);

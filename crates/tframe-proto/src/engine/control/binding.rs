@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use crate::connection::{
     Acceptance, Admission, AdmissionError, Binding, Completion, DialFailure, DialResult,
-    ExtraMonitor, Notices, Registry, Verdict,
+    ExtraMonitor, Notices, Registry, Verdict, is_default_name,
 };
 use crate::engine::group::{Command, Handoff, Target};
 use crate::engine::{Engine, Route};
@@ -30,7 +30,13 @@ impl Engine {
         hello: &Hello,
         source: SocketAddr,
     ) -> Result<Box<Admission>, Rejection> {
-        if now < self.control.ready_at || self.control.shutdown_deadline.is_some() {
+        // The initiator of an own hello continues without a connection.
+        if self
+            .group
+            .with_registry(|registry| registry.record_own_hello(hello))
+            || now < self.control.ready_at
+            || self.control.shutdown_deadline.is_some()
+        {
             return Err(Rejection::Retry);
         }
         let key = self.control.secrets.draw_u64();
@@ -79,19 +85,13 @@ impl Engine {
                 .with_registry(|registry| registry.is_forced_tcp(id))
     }
 
-    /// The advertised address is only a claim until a connection has arrived there.
-    pub(crate) fn is_own_address(&self, address: SocketAddr) -> bool {
-        address == self.config.address
-            || (Some(address) == self.config.advertised_address
-                && self.group.with_registry(|registry| registry.was_reached()))
-    }
-
     /// Gives a subflow to this endpoint itself a path that needs no socket.
     pub(crate) fn bind_loopback(&mut self, now: Nanos, dialer: SubflowId, address: SocketAddr) {
         let Ok(admission) = self.admit_hello(now, |registry, engine| {
             registry.admit_loopback(now, dialer, address, engine)
         }) else {
-            return;
+            let failure = PathLoss::Rejected(Rejection::Retry).into();
+            return self.finish_dial(now, dialer.index, DialResult::Failed(failure));
         };
         if let Some(dialer) = self.data.subflows.find(dialer) {
             dialer.dialer.begin_binding();
@@ -168,6 +168,7 @@ impl Engine {
                 }
             }
         }
+        self.schedule_claim_renewal(id);
         self.reroute_messages(now, id);
         self.route_notices(now, notices);
         if let Some(dialer) = dialer {
@@ -226,7 +227,7 @@ impl Engine {
         if acceptance.ends_session {
             self.restart_session(id);
         }
-        self.schedule_claim_probe(now, id);
+
         self.attach_binding(now, binding, acceptance);
     }
 
@@ -299,7 +300,10 @@ impl Engine {
         };
 
         let (session, lease_end) = (&mut subflow.session, binding.hello_sent_at + LEASE_NS);
-        session.share_lease(acceptance.lease);
+        session.share_lease(
+            acceptance.lease,
+            is_default_name(&self.config.name, self.config.incarnation),
+        );
         session.attach_path(now, path, lease_end, keepalive_ns, &mut self.data.records);
         if self.control.shutdown_deadline.is_some() {
             session.push_control(Frame::Closing);

@@ -3,14 +3,25 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::connection::ClaimProbe;
+use crate::event::SubflowId;
 use crate::path::{Envelope, PacketWriter};
 use crate::wire::packet::Options;
 use crate::{Nanos, Output};
 
+pub enum ClaimTimer {
+    /// Sends or abandons a probe that has been sent this many times.
+    Probe(ClaimProbe, u64),
+    /// Renews or ends the proof that expires at this time.
+    Proof(SubflowId, Nanos),
+}
+
 #[derive(Default)]
-pub(crate) struct ClaimProber {
-    /// Each probe and its transmission count, by its deadline and sequence number.
-    timers: BTreeMap<(Nanos, u32), (ClaimProbe, u64)>,
+pub(in crate::engine) struct ClaimProber {
+    /// By deadline and serial number.
+    timers: BTreeMap<(Nanos, u64), ClaimTimer>,
+    last_serial: u64,
+    /// Whether `Action::ReceiveProbes` has been issued.
+    pub is_receiving: bool,
     /// Probes and answers, each with its TCP options.
     packets: VecDeque<(Envelope, Options)>,
 }
@@ -43,13 +54,12 @@ impl ClaimProber {
         self.packets.push_back((envelope, options));
     }
 
-    /// Removes the probe with the earliest deadline, and returns it with its transmission count.
-    pub fn pop_timer(&mut self) -> Option<(ClaimProbe, u64)> {
+    pub fn pop_timer(&mut self) -> Option<ClaimTimer> {
         Some(self.timers.pop_first()?.1)
     }
 
-    pub fn arm_timer(&mut self, deadline: Nanos, probe: ClaimProbe, sent_count: u64) {
-        self.timers
-            .insert((deadline, probe.sequence), (probe, sent_count));
+    pub fn arm_timer(&mut self, deadline: Nanos, timer: ClaimTimer) {
+        self.last_serial += 1;
+        self.timers.insert((deadline, self.last_serial), timer);
     }
 }

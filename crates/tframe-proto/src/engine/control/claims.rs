@@ -1,40 +1,80 @@
-//! Sending and answering the probes that verify address claims.
+//! Proving and renewing the addresses of connections that were not dialled there.
 
-use crate::Nanos;
-use crate::connection::{ClaimProbe, Notices, add_jitter};
+use std::net::{IpAddr, SocketAddr};
+
+use super::ControlPlane;
+use super::claim_prober::ClaimTimer;
+use crate::connection::{ClaimProbe, Notice, Notices, add_jitter};
 use crate::engine::Engine;
 use crate::engine::data::input::MAX_STRAY_RESETS;
 use crate::event::SubflowId;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::{
     CLAIM_PROBE_COUNT, CLAIM_PROBE_DELAY_NS, CLAIM_PROBE_INTERVAL_NS, CLAIM_PROBE_TIMEOUT_NS,
-    CLAIM_REPROBE_DELAY_NS,
+    CLAIM_RENEWAL_NS, CLAIM_REPROBE_DELAY_NS, CLAIM_WAIT_NS, REDIAL_NS,
 };
 use crate::wire::claim::{ClaimToken, decode_probe};
-use crate::wire::packet::{ACK, RST, Segment};
+use crate::wire::host_packet::prepend_ip_header;
+use crate::wire::packet::{ACK, Options, RST, Segment};
+use crate::{Action, Config, Nanos};
+
+impl ControlPlane {
+    /// Sends a segment of a probe's exchange, through the host's firewall and NAT if there are any.
+    fn send_claim_packet(&mut self, config: &Config, envelope: Envelope, options: Options) {
+        match config.has_raw_sockets {
+            true => self
+                .actions
+                .push_back(envelope.build_host_action(config.address.ip(), &options)),
+            false => self.claims.push_packet(envelope, options),
+        }
+    }
+}
 
 impl Engine {
-    /// Schedules the probe for a new connection, if its peer claims an address. Call before `attach_binding`.
-    pub(crate) fn schedule_claim_probe(&mut self, now: Nanos, id: SubflowId) {
-        let address = (self.group).with_registry(|registry| registry.get_unverified_address(id));
-        let Some(key) = address.and_then(|address| {
-            (self.config.dial_ports.iter())
-                .map(|&port| FlowKey::new(address, port))
-                .find(|&key| self.is_key_free(key))
-        }) else {
-            return;
-        };
-        let sequence = self.control.secrets.draw_u64() as u32;
-        if let Some(probe) =
-            (self.group).with_registry(|registry| registry.begin_claim_probe(key, sequence))
-        {
-            let max_delay_ns = match self.data.subflows.find(id) {
-                Some(subflow) if subflow.identity.is_some() => CLAIM_REPROBE_DELAY_NS,
-                _ => CLAIM_PROBE_DELAY_NS,
-            };
-            let deadline = now + self.random.u64(..max_delay_ns);
-            self.control.claims.arm_timer(deadline, probe, 0);
+    /// Postpones a subflow's dial if a probe may find a connection for its address. Returns whether it has.
+    pub(super) fn await_claim(&mut self, now: Nanos, id: SubflowId) -> bool {
+        let address = self.group.with_registry(|registry| {
+            registry
+                .get_address(id)
+                .filter(|_| registry.begin_claim_wait(id))
+        });
+        if let Some((address, subflow)) = address.zip(self.data.subflows.activate(id)) {
+            subflow.dialer.postpone_dial(now + CLAIM_WAIT_NS);
+            self.start_claim_probe(now, address);
         }
+        address.is_some()
+    }
+
+    /// Schedules a probe, if a connection claims `address` and none is in progress.
+    fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<()> {
+        let ports = &self.config.dial_ports;
+        // A connection tracker may still translate one port to the address's former owner.
+        let key = (ports
+            .iter()
+            .cycle()
+            .skip(self.random.usize(..=ports.len()))
+            .take(ports.len()))
+        .map(|&port| FlowKey::new(address, port))
+        .find(|&key| self.is_key_free(key))?;
+        let sequence = self.control.secrets.draw_u64() as u32;
+        let (has_reconnected, probe) = self.group.with_registry(|registry| {
+            let has_reconnected =
+                registry.has_reconnected(registry.find_unprobed_claimant(address)?);
+            Some((
+                has_reconnected,
+                registry.begin_claim_probe(now, key, sequence)?,
+            ))
+        })?;
+        let max_delay_ns = if has_reconnected {
+            CLAIM_REPROBE_DELAY_NS
+        } else {
+            CLAIM_PROBE_DELAY_NS
+        };
+        let deadline = now + self.random.u64(..max_delay_ns);
+        self.control
+            .claims
+            .arm_timer(deadline, ClaimTimer::Probe(probe, 0));
+        Some(())
     }
 
     fn is_key_free(&self, key: FlowKey) -> bool {
@@ -42,50 +82,75 @@ impl Engine {
         !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
     }
 
-    /// Sends or abandons the probe with the earliest deadline.
+    /// Runs the timer with the earliest deadline.
     #[cold]
-    pub(crate) fn handle_claim_timer(&mut self, now: Nanos) {
-        let Some((probe, sent_count)) = self.control.claims.pop_timer() else {
-            return;
+    pub(in crate::engine) fn handle_claim_timer(&mut self, now: Nanos) {
+        let notices = match self.control.claims.pop_timer() {
+            Some(ClaimTimer::Probe(probe, sent_count)) => {
+                self.send_claim_probe(now, probe, sent_count)
+            }
+            Some(ClaimTimer::Proof(id, expiry)) => self.group.with_registry(|registry| {
+                if registry.get_proof_expiry(id) != Some(expiry) {
+                    Notices::new()
+                } else if now >= expiry {
+                    registry.expire_proof(id)
+                } else {
+                    self.control
+                        .claims
+                        .arm_timer(expiry, ClaimTimer::Proof(id, expiry));
+                    vec![(id, Notice::RenewClaim)]
+                }
+            }),
+            None => return,
         };
+        self.route_notices(now, notices);
+    }
+
+    /// Sends a probe that still awaits its answer, or abandons it.
+    fn send_claim_probe(&mut self, now: Nanos, probe: ClaimProbe, sent_count: u64) -> Notices {
         let address = probe.key.get_remote();
-        let can_send = sent_count < CLAIM_PROBE_COUNT && self.is_key_free(probe.key);
-        let Some(notices) = self.group.with_registry(|registry| {
-            (registry.find_claim_probe(address) == Some(probe)).then(|| match can_send {
-                true => Notices::new(),
-                false => registry.finish_claim_probe(address, false),
-            })
-        }) else {
-            return;
-        };
-        if can_send {
-            let syn = Envelope::new_syn(probe.key, probe.sequence);
-            self.control
-                .claims
-                .push_packet(syn, probe.token.encode_probe());
-            let delay_ns = match sent_count + 1 {
-                CLAIM_PROBE_COUNT => CLAIM_PROBE_TIMEOUT_NS,
-                _ => add_jitter(&mut self.random, CLAIM_PROBE_INTERVAL_NS),
-            };
-            self.control
-                .claims
-                .arm_timer(now + delay_ns, probe, sent_count + 1);
-        } else {
-            self.reset_claim_probe(probe);
-            self.route_notices(now, notices);
+        if self
+            .group
+            .with_registry(|registry| registry.find_claim_probe(address))
+            != Some(probe)
+        {
+            return Notices::new();
         }
+        if sent_count == CLAIM_PROBE_COUNT || !self.is_key_free(probe.key) {
+            self.reset_claim_probe(probe);
+            return self
+                .group
+                .with_registry(|registry| registry.abandon_claim_probe(address));
+        }
+        let syn = Envelope::new_syn(probe.key, probe.sequence);
+        self.control
+            .send_claim_packet(&self.config, syn, probe.token.encode_probe());
+        let delay_ns = match sent_count + 1 {
+            CLAIM_PROBE_COUNT => CLAIM_PROBE_TIMEOUT_NS,
+            _ => add_jitter(&mut self.random, CLAIM_PROBE_INTERVAL_NS << sent_count),
+        };
+        self.control
+            .claims
+            .arm_timer(now + delay_ns, ClaimTimer::Probe(probe, sent_count + 1));
+        Notices::new()
     }
 
     /// Frees the firewall entry of a probe, and the half-open socket of a kernel that accepted it.
     fn reset_claim_probe(&mut self, probe: ClaimProbe) {
         if self.is_key_free(probe.key) {
             let reset = Envelope::new_reset(probe.key, probe.sequence.wrapping_add(1), None);
-            self.data.final_packets.push_back(reset);
+            self.control
+                .send_claim_packet(&self.config, reset, Options::new());
         }
     }
 
-    /// Handles a SYN or RST that belongs to no flow. Returns whether it is a probe or an answer.
-    pub(crate) fn handle_claim_segment(&mut self, now: Nanos, segment: &Segment<'_>) -> bool {
+    /// Handles a SYN or RST from the device that belongs to no flow. Returns whether it is a probe or
+    /// an answer.
+    pub(in crate::engine) fn handle_claim_segment(
+        &mut self,
+        now: Nanos,
+        segment: &Segment<'_>,
+    ) -> bool {
         let key = FlowKey::from_segment(segment);
         if key.local_port != self.config.address.port() {
             return segment.has_flag(ACK) && self.handle_claim_answer(now, key, segment);
@@ -93,6 +158,28 @@ impl Engine {
         let Some(token_id) = decode_probe(segment) else {
             return false;
         };
+        if !self.config.has_raw_sockets {
+            self.answer_claim_probe(now, segment, token_id);
+        } else if !std::mem::replace(&mut self.control.claims.is_receiving, true) {
+            // The host may redirect this probe. If it does not, the next copy gets the answer.
+            self.control.actions.push_back(Action::ReceiveProbes);
+        }
+        true
+    }
+
+    /// Handles the TCP header of a probe from `source` that the host has delivered to the endpoint's
+    /// port. See [`Action::ReceiveProbes`].
+    pub fn handle_host_probe(&mut self, now: Nanos, source: IpAddr, tcp_header: &[u8]) {
+        if let Some(packet) = prepend_ip_header(source, self.config.address.ip(), tcp_header)
+            && let Ok(segment) = Segment::parse(&packet, true)
+            && let Some(token_id) = decode_probe(&segment)
+        {
+            self.answer_claim_probe(now, &segment, token_id);
+        }
+    }
+
+    fn answer_claim_probe(&mut self, now: Nanos, segment: &Segment<'_>, token_id: u32) {
+        let key = FlowKey::from_segment(segment);
         if self.is_ip_allowed(key.remote_ip)
             && self.control.claims.count_packets() < MAX_STRAY_RESETS
             && self.is_key_free(key)
@@ -103,12 +190,12 @@ impl Engine {
                 )
             })
         {
-            self.control.claims.push_packet(
+            self.control.send_claim_packet(
+                &self.config,
                 Envelope::new_reset(key, 0, Some(segment.header.sequence.wrapping_add(1))),
                 token.map(ClaimToken::encode_answer).unwrap_or_default(),
             );
         }
-        true
     }
 
     fn handle_claim_answer(&mut self, now: Nanos, key: FlowKey, segment: &Segment<'_>) -> bool {
@@ -131,10 +218,52 @@ impl Engine {
         true
     }
 
-    pub(crate) fn bind_claim(&mut self, now: Nanos, id: SubflowId) {
+    pub(super) fn bind_claim(&mut self, now: Nanos, id: SubflowId) {
         let mut notices = Notices::new();
-        (self.group).with_registry(|registry| registry.bind_claim(id, &mut notices));
+        self.group
+            .with_registry(|registry| registry.bind_claim(now, id, &mut notices));
+        self.schedule_claim_renewal(id);
         self.reroute_messages(now, id);
         self.route_notices(now, notices);
+    }
+
+    /// Call after a subflow's peer may have proved its address.
+    pub(super) fn schedule_claim_renewal(&mut self, id: SubflowId) {
+        if let Some(expiry) = self
+            .group
+            .with_registry(|registry| registry.get_proof_expiry(id))
+            && let Some(subflow) = self.data.subflows.find(id)
+        {
+            subflow.dialer.sent_count_at_proof = subflow.session.get_sent_count();
+            let deadline = expiry - add_jitter(&mut self.random, CLAIM_RENEWAL_NS);
+            self.control
+                .claims
+                .arm_timer(deadline, ClaimTimer::Proof(id, expiry));
+        }
+    }
+
+    /// Proves a subflow's address again if it is in use, while messages continue.
+    pub(super) fn renew_claim(&mut self, now: Nanos, id: SubflowId) -> Option<()> {
+        let expiry = self
+            .group
+            .with_registry(|registry| registry.get_proof_expiry(id))?;
+        let subflow = self.data.subflows.find(id)?;
+        let is_used = subflow.session.get_sent_count() != subflow.dialer.sent_count_at_proof
+            || self.group.find_containing_set(id).is_some();
+        let address = subflow
+            .address
+            .filter(|_| is_used && expiry <= now + CLAIM_RENEWAL_NS)?;
+        self.start_claim_probe(now, address);
+        let verifier =
+            self.group
+                .with_registry(|registry| match registry.expects_claim_answer(address) {
+                    true => None,
+                    false => registry.add_unaddressed_subflow(self.index),
+                })?;
+        self.create_subflow(now, verifier);
+        let dialer = &mut self.data.subflows.find(verifier)?.dialer;
+        dialer.address = Some(address);
+        dialer.request_path(now, REDIAL_NS);
+        Some(())
     }
 }

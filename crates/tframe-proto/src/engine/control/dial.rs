@@ -5,7 +5,7 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{CLAIM_WAIT_NS, DEPARTURE_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{DEPARTURE_NS, MAX_DIAL_BACKOFF_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -38,7 +38,9 @@ impl Engine {
             }
             None => {
                 peer.session.has_unresolved_messages()
-                    || (peer.dialer.is_required(now) && self.control.shutdown_deadline.is_none())
+                    || ((peer.dialer.is_required(now)
+                        || peer.dialer.is_persistent() && peer.extra.is_none())
+                        && self.control.shutdown_deadline.is_none())
             }
         };
         if !is_needed || peer.dialer.address.is_none() {
@@ -59,6 +61,19 @@ impl Engine {
         if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
+        if !(has_path
+            || peer.session.has_unresolved_messages()
+            || peer.dialer.is_required(now)
+            || self
+                .control
+                .handshakes
+                .dial_limiter
+                .admit_persistent_dial(now))
+        {
+            return peer
+                .dialer
+                .postpone_dial(now + add_jitter(&mut self.random, MAX_DIAL_BACKOFF_NS / 2));
+        }
         peer.dialer.enter_queue();
         let local = self
             .config
@@ -70,10 +85,12 @@ impl Engine {
                 .dialer
                 .address
                 .is_some_and(|remote| yields_first_dial(local, remote));
-        self.control
-            .handshakes
-            .dial_limiter
-            .request_slot(now, id, can_yield);
+        if !self.await_claim(now, id) {
+            self.control
+                .handshakes
+                .dial_limiter
+                .request_slot(now, id, can_yield);
+        }
     }
 
     #[inline]
@@ -101,16 +118,7 @@ impl Engine {
         peer.dialer
             .postpone_dial(now + add_jitter(&mut self.random, RESOURCE_RETRY_NS));
         let (address, is_probe) = (peer.dialer.address?, peer.session.get_path().is_some());
-        if self.is_own_address(address) {
-            self.bind_loopback(now, id, address);
-            return None;
-        }
-        if self
-            .group
-            .with_registry(|registry| registry.begin_claim_wait(id))
-        {
-            let dialer = &mut self.data.subflows.find(id)?.dialer;
-            dialer.postpone_dial(now + CLAIM_WAIT_NS);
+        if self.await_claim(now, id) {
             return None;
         }
         // A probe replaces the path that it probes for, and does not evict another.

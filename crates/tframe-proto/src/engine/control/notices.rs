@@ -45,7 +45,13 @@ impl Engine {
             Notice::Probe => subflow.session.request_echo(now),
             Notice::Reroute => self.reroute_messages(now, id),
             Notice::BindClaim => self.bind_claim(now, id),
-            Notice::Redial => subflow.dialer.skip_backoff(now),
+            Notice::RenewClaim => _ = self.renew_claim(now, id),
+            Notice::Redial => {
+                subflow.dialer.skip_backoff(now);
+                if subflow.dialer.is_queued() {
+                    self.await_claim(now, id);
+                }
+            }
         }
     }
 
@@ -170,6 +176,9 @@ impl Engine {
         if let Some(subflow) = self.data.subflows.activate(id) {
             subflow.dialer.address = subflow.address;
             subflow.dialer.set_idle(now, false);
+            if subflow.identity.is_none() && subflow.address.is_none() {
+                return self.forget_subflow(id, FailureReason::PeerRestarted);
+            }
             self.fail_all_messages(id.index, FailureReason::PeerRestarted);
         }
     }

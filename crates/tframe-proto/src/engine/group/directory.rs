@@ -16,8 +16,8 @@ pub struct Directory {
     pub flows: FxHashMap<FlowKey, usize>,
     /// How many open streams have each 4-tuple.
     pub streams: FxHashMap<FlowKey, usize>,
-    /// The engine and index of each handshake whose device has not yet received the peer's offer.
-    pub nonces: FxHashMap<u64, (usize, u32)>,
+    /// The engine, index and 4-tuple of each handshake whose device has not yet received the peer's offer.
+    pub nonces: FxHashMap<u64, (usize, u32, FlowKey)>,
     /// Bound paths and dials, which is what the flow budget limits.
     pub path_count: usize,
     pub fallback_count: usize,

@@ -1,8 +1,9 @@
 //! Side 1 sends to the address of side 0, which has opened their connection.
 
 use super::*;
-use crate::timeouts::{CLAIM_PROBE_DELAY_NS, CLAIM_WAIT_NS};
-use crate::wire::packet::{ACK, RST};
+use crate::timeouts::{CLAIM_LIFETIME_NS, CLAIM_PROBE_DELAY_NS, CLAIM_WAIT_NS};
+use crate::wire::packet::{ACK, RST, SYN};
+use crate::{MILLISECOND, SECOND};
 
 const ACKNOWLEDGMENT_OFFSET: usize = 28;
 const FLAGS_OFFSET: usize = 33;
@@ -56,5 +57,45 @@ fn answer_that_does_not_acknowledge_the_probe_is_ignored() {
             Some(ACKNOWLEDGMENT_OFFSET)
         ),
         1
+    );
+}
+
+/// Sends from side 1 every 100 ms for three lifetimes of a claim. Returns the numbers of probes, of
+/// dials, and of messages that took longer than 100 µs.
+fn count_renewals(passes_probes: bool) -> (usize, u64, usize) {
+    let (mut pair, mut probe_count, mut delayed_count) = (Pair::new(), 0, 0);
+    let mut forward = |packet: Vec<u8>| {
+        probe_count += usize::from(packet[FLAGS_OFFSET] == SYN);
+        Vec::from_iter((passes_probes || packet[FLAGS_OFFSET] != SYN).then_some(packet))
+    };
+    pair.send_to(1, 1, 10);
+    pair.run_with(SECOND, &mut forward);
+    for sent_count in 1..=(3 * CLAIM_LIFETIME_NS / (100 * MILLISECOND)) as usize {
+        let destination = Destination::Address(get_address(0));
+        pair.engines[1]
+            .send(
+                pair.now,
+                destination,
+                b"data"[..].into(),
+                SendOptions::default(),
+            )
+            .unwrap();
+        pair.run_with(100 * MICROSECOND, &mut forward);
+        delayed_count += usize::from(sent_count > 2 && pair.list_payloads(0).len() < sent_count);
+        pair.run_with(100 * MILLISECOND, &mut forward);
+    }
+    (
+        probe_count,
+        pair.engines[1].get_counters().syns_sent,
+        delayed_count,
+    )
+}
+
+#[test]
+fn used_claim_is_renewed_without_delaying_a_message() {
+    let counts = [true, false].map(count_renewals);
+    assert!(
+        matches!(counts, [(4..=6, 0, 0), (_, 4..=6, 0)]),
+        "{counts:?}"
     );
 }

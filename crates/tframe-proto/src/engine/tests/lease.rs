@@ -1,11 +1,15 @@
 //! Echoes that include the time for which the token was held.
 
 use super::{Packets, Pair};
-use crate::{LEASE_NS, MILLISECOND, Nanos, SECOND};
+use crate::{Config, Engine, LEASE_NS, MILLISECOND, Nanos, SECOND, format_default_name};
 
-/// Returns a pair that has exchanged one message and then been silent for `silence`.
+/// Returns a pair that has exchanged one message and then been silent for `silence`. Side 0 has a
+/// default name.
 fn create_silent_pair(silence: Nanos) -> Pair {
     let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[0].config);
+    config.name = format_default_name(config.address, config.incarnation);
+    pair.engines[0] = Engine::create_group(config, 0).remove(0);
     pair.send_to(1, 0, 100);
     pair.run(silence);
     assert_eq!(pair.list_confirmed_tags(), [0]);
@@ -77,4 +81,14 @@ fn pause_before_a_token_is_read_is_not_holding_time() {
     forward_packets(&mut pair, 1, stale_time);
     pair.engines[0].transmit(stale_time, &mut Packets::default());
     assert!(!send_with_delay(&mut pair, 100, 2 * SECOND));
+}
+
+#[test]
+fn named_sender_needs_a_round_trip_after_a_silence() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 100);
+    pair.run(SECOND);
+    assert!(!send_with_delay(&mut pair, 100, MILLISECOND));
+    pair.run(10 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }

@@ -4,6 +4,7 @@ mod claims;
 mod deadlines;
 mod fuzz;
 mod handler;
+mod handshake;
 mod lease;
 mod limits;
 mod messages;
@@ -70,8 +71,8 @@ struct Pair {
     now: Nanos,
     engines: [Engine; 2],
     events: [Vec<Event>; 2],
-    /// Each connection's identifier on both sides.
-    connections: Vec<[StreamId; 2]>,
+    /// The side and the identifier of both ends of each connection, in both orders.
+    connections: Vec<[(usize, StreamId); 2]>,
 }
 
 impl Pair {
@@ -128,8 +129,8 @@ impl Pair {
     /// Delivers what `side` has written to its streams, and carries out its actions.
     fn run_streams(&mut self, side: usize, writes: Vec<(StreamId, Vec<u8>)>) {
         for (stream, bytes) in writes {
-            if let Some(other) = self.find_other_end(side, stream) {
-                self.engines[1 - side].handle_stream_data(self.now, other, &bytes);
+            if let Some((other_side, other)) = self.find_other_end(side, stream) {
+                self.engines[other_side].handle_stream_data(self.now, other, &bytes);
             }
         }
         while let Some(action) = self.engines[side].poll_action() {
@@ -137,8 +138,12 @@ impl Pair {
         }
     }
 
-    fn find_other_end(&self, side: usize, stream: StreamId) -> Option<StreamId> {
-        Some(self.connections.iter().rfind(|ends| ends[side] == stream)?[1 - side])
+    fn find_other_end(&self, side: usize, stream: StreamId) -> Option<(usize, StreamId)> {
+        Some(
+            self.connections
+                .iter()
+                .rfind(|ends| ends[0] == (side, stream))?[1],
+        )
     }
 
     fn run_action(&mut self, side: usize, action: Action) {
@@ -147,16 +152,18 @@ impl Pair {
                 stream,
                 remote,
                 local_port,
-            } if remote == get_address(1 - side) => {
+            } => {
+                let Some(other_side) = (0..2).find(|&other| remote == get_address(other)) else {
+                    return;
+                };
                 let source = SocketAddr::new(get_address(side).ip(), local_port.unwrap_or(50_000));
-                let accepted = self.engines[1 - side].accept_stream(
+                let accepted = self.engines[other_side].accept_stream(
                     self.now,
                     source,
                     TcpParameters::new_unrestricted(remote.port()),
                 );
-                let mut ends = [stream, accepted.unwrap()];
-                ends.rotate_left(side);
-                self.connections.push(ends);
+                let ends = [(side, stream), (other_side, accepted.unwrap())];
+                self.connections.extend([ends, [ends[1], ends[0]]]);
                 self.engines[side].handle_stream_connected(
                     self.now,
                     stream,
@@ -164,8 +171,8 @@ impl Pair {
                 );
             }
             Action::Close { stream, mode } if mode != CloseMode::Silent => {
-                if let Some(other) = self.find_other_end(side, stream) {
-                    self.engines[1 - side].handle_stream_closed(self.now, other, false);
+                if let Some((other_side, other)) = self.find_other_end(side, stream) {
+                    self.engines[other_side].handle_stream_closed(self.now, other, false);
                 }
             }
             _ => {}

@@ -3,14 +3,14 @@
 use std::collections::hash_map;
 
 use super::table::{Entry, Opening};
-use crate::connection::{Binding, DialFailure, DialPurpose, Step};
+use crate::connection::{Binding, DialFailure, DialPurpose, Step, build_tracker_close};
 use crate::engine::{Engine, Route};
 use crate::path::{Cursor, FlowKey, PathLoss};
 use crate::wire::frame::{Frame, Rejection};
 use crate::wire::hello::{Bind, Hello};
 use crate::wire::offer::Offer;
 use crate::wire::packet::{SYN, Segment};
-use crate::{CloseMode, Nanos};
+use crate::{Action, CloseMode, Nanos};
 
 impl Engine {
     /// Shows a segment of kernel TCP to the handshake whose nonce it echoes. Returns whether there
@@ -24,20 +24,30 @@ impl Engine {
         arrival_engine: usize,
     ) -> bool {
         let nonce = Offer::peek_echoed_nonce(segment.payload);
-        let Some((engine, index)) =
+        let Some((engine, index, stream_key)) =
             nonce.and_then(|nonce| self.group.lock_directory().nonces.get(&nonce).copied())
         else {
             return false;
         };
-        // The kernel has a new connection on the 4-tuple, so a flow that still has it is dead.
-        match self.data.flows.find_route(segment) {
+        // The kernel has a new connection on the 4-tuple, so a flow that still has it is dead. Any other
+        // 4-tuple is translated or forged, and fails the handshake if a flow has it.
+        let is_stream_key = FlowKey::from_segment(segment) == stream_key;
+        match self
+            .data
+            .flows
+            .find_route(segment)
+            .filter(|_| is_stream_key)
+        {
             Some(Route::Peer(other)) => self.handle_path_loss(now, other, PathLoss::Displaced),
             Some(Route::Handshake(other)) => {
                 self.fail_handshake(now, other, PathLoss::Displaced.into())
             }
             None => {}
         }
-        let flow_owner = self.group.find_flow_owner(FlowKey::from_segment(segment));
+        let flow_owner = self
+            .group
+            .find_flow_owner(stream_key)
+            .filter(|_| is_stream_key);
         if let Some(owner) = flow_owner.or((engine != self.index).then_some(engine)) {
             self.forward_packet(owner, packet, arrival_engine);
         } else if let Some(opening) = self.control.handshakes.activate_opening(index) {
@@ -142,6 +152,18 @@ impl Engine {
                 self.handle_rejection(&admission, rejection);
                 return step.map(|_| false);
             }
+            if matches!(
+                step,
+                Err(DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)))
+            ) && let Some((dial, sent)) = opening.dial.zip(opening.sent_hello.as_ref())
+                && self
+                    .group
+                    .with_registry(|registry| registry.take_own_hello(sent))
+            {
+                self.abandon_handshake(index, PathLoss::Replaced);
+                self.bind_loopback(now, dial.peer, dial.address);
+                return Ok(false);
+            }
             match step? {
                 None => return Ok(false),
                 Some(Step::SendHello { has_peer_declined }) => {
@@ -175,9 +197,18 @@ impl Engine {
                     entry.insert(self.index);
                     self.data.flows.insert(key, Route::Handshake(index));
                 }
-                Some(Step::ReleaseStream(stream)) => {
+                Some(Step::ReleaseStream(stream, setup)) => {
                     opening.released_stream = Some(stream.get_id());
                     self.close_stream(&stream, CloseMode::Silent);
+                    if self.config.has_raw_sockets {
+                        let packets = build_tracker_close(&setup, self.config.address.ip());
+                        self.control.actions.extend(packets.map(|packet| {
+                            Action::SendThroughHost {
+                                next_hop: self.config.address.ip(),
+                                packet,
+                            }
+                        }));
+                    }
                 }
                 Some(Step::Finish(bind)) => {
                     self.finish_handshake(now, index, bind);

@@ -54,6 +54,7 @@ impl Engine {
                 .saturating_sub(packet::get_header_length(config.address.ip())),
             segment_limit: segment_limit.unwrap_or(0),
             has_separate_link: config.has_separate_link,
+            accepts_separate_link: config.accepts_separate_link,
             has_ecn: config.ecn,
             has_tags: config.tags,
             probe_allowance_ns: path::pick_probe_allowance(
@@ -72,6 +73,7 @@ impl Engine {
     }
 
     fn insert_opening(&mut self, handshake: Handshake, nonce: u64, dial: Option<Dial>) -> u32 {
+        let key = handshake.get_path().get_key();
         let index = self.insert_entry(Entry::Opening(Opening {
             handshake,
             nonce,
@@ -84,7 +86,7 @@ impl Engine {
             self.group
                 .lock_directory()
                 .nonces
-                .insert(nonce, (self.index, index));
+                .insert(nonce, (self.index, index, key));
         }
         index
     }
@@ -145,7 +147,8 @@ impl Engine {
             self.create_stream_path(now, FlowKey::new(remote, self.config.address.port()), false);
         let can_frame = !(self.config.dial_ports.is_empty()
             || self.control.is_forced_tcp
-            || parameters.has_ipsec_policy);
+            || parameters.has_ipsec_policy
+            || parameters.has_policy_route);
         let settings = self.build_framing_settings(can_frame.then_some(usize::MAX));
         self.insert_opening(
             Handshake::accept(now, path, settings, parameters),
@@ -179,6 +182,8 @@ impl Engine {
             return;
         } else if parameters.has_ipsec_policy {
             "an IPsec policy covers the connection"
+        } else if parameters.has_policy_route {
+            "a packet mark or a VRF can select another route"
         } else if dial.plan.local_port == Some(parameters.local_port) {
             return;
         } else if dial.plan.keeps_ephemeral_port {
