@@ -63,6 +63,12 @@ impl Pacer {
         SHORT_BACKLOG_BURSTS * self.burst_ns + 4 * self.host_delay_ns
     }
 
+    /// Returns whether the link is so far behind that padding would delay other messages.
+    #[inline]
+    pub fn has_backlog(&self) -> bool {
+        self.stated.idle_at.max(self.measured.idle_at) > self.now + self.get_short_backlog() / 2
+    }
+
     /// Returns the sent bytes above which short messages must wait, or `None` if they must already.
     #[inline]
     pub fn compute_short_limit(&self) -> Option<u64> {

@@ -128,7 +128,7 @@ impl Engine {
             max_bytes: self
                 .get_max_burst_payload()
                 .min(self.bulk.link_state.get_short_burst_bytes()),
-            is_paced: self.bulk.link_state.is_paced(),
+            is_paced: pacer.has_backlog(),
         };
 
         let byte_limit = pacer.compute_short_limit();
