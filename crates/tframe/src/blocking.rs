@@ -1,26 +1,67 @@
-//! Runs a future on the calling thread.
+//! Runs a future on the calling thread, and while it waits, the engines that the thread has borrowed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use smallvec::SmallVec;
 use tframe_proto::Nanos;
 
 use crate::clock::read_real_time_offset;
 use crate::config::DEFAULT_SPIN_US;
 use crate::driver::{SpinPolicy, ThreadTimes};
+use crate::endpoint::channel::Channel;
+use crate::poller::signal::{self, Signal};
+use crate::poller::wait_set::WaitSet;
 use crate::read_clock;
 
-struct Signal {
+/// A thread that uses [`block_on`]. It is also that function's waker.
+pub(crate) struct BlockedThread {
     thread: Thread,
     is_notified: AtomicBool,
+    /// Ends a sleep on wait sets. It is created for the first loan.
+    signal: OnceLock<Signal>,
+    /// The channels that may have lent their engine to the thread.
+    lenders: Mutex<Vec<Weak<Channel>>>,
 }
 
-impl Wake for Signal {
+struct WatchedLoan {
+    channel: Arc<Channel>,
+    wait_set: Arc<WaitSet>,
+    is_readable: bool,
+}
+
+thread_local! {
+    static SPIN_POLICY: RefCell<SpinPolicy> =
+        SpinPolicy::new(DEFAULT_SPIN_US * 1000, read_real_time_offset()).into();
+    static CURRENT: (Arc<BlockedThread>, Waker) = {
+        let thread = Arc::new(BlockedThread {
+            thread: thread::current(),
+            is_notified: AtomicBool::new(false),
+            signal: OnceLock::new(),
+            lenders: Mutex::default(),
+        });
+        (thread.clone(), thread.into())
+    };
+    static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Restores the previous value of `IS_BLOCKING`.
+struct BlockingGuard(bool);
+
+impl Drop for BlockingGuard {
+    fn drop(&mut self) {
+        IS_BLOCKING.set(self.0);
+    }
+}
+
+impl Wake for BlockedThread {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
@@ -28,17 +69,102 @@ impl Wake for Signal {
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_notified.swap(true, Ordering::AcqRel) {
             self.thread.unpark();
+            if let Some(signal) = self.signal.get() {
+                signal.raise(signal::WORK);
+            }
         }
     }
 }
 
-thread_local! {
-    static SPIN_POLICY: RefCell<SpinPolicy> =
-        SpinPolicy::new(DEFAULT_SPIN_US * 1000, read_real_time_offset()).into();
-    static SIGNAL: (Arc<Signal>, Waker) = {
-        let signal = Arc::new(Signal { thread: thread::current(), is_notified: AtomicBool::new(false) });
-        (signal.clone(), signal.into())
-    };
+impl BlockedThread {
+    /// Returns whether the calling thread is in [`block_on`].
+    #[inline]
+    pub(crate) fn is_blocking() -> bool {
+        IS_BLOCKING.get()
+    }
+
+    /// Returns the calling thread if it is in [`block_on`].
+    pub(crate) fn find_current() -> Option<Arc<Self>> {
+        Self::is_blocking().then(|| CURRENT.with(|(thread, _)| thread.clone()))
+    }
+
+    #[inline]
+    pub(crate) fn is_current(&self) -> bool {
+        CURRENT.try_with(|(thread, _)| std::ptr::eq(self, &**thread)) == Ok(true)
+    }
+
+    /// Without a descriptor for the signal, the thread ignores the loan, which is then recalled.
+    pub(crate) fn add_loan(self: &Arc<Self>, channel: &Arc<Channel>) {
+        if self.signal.get().is_none() {
+            let Ok(signal) = Signal::new() else { return };
+            self.signal.get_or_init(|| signal);
+        }
+        let (mut lenders, channel) = (self.lenders.lock(), Arc::downgrade(channel));
+        lenders.retain(|other| !other.ptr_eq(&channel));
+        lenders.push(channel);
+        self.wake_by_ref();
+    }
+
+    fn list_loans(&self) -> SmallVec<[WatchedLoan; 4]> {
+        let mut loans = SmallVec::new();
+        let find_loan = |channel: Arc<Channel>| {
+            Some(WatchedLoan {
+                wait_set: channel.find_own_loan()?,
+                channel,
+                is_readable: false,
+            })
+        };
+        self.lenders.lock().retain(|channel| {
+            channel
+                .upgrade()
+                .and_then(find_loan)
+                .map(|loan| loans.push(loan))
+                .is_some()
+        });
+        loans
+    }
+
+    /// Gives each engine a turn, and then sleeps until `sleep_deadline`, if present, or until there is work.
+    fn drive_loans(&self, loans: &mut SmallVec<[WatchedLoan; 4]>, sleep_deadline: Option<Nanos>) {
+        loans.retain(|loan| {
+            let is_readable = std::mem::take(&mut loan.is_readable);
+            loan.channel
+                .drive_loan(&loan.wait_set, is_readable, sleep_deadline.is_some())
+                .is_some()
+        });
+        let (Some(deadline), Some(signal)) = (sleep_deadline, self.signal.get()) else {
+            return;
+        };
+        signal.take_flags();
+        if self.is_notified.load(Ordering::Acquire)
+            || !loans
+                .iter()
+                .all(|loan| loan.channel.suspend_driver(&loan.wait_set, None))
+            || !signal.begin_sleep()
+        {
+            return;
+        }
+        let wait_sets = loans
+            .iter()
+            .map(|loan| PollFd::new(&*loan.wait_set, PollFlags::IN));
+        let mut watched =
+            SmallVec::<[_; 5]>::from_iter(wait_sets.chain([PollFd::new(signal, PollFlags::IN)]));
+        // A sleep without a timeout programs no timer.
+        let timeout = (deadline != Nanos::MAX)
+            .then(|| {
+                Timespec::try_from(Duration::from_nanos(deadline.saturating_sub(read_clock()))).ok()
+            })
+            .flatten();
+        // After EINTR the caller sleeps again.
+        _ = rustix::event::poll(&mut watched, timeout.as_ref());
+        let readiness = SmallVec::<[_; 5]>::from_iter(
+            watched.into_iter().map(|entry| !entry.revents().is_empty()),
+        );
+        signal.end_sleep(readiness[loans.len()]);
+        for (loan, is_readable) in loans.iter_mut().zip(readiness) {
+            loan.is_readable = is_readable;
+        }
+    }
 }
 
 /// Blocks until `future` completes. While its waits are short and its CPU is free, the thread polls
@@ -50,17 +176,20 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
 /// Returns `None` if `future` is still pending at `deadline`.
 pub(crate) fn block_until<F: Future>(future: F, deadline: Nanos) -> Option<F::Output> {
     let mut future = pin!(future);
-    SIGNAL.with(|(signal, waker)| {
+    let _guard = BlockingGuard(IS_BLOCKING.replace(true));
+    CURRENT.with(|(current, waker)| {
         loop {
             if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(waker)) {
                 SPIN_POLICY.with_borrow_mut(|policy| policy.record_messages(1));
                 return Some(output);
             }
-            let mut now = read_clock();
+            let (mut now, mut loans) = (read_clock(), current.list_loans());
             let spin_deadline =
                 SPIN_POLICY.with_borrow_mut(|policy| policy.begin_wait(now, ThreadTimes::read));
-            while now < deadline && !signal.is_notified.load(Ordering::Relaxed) {
-                if now < spin_deadline {
+            while now < deadline && !current.is_notified.load(Ordering::Relaxed) {
+                if !loans.is_empty() {
+                    current.drive_loans(&mut loans, (now >= spin_deadline).then_some(deadline));
+                } else if now < spin_deadline {
                     std::hint::spin_loop();
                 } else {
                     thread::park_timeout(Duration::from_nanos(deadline - now));
@@ -71,7 +200,7 @@ pub(crate) fn block_until<F: Future>(future: F, deadline: Nanos) -> Option<F::Ou
             if now >= deadline {
                 return None;
             }
-            signal.is_notified.swap(false, Ordering::AcqRel);
+            current.is_notified.swap(false, Ordering::AcqRel);
         }
     })
 }

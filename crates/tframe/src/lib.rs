@@ -5,7 +5,7 @@
 //!
 //! | Interface | Who runs the engines | Use |
 //! |---|---|---|
-//! | [`Endpoint`] | Background threads | Blocking code, tokio or any other executor |
+//! | [`Endpoint`] | The thread or tokio runtime that waits, or background threads | Blocking code, tokio or any other executor |
 //! | [`Poller`] | The application | The lowest latency and the highest rate |
 //!
 //! ```

@@ -190,6 +190,6 @@ fn apply_command(
         };
         *timeout_ns = remaining_ns;
     }
-    reporter.apply_command(now, engine, command, body);
+    reporter.apply_command(now, engine, command, body.as_payload());
     Ok(())
 }

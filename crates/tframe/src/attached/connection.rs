@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -270,6 +270,33 @@ impl Connection {
         self.unsent.len() <= SOCKET_BATCH_LENGTH && now >= self.accept_resume_time
     }
 
+    fn has_unsent_output(&self) -> bool {
+        self.commands.has_overflow()
+            || self.long_commands.get_unsent_bytes() > 0
+            || !self.unsent.is_empty()
+    }
+
+    /// Returns whether all work shows on the control socket or the listener, and all of that is served.
+    pub(super) fn suits_wait_set(&self, now: Nanos) -> bool {
+        !self.has_unsent_output() && self.can_accept(now)
+    }
+
+    pub(super) fn get_control_descriptor(&self) -> BorrowedFd<'_> {
+        self.control.as_fd()
+    }
+
+    /// Asks the daemon for a wake-up. Returns false if there are completions.
+    pub(super) fn begin_wait(&mut self) -> bool {
+        self.long_completions.begin_wait(&mut self.completions)
+    }
+
+    pub(super) fn end_wait(&mut self, has_socket_input: bool) {
+        self.long_completions.end_wait(&mut self.completions);
+        if has_socket_input {
+            self.socket_poll_at = 0;
+        }
+    }
+
     /// Sleeps until there is work or `deadline`, and returns whether `signal` is readable.
     pub(super) fn sleep_until(
         &mut self,
@@ -278,10 +305,7 @@ impl Connection {
         ports: &Ports,
         signal: &Signal,
     ) -> bool {
-        if self.commands.has_overflow()
-            || self.long_commands.get_unsent_bytes() > 0
-            || !self.unsent.is_empty()
-        {
+        if self.has_unsent_output() {
             deadline = deadline.min(now + FULL_QUEUE_RETRY_NS);
         } else if now < self.accept_resume_time {
             deadline = deadline.min(self.accept_resume_time);

@@ -155,7 +155,7 @@ impl Future for Watch<'_> {
                 .fetch_min(rounded, Ordering::AcqRel);
         drop(state);
         if is_earliest {
-            self.timer_channel.wake_engine();
+            self.timer_channel.wake_worker();
         }
         Poll::Pending
     }

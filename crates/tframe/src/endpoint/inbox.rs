@@ -106,6 +106,7 @@ impl Inbox {
     #[inline(always)]
     pub(super) fn pop(
         &mut self,
+        now: Nanos,
         slots: &mut Slots,
         commands: &mut Sender<Command>,
     ) -> Option<Received> {
@@ -115,7 +116,6 @@ impl Inbox {
                 0 => self.overtake_count = 0,
                 _ => self.first_count -= 1,
             }
-            let now = read_clock();
             if now >= message.header.valid_until {
                 if message.get_deadline().is_none_or(|deadline| now < deadline) {
                     self.renewal_count = if now < self.renewal_deadline {
@@ -151,13 +151,19 @@ impl Inbox {
         }
     }
 
-    /// Asks for the requests of the senders that can be answered again.
-    pub(super) fn unblock_senders(&mut self, slots: &mut Slots, commands: &mut Sender<Command>) {
+    /// Asks for the requests of the senders that can be answered again, and returns whether there are any.
+    pub(super) fn unblock_senders(
+        &mut self,
+        slots: &mut Slots,
+        commands: &mut Sender<Command>,
+    ) -> bool {
+        let blocked_count = self.blocked_senders.len();
         let has_capacity =
             |id: &mut MessageId| !slots.is_full_of_replies(&Target::Peer(id.get_peer()));
         for id in self.blocked_senders.extract_if(.., has_capacity) {
             commands.push(Command::SetSenderBlocked(id, false));
         }
+        self.blocked_senders.len() < blocked_count
     }
 
     /// Returns whether messages that have reached the endpoint are on their way here.

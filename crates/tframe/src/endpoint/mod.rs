@@ -1,11 +1,13 @@
-//! The cloneable handle, for blocking and asynchronous code, over background engine threads.
+//! The cloneable handle, for blocking and asynchronous code.
 
 pub(crate) mod budget;
 mod cancellation;
-mod channel;
+pub(crate) mod channel;
+mod direct;
 mod inbox;
 mod outcome;
 mod pacer;
+mod runner;
 mod service;
 mod shared;
 mod slots;
@@ -23,6 +25,7 @@ use self::channel::Channel;
 pub use self::inbox::Received;
 use self::outcome::Ticket;
 pub use self::outcome::{Call, Failure, Receipt};
+use self::runner::Runner;
 pub use self::service::Client;
 pub use self::shared::PeerChange;
 use self::shared::Shared;
@@ -30,7 +33,7 @@ use self::worker::Worker;
 use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
-use crate::poller::{PollerKind, RENEWAL_TIMEOUT_NS};
+use crate::poller::RENEWAL_TIMEOUT_NS;
 use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
 
 /// How often `try_recv` checks whether the message that it waits for is still expected.
@@ -74,7 +77,8 @@ impl Drop for Threads {
     }
 }
 
-/// A handle to an endpoint whose engines run on background threads.
+/// A handle to an endpoint. The thread or the tokio runtime that waits on it runs its engines, and
+/// background threads do so whenever that one cannot.
 ///
 /// Clones share the endpoint. The futures work on any executor, tokio included, and
 /// [`block_on`] runs any of them from blocking code. Dropping the last clone blocks until every send
@@ -128,16 +132,7 @@ impl Endpoint {
             handles: Vec::new(),
         };
         for (index, (poller, adapter)) in pollers.into_iter().zip(adapters).enumerate() {
-            let worker: Box<dyn FnOnce() + Send> = match poller.0 {
-                PollerKind::Embedded(poller) => {
-                    let worker = Worker::new(poller, index, adapter, shared.clone());
-                    Box::new(|| worker.run())
-                }
-                PollerKind::Attached(poller) => {
-                    let worker = Worker::new(poller, index, adapter, shared.clone());
-                    Box::new(|| worker.run())
-                }
-            };
+            let worker = Worker::new(Runner { poller, adapter }, shared.clone());
             threads.handles.push(spawn_worker(
                 worker,
                 index,
@@ -190,7 +185,12 @@ impl Endpoint {
 
     /// Returns a snapshot of the engines and their peers. It blocks until the engines answer.
     pub fn get_status(&self) -> EndpointStatus {
-        self.get_shared().monitor.get_status()
+        let shared = self.get_shared();
+        shared
+            .channels
+            .iter()
+            .for_each(|channel| channel.end_loan());
+        shared.monitor.get_status()
     }
 
     /// Subscribes to later changes of peers. A subscriber that lags by more than 4,096 changes
@@ -352,7 +352,10 @@ impl Endpoint {
     ) -> Result<Ticket, SendError> {
         retry_on_event(&channel.capacity, || {
             match self.submit_to(channel, operation, target.clone(), payload) {
-                Err(SendError::Backpressure) => None,
+                Err(SendError::Backpressure) => {
+                    channel.begin_wait();
+                    None
+                }
                 result => Some(result),
             }
         })
@@ -373,9 +376,20 @@ impl Endpoint {
 
     async fn dequeue_message(&self, is_confirmed: bool) -> Option<Received> {
         let shared = self.get_shared();
-        retry_on_event(&shared.arrival, || match shared.pop_message(is_confirmed) {
-            None if !shared.is_closed() => None,
-            message => Some(message),
+        let mut is_waiting = false;
+        retry_on_event(&shared.notifications.arrival, || {
+            match shared.pop_message(is_confirmed) {
+                None if !shared.is_closed() => {
+                    if !std::mem::replace(&mut is_waiting, true) {
+                        shared
+                            .channels
+                            .iter()
+                            .for_each(|channel| channel.begin_wait());
+                    }
+                    None
+                }
+                message => Some(message),
+            }
         })
         .await
     }
@@ -403,7 +417,13 @@ impl Endpoint {
     pub fn try_recv(&self) -> Option<Received> {
         let shared = self.get_shared();
         let mut deadline = None;
-        let mut message = shared.pop_message(true);
+        let mut message = shared.pop_message(true).or_else(|| {
+            shared
+                .channels
+                .iter()
+                .for_each(|channel| channel.poll_loan());
+            shared.pop_message(true)
+        });
         while message.is_none()
             && shared
                 .channels
@@ -473,13 +493,13 @@ async fn retry_on_event<T>(
 
 /// Starts a worker's thread, which inherits `core` as its affinity from the calling thread.
 fn spawn_worker(
-    worker: Box<dyn FnOnce() + Send>,
+    worker: Worker,
     index: usize,
     core: Option<usize>,
 ) -> Result<JoinHandle<()>, BindError> {
     let spawn = || {
         let builder = thread::Builder::new().name(format!("tframe-{index}"));
-        builder.spawn(worker).map_err(BindError::System)
+        builder.spawn(|| worker.run()).map_err(BindError::System)
     };
     let Some(core) = core else { return spawn() };
     let convert_error = |error: rustix::io::Errno| BindError::Core {

@@ -35,6 +35,8 @@ pub struct PeerChange {
 pub(super) struct Notifications {
     /// The engine to submit to, by hash of the target. A wrong entry costs one more hand-off.
     owners: Box<[AtomicU8]>,
+    /// Notifies one listener per message, and all of them at the close.
+    pub(super) arrival: Event,
     pub(super) cancellations: Cancellations,
     pub(super) peer_changes: async_broadcast::Sender<PeerChange>,
     /// Keeps `peer_changes` open while nobody has subscribed.
@@ -58,8 +60,6 @@ pub(super) struct Shared {
     pub(super) notifications: Arc<Notifications>,
     /// The channel that the next dequeue tries first.
     next_channel: CachePadded<AtomicUsize>,
-    /// Notifies one listener per message, and all of them at the close.
-    pub(super) arrival: Event,
     open_engine_count: AtomicUsize,
     pub(super) monitor: Monitor,
     /// The end of the start-up silence.
@@ -80,6 +80,7 @@ impl Shared {
         };
         let notifications = Arc::new(Notifications {
             owners: (0..owner_count).map(|_| AtomicU8::new(0)).collect(),
+            arrival: Event::new(),
             cancellations: Cancellations::new(),
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
@@ -101,7 +102,6 @@ impl Shared {
             channels,
             notifications,
             next_channel: CachePadded::default(),
-            arrival: Event::new(),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
             ready_time: pollers[0].get_ready_time(),
@@ -159,7 +159,7 @@ impl Shared {
         if self.open_engine_count.fetch_sub(1, Ordering::AcqRel) == 1 {
             self.notifications.cancellations.close();
             self.notifications.peer_changes.close();
-            self.arrival.notify(usize::MAX);
+            self.notifications.arrival.notify(usize::MAX);
             self.phase_change.notify(usize::MAX);
         }
     }

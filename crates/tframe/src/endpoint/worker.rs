@@ -1,19 +1,17 @@
-//! The thread that runs one engine for an [`Endpoint`](crate::Endpoint).
-
-mod relay;
+//! The thread that runs one engine for an [`Endpoint`](crate::Endpoint), unless it has lent it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use event_listener::IntoNotification;
 use tframe_io::queue::Urgency;
 use tframe_proto::Nanos;
 
 use super::channel::Channel;
+use super::direct::{BorrowedRunner, LendingSchedule};
 use super::pacer::Pacer;
+use super::runner::Runner;
 use super::shared::Shared;
 use crate::interface::Adapter;
-use crate::poller::EmbeddedPoller;
+use crate::poller::PollerKind;
 use crate::read_clock;
 
 /// An application with at most this many pending messages may be asleep. The worker reads as many
@@ -23,167 +21,23 @@ const PROMPT_COMPLETION_COUNT: usize = 4;
 const READ_TIMEOUT_NS: Nanos = 4_000;
 /// A channel without commands for this long frees the memory that a past load needed.
 const IDLE_TIMEOUT_NS: Nanos = 5_000_000_000;
+/// An engine is lent only this soon after a command, while further ones are likely.
+const RECENT_COMMAND_NS: Nanos = 10_000_000;
 
-pub(super) struct Worker<P> {
-    poller: P,
+pub(super) struct Worker {
+    /// `None` during a loan.
+    runner: Option<Box<Runner>>,
     index: usize,
-    /// Dropped after `poller`, so that a completed shutdown has released the address.
-    application: Application,
+    channel: Arc<Channel>,
+    shared: Arc<Shared>,
+    /// `None` on a dedicated core.
+    lending: Option<LendingSchedule>,
+    has_spare_cpu: bool,
     pacer: Pacer,
     exchange_at: Nanos,
     ready_at: Nanos,
-    release_memory_at: Nanos,
-}
-
-impl<P> Worker<P> {
-    pub(super) fn new(poller: P, index: usize, adapter: Adapter, shared: Arc<Shared>) -> Self {
-        Self {
-            ready_at: shared.ready_time,
-            application: Application {
-                adapter,
-                channel: shared.channels[index].clone(),
-                shared,
-                notified_count: 0,
-                read_position: 0,
-                read_at: 0,
-                read_limit: PROMPT_COMPLETION_COUNT,
-            },
-            poller,
-            index,
-            pacer: Pacer::default(),
-            exchange_at: 0,
-            release_memory_at: Nanos::MAX,
-        }
-    }
-
-    /// Serves the application's side of the queues, and plans the next exchange.
-    #[inline]
-    fn finish_exchange(&mut self, pass_time: Nanos, command_count: usize) {
-        let application = &mut self.application;
-        if application.adapter.commands.queue.is_producer_blocked() {
-            application.channel.update_queues();
-        }
-        let backlog = application.adapter.reporter.measure_backlog();
-        self.exchange_at = pass_time
-            + self
-                .pacer
-                .compute_interval(pass_time, command_count, backlog);
-        application.read_completions_if_idle(pass_time, backlog);
-        if command_count > 0 {
-            self.release_memory_at = pass_time + IDLE_TIMEOUT_NS;
-        }
-    }
-
-    fn get_next_deadline(&self) -> Nanos {
-        let deadline = self.ready_at.min(self.release_memory_at);
-        match self.index {
-            0 => deadline.min(
-                self.application
-                    .shared
-                    .notifications
-                    .cancellations
-                    .get_next_deadline(),
-            ),
-            _ => deadline,
-        }
-    }
-
-    #[cold]
-    fn handle_timers(&mut self, now: Nanos) {
-        let Application {
-            shared, channel, ..
-        } = &self.application;
-        if now >= self.ready_at {
-            self.ready_at = Nanos::MAX;
-            shared.phase_change.notify(usize::MAX);
-        }
-        if now >= self.release_memory_at {
-            self.release_memory_at = Nanos::MAX;
-            channel.release_idle_memory();
-        }
-        shared.notifications.cancellations.update(&mut Vec::new());
-    }
-}
-
-impl Worker<EmbeddedPoller> {
-    pub(super) fn run(mut self) {
-        while !self.poller.is_closed() {
-            let reporter = &mut self.application.adapter.reporter;
-            let is_busy = self.poller.run_pass(&mut Some(reporter));
-            let now = self.poller.driver.get_pass_time();
-            self.report_events(now);
-            let has_commands = now >= self.exchange_at && self.exchange_records(now);
-            if now >= self.get_next_deadline() {
-                self.handle_timers(now);
-            }
-            if !is_busy && !has_commands && self.poller.may_sleep() && !self.poller.is_closed() {
-                self.sleep();
-            }
-        }
-    }
-
-    #[inline]
-    fn report_events(&mut self, now: Nanos) {
-        if self
-            .application
-            .adapter
-            .reporter
-            .report_events(now, &mut self.poller.engine)
-        {
-            self.poller.driver.record_activity(now);
-        }
-    }
-
-    /// Publishes the completions and applies the commands. Returns whether there were commands.
-    #[inline]
-    fn exchange_records(&mut self, pass_time: Nanos) -> bool {
-        let application = &mut self.application;
-        application.publish_completions();
-        let mut command_count = 0;
-        if application.adapter.commands.queue.poll_entries() {
-            // A send's timeout must not start before the application has made it.
-            let now = read_clock();
-            self.poller.driver.record_activity(now);
-            command_count = application
-                .adapter
-                .apply_commands(now, &mut self.poller.engine)
-                .expect("the handles write valid records");
-        }
-        self.finish_exchange(pass_time, command_count);
-        if command_count > 0 {
-            self.report_events(read_clock());
-        }
-        command_count > 0
-    }
-
-    fn sleep(&mut self) {
-        let deadline = self.get_next_deadline();
-        self.application.drain_completions();
-        let commands = &mut self.application.adapter.commands.queue;
-        // The receipt of a reply waits for other traffic anyway.
-        let receipt_time =
-            self.poller.driver.get_pass_time() + self.poller.engine.get_reply_receipt_delay();
-        let wakes_in_time = self.poller.get_wake_time() <= receipt_time;
-        if commands.begin_wait(if wakes_in_time {
-            Urgency::Immediate
-        } else {
-            Urgency::Deferrable
-        }) {
-            self.poller.sleep_until(deadline);
-        }
-        commands.end_wait();
-        self.exchange_records(self.poller.driver.get_pass_time());
-        self.exchange_at = 0;
-    }
-}
-
-/// An application in the same process, as its worker sees it.
-struct Application {
-    adapter: Adapter,
-    channel: Arc<Channel>,
-    shared: Arc<Shared>,
-    /// For how many one-way messages and requests receivers have been notified.
-    notified_count: u64,
+    /// When the last command was applied, until the memory is released.
+    command_time: Option<Nanos>,
     /// How far the completions have been read, and when the application last read one.
     read_position: u64,
     read_at: Nanos,
@@ -191,24 +45,69 @@ struct Application {
     read_limit: usize,
 }
 
-impl Application {
-    #[inline]
-    fn publish_completions(&mut self) {
-        self.adapter.reporter.completions.flush(Urgency::Immediate);
-        let reported_count = self.adapter.reporter.get_reported_count();
-        let new_count =
-            reported_count - std::mem::replace(&mut self.notified_count, reported_count);
-        if new_count > 0 {
-            self.channel
-                .reported_count
-                .store(reported_count, Ordering::Release);
-            self.shared.arrival.notify(new_count.additional());
+impl Worker {
+    pub(super) fn new(runner: Runner, shared: Arc<Shared>) -> Self {
+        let (index, config) = (runner.poller.get_index(), runner.poller.get_config());
+        Self {
+            lending: (!config.busy_poll && config.cores.is_empty()).then(LendingSchedule::default),
+            has_spare_cpu: std::thread::available_parallelism().is_ok_and(|count| count.get() > 1),
+            runner: Some(runner.into()),
+            index,
+            channel: shared.channels[index].clone(),
+            ready_at: shared.ready_time,
+            shared,
+            pacer: Pacer::default(),
+            exchange_at: 0,
+            command_time: None,
+            read_position: 0,
+            read_at: 0,
+            read_limit: PROMPT_COMPLETION_COUNT,
         }
+    }
+
+    pub(super) fn run(mut self) {
+        while let runner = get_runner(&mut self.runner)
+            && !runner.poller.is_closed()
+        {
+            let is_busy = runner.run_pass();
+            let now = runner.get_pass_time();
+            let has_commands = now >= self.exchange_at && self.exchange_records();
+            if now >= self.get_next_deadline() {
+                self.handle_timers(now);
+            }
+            if is_busy || has_commands || self.lend_engine(now) {
+                continue;
+            }
+            let poller = &mut get_runner(&mut self.runner).poller;
+            if poller.0.may_sleep() && !poller.is_closed() {
+                self.sleep();
+            }
+        }
+    }
+
+    /// Publishes the completions and applies the commands. Returns whether there were commands.
+    #[inline]
+    fn exchange_records(&mut self) -> bool {
+        let runner = get_runner(&mut self.runner);
+        let now = runner.get_pass_time();
+        publish_completions(&mut runner.adapter, &self.channel);
+        let command_count = runner.apply_queued_commands();
+        if runner.adapter.commands.queue.is_producer_blocked() {
+            self.channel.update_queues();
+        }
+        let backlog = runner.adapter.reporter.measure_backlog();
+        self.exchange_at = now + self.pacer.compute_interval(now, command_count, backlog);
+        self.read_completions_if_idle(now, backlog);
+        if command_count > 0 {
+            self.command_time = Some(now);
+            get_runner(&mut self.runner).report_events(read_clock());
+        }
+        command_count > 0
     }
 
     #[inline]
     fn read_completions_if_idle(&mut self, now: Nanos, backlog: usize) {
-        let completions = &mut self.adapter.reporter.completions;
+        let completions = &mut get_runner(&mut self.runner).adapter.reporter.completions;
         if completions.is_empty() || completions.read_receiver_position() != self.read_position {
             (self.read_at, self.read_limit) = (now, PROMPT_COMPLETION_COUNT);
         }
@@ -221,27 +120,140 @@ impl Application {
         self.read_position = completions.read_receiver_position();
     }
 
-    fn drain_completions(&mut self) {
-        while !self.adapter.reporter.completions.is_empty() {
-            self.publish_completions();
-            self.channel.update_queues();
+    fn sleep(&mut self) {
+        let deadline = self.get_next_deadline();
+        let Runner { poller, adapter } = get_runner(&mut self.runner);
+        drain_completions(adapter, &self.channel);
+        // The receipt of a reply waits for other traffic anyway.
+        let wakes_in_time = matches!(&poller.0, PollerKind::Embedded(poller)
+            if poller.get_wake_time() <= poller.driver.get_pass_time() + poller.engine.get_reply_receipt_delay());
+        let urgency = if wakes_in_time {
+            Urgency::Immediate
+        } else {
+            Urgency::Deferrable
+        };
+        if adapter.commands.queue.begin_wait(urgency) {
+            poller.0.sleep_until(deadline);
         }
+        adapter.commands.queue.end_wait();
+        self.exchange_records();
+        self.exchange_at = 0;
+    }
+
+    /// Lets the application run the idle engine for as long as it can. Returns whether it has.
+    fn lend_engine(&mut self, now: Nanos) -> bool {
+        let Runner { poller, adapter } = get_runner(&mut self.runner);
+        let busy_ns = poller.0.get_driver().get_busy_time();
+        let may_lend = self
+            .command_time
+            .is_some_and(|time| now < time + RECENT_COMMAND_NS)
+            && self
+                .lending
+                .as_mut()
+                .is_some_and(|schedule| schedule.begin_attempt(now, busy_ns))
+            && self.channel.has_borrower();
+        let Some(wait_set) = may_lend.then(|| poller.0.create_wait_set()).flatten() else {
+            return false;
+        };
+        publish_completions(adapter, &self.channel);
+        drain_completions(adapter, &self.channel);
+        self.runner = self.runner.take().and_then(|runner| {
+            let engine = BorrowedRunner::new(runner, wait_set, self.has_spare_cpu);
+            self.channel
+                .lend_engine(engine)
+                .map(BorrowedRunner::into_runner)
+        });
+        while self.channel.supervise_loan(self.get_next_deadline()) {
+            let now = read_clock();
+            self.command_time = Some(now - RECENT_COMMAND_NS);
+            if now >= self.get_next_deadline() {
+                self.handle_timers(now);
+            }
+        }
+        if let Some(loan) = self.channel.take_loan() {
+            self.runner = loan.engine.map(|engine| engine.into_runner());
+            if let Some(panic) = loan.panic {
+                std::panic::resume_unwind(panic);
+            }
+            if loan.has_failed
+                && let Some(schedule) = &mut self.lending
+            {
+                let driver = get_runner(&mut self.runner).poller.0.get_driver();
+                schedule.record_failure(read_clock(), driver.get_busy_time());
+            }
+        }
+        true
+    }
+
+    fn get_memory_release_time(&self) -> Nanos {
+        self.command_time
+            .map_or(Nanos::MAX, |time| time + IDLE_TIMEOUT_NS)
+    }
+
+    fn get_next_deadline(&self) -> Nanos {
+        let deadline = self.ready_at.min(self.get_memory_release_time());
+        match self.index {
+            0 => deadline.min(self.shared.notifications.cancellations.get_next_deadline()),
+            _ => deadline,
+        }
+    }
+
+    #[cold]
+    fn handle_timers(&mut self, now: Nanos) {
+        if now >= self.ready_at {
+            self.ready_at = Nanos::MAX;
+            self.shared.phase_change.notify(usize::MAX);
+        }
+        if now >= self.get_memory_release_time() {
+            self.command_time = None;
+            self.channel.release_idle_memory();
+        }
+        self.shared
+            .notifications
+            .cancellations
+            .update(&mut Vec::new());
+    }
+}
+
+#[inline(always)]
+fn get_runner(runner: &mut Option<Box<Runner>>) -> &mut Runner {
+    runner.as_mut().expect("the engine is not lent")
+}
+
+#[inline]
+fn publish_completions(adapter: &mut Adapter, channel: &Channel) {
+    adapter.reporter.completions.flush(Urgency::Immediate);
+    channel.announce_messages(adapter.reporter.get_reported_count());
+}
+
+fn drain_completions(adapter: &mut Adapter, channel: &Channel) {
+    while !adapter.reporter.completions.is_empty() {
+        publish_completions(adapter, channel);
+        channel.update_queues();
     }
 }
 
 /// Reports the end of the engine, also after a panic, so that no future waits for it.
-impl Drop for Application {
+impl Drop for Worker {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.shared.shut_down(0);
         }
-        self.channel.clone().close(|| {
-            self.channel.update_queues();
-            while self.adapter.commands.queue.poll_entries() {
-                self.adapter.reject_commands();
-                self.channel.update_queues();
+        let channel = &self.channel;
+        let runner = self
+            .runner
+            .take()
+            .or_else(|| Some(channel.take_loan()?.engine?.into_runner()));
+        // This drops the poller, so that a completed shutdown has released the address.
+        let adapter = runner.map(|runner| runner.adapter);
+        channel.close(|| {
+            let Some(mut adapter) = adapter else { return };
+            channel.update_queues();
+            while adapter.commands.queue.poll_entries() {
+                adapter.reject_commands();
+                channel.update_queues();
             }
-            self.drain_completions();
+            drain_completions(&mut adapter, channel);
         });
         self.shared.remove_engine();
     }

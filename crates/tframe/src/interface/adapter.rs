@@ -2,22 +2,16 @@
 
 use std::sync::Arc;
 
-use tframe_io::queue::CorruptQueue;
 use tframe_proto::{
     Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos, Payload,
     PeerEvent, PeerIdentity, SendError, SendOptions,
 };
 
 use super::window::Window;
-use super::{
-    Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target,
-};
+use super::{Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target};
 
 /// Once per batch and every this many sends, the adapter looks up which engine owns the destination.
 const OWNER_SAMPLE_INTERVAL: u64 = 13;
-
-/// Commands per pass. More would delay the input, and their records would leave the cache.
-const MAX_BATCH_LENGTH: usize = 192;
 
 pub(crate) struct Adapter {
     pub(crate) commands: Receiver<Command>,
@@ -82,25 +76,6 @@ impl Adapter {
         Self { commands, reporter }
     }
 
-    /// Applies a batch of the commands that `self.commands.queue` has made available, and returns their number.
-    pub(crate) fn apply_commands(
-        &mut self,
-        now: Nanos,
-        engine: &mut Engine,
-    ) -> Result<usize, CorruptQueue> {
-        let reporter = &mut self.reporter;
-        let mut command_count = 0;
-        while command_count < MAX_BATCH_LENGTH
-            && let Some((command, body)) = self.commands.pop()?
-        {
-            command_count += 1;
-            reporter.apply_command(now, engine, command, body);
-        }
-        self.commands.queue.release_entries();
-        reporter.finish_commands(now, engine);
-        Ok(command_count)
-    }
-
     /// Fails the available submissions, for an engine that has stopped.
     pub(crate) fn reject_commands(&mut self) {
         while let Ok(Some((command, _))) = self.commands.pop() {
@@ -113,9 +88,24 @@ impl Adapter {
 }
 
 impl Reporter {
+    /// Returns how many reported messages and replies have not been dequeued.
+    pub(crate) fn count_undequeued(&self) -> usize {
+        self.window.get_message_count() + self.reply_count
+    }
+
+    /// Returns whether the engine has messages that did not fit the window.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    /// See [`Window::pass_ns`].
+    pub(crate) fn set_pass_duration(&mut self, pass_ns: Nanos) {
+        self.window.pass_ns = pass_ns;
+    }
+
     /// Returns how many messages and replies from before the previous call have not been dequeued.
     pub(crate) fn measure_backlog(&mut self) -> usize {
-        (self.window.get_message_count() + self.reply_count)
+        self.count_undequeued()
             .saturating_sub(std::mem::take(&mut self.new_count))
     }
 
@@ -232,7 +222,7 @@ impl Reporter {
         now: Nanos,
         engine: &mut Engine,
         command: Command,
-        body: Body<'_>,
+        payload: Payload<'_>,
     ) {
         match command {
             Command::Submit {
@@ -244,7 +234,7 @@ impl Reporter {
             } => {
                 self.submit_count += 1;
                 engine.set_fail_fast(is_fail_fast);
-                let (payload, options) = (body.as_payload(), SendOptions { tag, timeout_ns });
+                let options = SendOptions { tag, timeout_ns };
                 let result = match operation {
                     Operation::Send => engine.send(now, target.as_destination(), payload, options),
                     Operation::Call => engine.call(now, target.as_destination(), payload, options),
@@ -282,7 +272,7 @@ impl Reporter {
                 },
                 from,
             ) => {
-                let data = body.as_payload().to_bytes();
+                let data = payload.to_bytes();
                 self.release_message(id, data.len());
                 engine.requeue(
                     now,

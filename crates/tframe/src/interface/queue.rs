@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, Urgency, allocate_queue};
-use tframe_proto::{Payload, SHORT_MESSAGE_BYTES};
+use tframe_proto::{Arena, Payload, SHORT_MESSAGE_BYTES};
 
 /// What a record states in place of a long payload's length if its payload follows it.
 const INLINE_MARKER: u32 = u32::MAX;
@@ -70,6 +70,8 @@ pub(crate) struct Sender<T> {
     buffers: BufferTable,
     /// Entries that found the queue full.
     overflow: VecDeque<Vec<u8>>,
+    /// While present, it takes the records in place of the queue, for a reader on the same thread.
+    pub(crate) bypass: Option<(VecDeque<(T, Bytes)>, Arena)>,
     record_type: PhantomData<T>,
 }
 
@@ -79,6 +81,7 @@ impl<T> Sender<T> {
             queue,
             buffers: BufferTable::default(),
             overflow: VecDeque::new(),
+            bypass: None,
             record_type: PhantomData,
         }
     }
@@ -104,6 +107,14 @@ impl<T: BorshSerialize> Sender<T> {
 
     #[inline(always)]
     pub(crate) fn push_with_payload(&mut self, record: T, payload: Payload<'_>) {
+        if let Some((records, arena)) = &mut self.bypass {
+            let data = match payload {
+                Payload::Slice([]) => Bytes::new(),
+                Payload::Slice(bytes) => arena.copy_bytes(bytes),
+                _ => payload.to_bytes(),
+            };
+            return records.push_back((record, data));
+        }
         let (length, inline_bytes) = match payload.as_slice() {
             bytes if bytes.len() <= SHORT_MESSAGE_BYTES => (INLINE_MARKER, bytes),
             bytes => {

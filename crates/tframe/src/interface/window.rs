@@ -20,6 +20,8 @@ pub(super) struct Window {
     /// Since when the application has had messages without interruption.
     measured_since: Option<Nanos>,
     dequeue_count: usize,
+    /// The duration of the engine's last pass. The application must have work for two of them.
+    pub(super) pass_ns: Nanos,
 }
 
 impl Window {
@@ -30,6 +32,7 @@ impl Window {
             byte_count: 0,
             measured_since: None,
             dequeue_count: 0,
+            pass_ns: 0,
         }
     }
 
@@ -62,10 +65,11 @@ impl Window {
     /// Follows a batch of dequeues. The window doubles if the application emptied it while the engine
     /// `has_backlog`, and otherwise follows the application's rate.
     pub(super) fn adjust_limit(&mut self, now: Nanos, has_backlog: bool) {
+        let target_ns = TARGET_NS.max(2 * self.pass_ns);
         let limit = match self.measured_since {
             _ if self.message_count == 0 => self.sender_limit << u8::from(has_backlog),
             Some(start) if now < start + MEASUREMENT_NS => return,
-            Some(start) => ((self.dequeue_count as u64 * TARGET_NS).div_ceil(now - start) as usize)
+            Some(start) => ((self.dequeue_count as u64 * target_ns).div_ceil(now - start) as usize)
                 .max(self.sender_limit / 2),
             None => self.sender_limit,
         };

@@ -1,7 +1,7 @@
 //! One engine's input and output: a packet device and kernel TCP streams.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -57,14 +57,23 @@ impl Backend {
             .map_or(Nanos::MAX, Streams::get_next_deadline)
     }
 
-    /// Sleeps until input arrives, `signal` is raised or `timeout_ns` has passed.
-    pub(super) fn sleep(&mut self, signal: &Signal, timeout_ns: Nanos) {
+    pub(super) fn list_device_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        self.descriptors.iter().map(AsFd::as_fd).collect()
+    }
+
+    /// Makes input and `signal` show on their descriptors. Returns false if there is work.
+    pub(super) fn begin_sleep(&mut self, signal: &Signal) -> bool {
         if let PacketDevice::Real(device) = &mut self.device
             && !device.prepare_sleep()
         {
-            return;
+            return false;
         }
-        if !signal.begin_sleep() {
+        signal.begin_sleep()
+    }
+
+    /// Sleeps until input arrives, `signal` is raised or `timeout_ns` has passed.
+    pub(super) fn sleep(&mut self, signal: &Signal, timeout_ns: Nanos) {
+        if !self.begin_sleep(signal) {
             return;
         }
         let mut watched = SmallVec::<[PollFd<'_>; 16]>::new();

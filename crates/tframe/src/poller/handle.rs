@@ -10,7 +10,9 @@ use tframe_proto::{
 };
 
 use super::EmbeddedPoller;
+use super::wait_set::{Readiness, WaitSet};
 use crate::attached::AttachedPoller;
+use crate::driver::Driver;
 use crate::{Config, EndpointInfo, EngineStatus, Monitor, PeerStatus};
 
 #[expect(
@@ -29,6 +31,41 @@ macro_rules! dispatch {
             PollerKind::Attached(poller) => poller.$method($($argument),*),
         }
     };
+}
+
+/// What an [`Endpoint`](crate::Endpoint) needs to wait for either kind.
+impl PollerKind {
+    #[inline]
+    pub(crate) fn get_driver(&mut self) -> &mut Driver {
+        match self {
+            Self::Embedded(poller) => &mut poller.driver,
+            Self::Attached(poller) => &mut poller.driver,
+        }
+    }
+
+    pub(crate) fn get_wake_time(&self) -> Nanos {
+        dispatch!(self, get_wake_time())
+    }
+
+    pub(crate) fn may_sleep(&mut self) -> bool {
+        dispatch!(self, may_sleep())
+    }
+
+    pub(crate) fn sleep_until(&mut self, deadline: Nanos) {
+        dispatch!(self, sleep_until(deadline))
+    }
+
+    pub(crate) fn create_wait_set(&self) -> Option<WaitSet> {
+        dispatch!(self, create_wait_set())
+    }
+
+    pub(crate) fn begin_sleep(&mut self) -> bool {
+        dispatch!(self, begin_sleep())
+    }
+
+    pub(crate) fn end_sleep(&mut self, readiness: Readiness) {
+        dispatch!(self, end_sleep(readiness))
+    }
 }
 
 /// One engine of an endpoint, run by the thread that owns it.

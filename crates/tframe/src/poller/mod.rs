@@ -5,9 +5,11 @@ mod handle;
 mod send_batch;
 pub(crate) mod signal;
 pub(crate) mod streams;
+pub(crate) mod wait_set;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -22,6 +24,7 @@ pub use self::handle::Poller;
 pub(crate) use self::handle::PollerKind;
 pub use self::send_batch::SendBatch;
 use self::signal::Signal;
+use self::wait_set::{Readiness, WaitSet};
 use crate::bind::Resources;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::driver::{Driver, SpinPolicy};
@@ -208,6 +211,31 @@ impl EmbeddedPoller {
         self.backend
             .sleep(&self.signal, wake_time.saturating_sub(read_clock()));
         self.driver.end_sleep(read_clock(), wake_time);
+    }
+
+    pub(crate) fn create_wait_set(&self) -> Option<WaitSet> {
+        let streams = self.backend.streams.as_ref().map(AsFd::as_fd);
+        WaitSet::new(
+            &self.signal,
+            streams.as_slice(),
+            &self.backend.list_device_descriptors(),
+        )
+        .ok()
+    }
+
+    /// Precedes a sleep on the wait set. Returns false if there is work.
+    pub(crate) fn begin_sleep(&mut self) -> bool {
+        self.backend.begin_sleep(&self.signal)
+    }
+
+    /// Follows a sleep on the wait set, or a poll of it.
+    pub(crate) fn end_sleep(&mut self, readiness: Readiness) {
+        self.signal.end_sleep(readiness.is_signalled);
+        if readiness.has_socket_input
+            && let Some(streams) = &mut self.backend.streams
+        {
+            streams.mark_readable();
+        }
     }
 
     pub(crate) fn get_waker(&self) -> Waker {

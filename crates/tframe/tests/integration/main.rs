@@ -1,6 +1,7 @@
 //! Tests of the library through its public interface.
 
 mod config;
+mod direct;
 #[cfg(feature = "dpdk")]
 mod dpdk;
 mod handles;

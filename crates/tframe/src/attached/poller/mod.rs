@@ -5,6 +5,7 @@ mod messages;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak, mpsc};
 use std::task::Waker;
@@ -24,6 +25,7 @@ use crate::interface::Command;
 use crate::metrics::MetricsServer;
 use crate::poller::backend::Backend;
 use crate::poller::signal::Signal;
+use crate::poller::wait_set::{Readiness, WaitSet};
 use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
 use crate::{BindError, Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, read_clock};
 
@@ -354,10 +356,7 @@ impl AttachedPoller {
         if !self.signal.begin_sleep() {
             return;
         }
-        let wake_time = deadline
-            .min(self.get_expiry_time())
-            .min(self.trim_at)
-            .min(self.get_shutdown_limit());
+        let wake_time = deadline.min(self.get_wake_time());
         let is_signalled = match &mut self.connection {
             Some(connection) => {
                 connection.sleep_until(read_clock(), wake_time, &self.ports, &self.signal)
@@ -374,6 +373,38 @@ impl AttachedPoller {
             read_clock().min(wake_time).max(self.driver.get_pass_time()),
             wake_time,
         );
+    }
+
+    pub(crate) fn get_wake_time(&self) -> Nanos {
+        self.get_expiry_time()
+            .min(self.trim_at)
+            .min(self.get_shutdown_limit())
+    }
+
+    /// Returns a wait set for the current connection.
+    pub(crate) fn create_wait_set(&self) -> Option<WaitSet> {
+        let control = self.connection.as_ref()?.get_control_descriptor();
+        WaitSet::new(&self.signal, &[control, self.ports.as_fd()], &[]).ok()
+    }
+
+    /// Returns false if only [`sleep_until`](Self::sleep_until) notices the next work.
+    pub(crate) fn suits_wait_set(&self) -> bool {
+        self.connection
+            .as_ref()
+            .is_some_and(|connection| connection.suits_wait_set(self.driver.get_pass_time()))
+    }
+
+    /// Precedes a sleep on the wait set. Returns false if there is work.
+    pub(crate) fn begin_sleep(&mut self) -> bool {
+        self.connection.as_mut().is_some_and(Connection::begin_wait) && self.signal.begin_sleep()
+    }
+
+    /// Follows a sleep on the wait set, or a poll of it.
+    pub(crate) fn end_sleep(&mut self, readiness: Readiness) {
+        self.signal.end_sleep(readiness.is_signalled);
+        if let Some(connection) = &mut self.connection {
+            connection.end_wait(readiness.has_socket_input);
+        }
     }
 
     pub(crate) fn get_waker(&self) -> Waker {

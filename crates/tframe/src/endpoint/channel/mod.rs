@@ -5,13 +5,17 @@
 //! cache and its executor's wake-ups are local. The engine's thread reads them only for an
 //! application that does not. See `journal/library-hand-off.md`.
 
+mod lending;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use event_listener::IntoNotification;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tframe_io::queue::Urgency;
 use tframe_proto::{
@@ -20,6 +24,7 @@ use tframe_proto::{
 };
 
 use super::budget::Charge;
+use super::direct::{Borrower, Loan, Work};
 use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
 use super::shared::{Notifications, PeerChange};
@@ -31,6 +36,9 @@ use crate::read_clock;
 
 /// How many completions are read per acquisition of the lock.
 const BATCH_LENGTH: usize = 64;
+
+/// Completions of a lent engine, with their payloads.
+pub(super) type Completions = VecDeque<(Completion, Bytes)>;
 
 /// What the application gets of a successful [`Outcome`].
 pub(super) enum Success {
@@ -49,6 +57,11 @@ enum Phase {
 struct State {
     commands: Sender<Command>,
     completions: Receiver<Completion>,
+    /// These precede the queue's.
+    direct_completions: Completions,
+    loan: Option<Loan>,
+    /// What polled the last future that had to wait.
+    waiter: Option<Borrower>,
     slots: Slots,
     inbox: Inbox,
     /// By sender index.
@@ -66,10 +79,10 @@ struct Deferred {
     peer_changes: Vec<PeerChange>,
 }
 
-pub(super) struct Channel {
+pub(crate) struct Channel {
     state: CachePadded<Mutex<State>>,
     /// How many one-way messages and requests the engine has reported.
-    pub(super) reported_count: CachePadded<AtomicU64>,
+    reported_count: CachePadded<AtomicU64>,
     /// How many of them have left the inbox. Written under the lock.
     removed_count: CachePadded<AtomicU64>,
     /// Notified when the budget has been released or the phase has changed.
@@ -77,6 +90,8 @@ pub(super) struct Channel {
     notifications: Arc<Notifications>,
     engine_index: usize,
     engine_waker: Waker,
+    /// The engine's thread waits on it during a loan.
+    standby: Condvar,
 }
 
 impl Channel {
@@ -90,6 +105,9 @@ impl Channel {
         let state = State {
             commands,
             completions,
+            direct_completions: Completions::new(),
+            loan: None,
+            waiter: None,
             slots: Slots::new(limits),
             inbox: Inbox::default(),
             senders: Vec::new(),
@@ -104,14 +122,31 @@ impl Channel {
             notifications,
             engine_index,
             engine_waker,
+            standby: Condvar::new(),
         }
     }
 
-    pub(super) fn wake_engine(&self) {
+    /// Makes the engine's thread check its deadlines.
+    pub(super) fn wake_worker(&self) {
         self.engine_waker.wake_by_ref();
+        self.standby.notify_one();
     }
 
-    /// Takes the lock after reading the waiting completions.
+    /// Takes the engine's total of one-way messages and requests, and returns how many receivers it woke.
+    #[inline]
+    pub(super) fn announce_messages(&self, reported_count: u64) -> usize {
+        if reported_count <= self.reported_count.load(Ordering::Relaxed) {
+            return 0;
+        }
+        let previous_count = self
+            .reported_count
+            .fetch_max(reported_count, Ordering::Release);
+        self.notifications
+            .arrival
+            .notify(reported_count.saturating_sub(previous_count).additional())
+    }
+
+    /// Takes the lock after reading the waiting completions, or running a lent engine's late turn.
     #[inline(always)]
     fn lock_updated(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
@@ -119,21 +154,59 @@ impl Channel {
             self.read_and_unlock(state, usize::MAX);
             return self.state.lock();
         }
+        if state.loan.as_ref().is_some_and(Loan::is_turn_late) {
+            self.run_turn(state, true);
+            return self.state.lock();
+        }
         state
     }
 
+    /// Passes on the queued commands.
     #[inline(always)]
     fn flush_and_unlock(&self, mut state: MutexGuard<'_, State>, urgency: Urgency) {
         let must_wake = state.commands.flush(urgency);
+        if state.loan.is_some() && !state.commands.is_empty() {
+            return self.schedule_turn(state, read_clock(), Work::Transmission);
+        }
         drop(state);
         if must_wake {
-            self.wake_engine();
+            self.engine_waker.wake_by_ref();
         }
     }
 
-    /// Reads up to `limit` of the available completions.
+    /// Gives a submission or a dequeue to the engine, directly if it is lent and no command is queued.
+    #[inline(always)]
+    fn apply_and_unlock(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        read_time: impl FnOnce() -> Nanos,
+        (command, payload): (Command, Payload<'_>),
+        work: Work,
+    ) {
+        let State { loan, commands, .. } = &mut *state;
+        let Some(loan) = loan else {
+            commands.push_with_payload(command, payload);
+            let urgency = if work == Work::ReplyReceipt {
+                Urgency::Deferrable
+            } else {
+                Urgency::Immediate
+            };
+            return self.flush_and_unlock(state, urgency);
+        };
+        let now = read_time();
+        if loan.is_available() && commands.is_empty() {
+            loan.apply_command(now, command, payload);
+        } else {
+            commands.push_with_payload(command, payload);
+            commands.flush(Urgency::Immediate);
+        }
+        self.schedule_turn(state, now, work);
+    }
+
+    /// Reads up to `limit` of the available completions, and returns how many futures that woke.
     #[inline(never)]
-    fn read_and_unlock<'a>(&'a self, mut state: MutexGuard<'a, State>, mut limit: usize) {
+    fn read_and_unlock<'a>(&'a self, mut state: MutexGuard<'a, State>, mut limit: usize) -> usize {
+        let mut woken_count = 0;
         loop {
             let mut deferred = Deferred::default();
             let has_more = (0..limit.min(BATCH_LENGTH))
@@ -146,8 +219,12 @@ impl Channel {
                 ..
             } = &mut *state;
             completions.queue.release_entries();
-            inbox.unblock_senders(slots, commands);
-            self.flush_and_unlock(state, Urgency::Immediate);
+            if inbox.unblock_senders(slots, commands) || state.loan.is_none() {
+                self.flush_and_unlock(state, Urgency::Immediate);
+            } else {
+                drop(state);
+            }
+            woken_count += deferred.wakers.len();
             deferred.wakers.drain(..).for_each(Waker::wake);
             if !deferred.cancelled.is_empty() {
                 self.notifications
@@ -160,8 +237,7 @@ impl Channel {
             }
             limit = limit.saturating_sub(BATCH_LENGTH);
             if !has_more || limit == 0 {
-                self.capacity.notify(usize::MAX);
-                return;
+                return woken_count + self.capacity.notify(usize::MAX);
             }
             state = self.state.lock();
         }
@@ -170,19 +246,22 @@ impl Channel {
     /// Returns false if no completion is available.
     #[inline(always)]
     fn read_completion(&self, state: &mut State, deferred: &mut Deferred) -> bool {
-        let Some((completion, body)) = state
-            .completions
-            .pop()
-            .expect("the engine writes valid records")
-        else {
+        let Some((completion, data)) = state.direct_completions.pop_front().or_else(|| {
+            let (completion, body) = state
+                .completions
+                .pop()
+                .expect("the engine writes valid records")?;
+            let data = match body {
+                Body::Inline([]) => Bytes::new(),
+                Body::Inline(bytes) => state.arena.copy_bytes(bytes),
+                Body::Buffer(bytes) => bytes,
+            };
+            Some((completion, data))
+        }) else {
             return false;
         };
         let (tag, outcome) = match completion {
             Completion::Message { header, is_first } => {
-                let data = match body {
-                    Body::Inline(bytes) => state.arena.copy_bytes(bytes),
-                    Body::Buffer(bytes) => bytes,
-                };
                 let MessageHeader {
                     id,
                     kind,
@@ -319,10 +398,8 @@ impl Channel {
             timeout_ns,
             is_fail_fast,
         };
-        state
-            .commands
-            .push_with_payload(command, copy.as_ref().map_or(payload, Payload::Shared));
-        self.flush_and_unlock(state, Urgency::Immediate);
+        let payload = copy.as_ref().map_or(payload, Payload::Shared);
+        self.apply_and_unlock(state, read_clock, (command, payload), Work::Transmission);
         Ok(tag)
     }
 
@@ -337,23 +414,29 @@ impl Channel {
         // Declared first, so that it is dropped without the lock.
         let mut replaced_waker = None;
         let mut state = self.lock_updated();
-        let result = match std::task::ready!(state.slots.poll_outcome(
-            tag,
-            context.waker(),
-            &mut replaced_waker
-        )) {
+        let Poll::Ready(outcome) =
+            state
+                .slots
+                .poll_outcome(tag, context.waker(), &mut replaced_waker)
+        else {
+            self.record_waiter(&mut state);
+            return Poll::Pending;
+        };
+        let result = match outcome {
             Outcome::Replied {
                 id,
                 valid_until,
                 data,
-            } if read_clock() < valid_until => {
+            } if let now = read_clock()
+                && now < valid_until =>
+            {
                 state.slots.remove(tag);
-                state.commands.push(Command::Dequeue {
-                    id,
-                    length: data.len() as u32,
-                    is_confirmed: true,
-                });
-                self.flush_and_unlock(state, Urgency::Deferrable);
+                self.apply_and_unlock(
+                    state,
+                    || now,
+                    build_dequeue(id, &data, true),
+                    Work::ReplyReceipt,
+                );
                 return Poll::Ready(Ok(Success::Replied(data)));
             }
             Outcome::Replied {
@@ -426,18 +509,18 @@ impl Channel {
             ..
         } = &mut *state;
         let length = inbox.get_length();
-        let message = inbox.pop(slots, commands);
+        let now = read_clock();
+        let message = inbox.pop(now, slots, commands);
         let removed_count =
             self.removed_count.load(Ordering::Relaxed) + (length - inbox.get_length()) as u64;
         self.removed_count.store(removed_count, Ordering::Relaxed);
-        if let Some(message) = &message {
-            commands.push(Command::Dequeue {
-                id: message.header.id,
-                length: message.data.len() as u32,
-                is_confirmed,
-            });
+        match &message {
+            Some(message) => {
+                let dequeue = build_dequeue(message.header.id, &message.data, is_confirmed);
+                self.apply_and_unlock(state, || now, dequeue, Work::MessageReceipt);
+            }
+            None => self.flush_and_unlock(state, Urgency::Immediate),
         }
-        self.flush_and_unlock(state, Urgency::Immediate);
         message
     }
 
@@ -448,6 +531,7 @@ impl Channel {
 
     /// See [`Slots::has_open_sends`].
     pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
+        self.end_loan();
         self.lock_updated().slots.has_open_sends(includes_awaited)
     }
 
@@ -456,6 +540,7 @@ impl Channel {
         let mut state = self.state.lock();
         if state.phase == Phase::Open {
             state.phase = Phase::Draining;
+            self.recall_loan(&mut state, false);
             self.push_and_unlock(state, Command::ShutDown { deadline });
             self.capacity.notify(usize::MAX);
         }
@@ -479,8 +564,21 @@ impl Channel {
         let mut state = self.state.lock();
         state.slots.shrink_to_fit();
         state.inbox.shrink_to_fit();
+        state.direct_completions.shrink_to_fit();
         state.arena = Arena::default();
     }
+}
+
+#[inline(always)]
+fn build_dequeue(id: MessageId, data: &[u8], is_confirmed: bool) -> (Command, Payload<'static>) {
+    (
+        Command::Dequeue {
+            id,
+            length: data.len() as u32,
+            is_confirmed,
+        },
+        Payload::Slice(&[]),
+    )
 }
 
 impl State {

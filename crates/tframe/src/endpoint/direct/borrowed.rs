@@ -1,0 +1,160 @@
+//! The turns that a borrower gives an engine. None blocks.
+
+use std::sync::Arc;
+
+use tframe_proto::Nanos;
+
+use super::policy::{LagMeter, TrafficMeter};
+use crate::endpoint::runner::Runner;
+use crate::poller::PollerKind;
+use crate::poller::wait_set::{Readiness, WaitSet};
+use crate::read_clock;
+
+/// A turn starts no further pass after this long.
+const MAX_TURN_NS: Nanos = 50_000;
+/// A pass that reads fewer packets has emptied the device's queue.
+const MIN_FULL_BATCH_PACKETS: u64 = 16;
+/// The kernel's timers are too coarse for shorter sleeps.
+const MIN_SLEEP_NS: Nanos = 10_000;
+const NAMESPACE_CHECK_INTERVAL_NS: Nanos = 100_000_000;
+
+/// Identifies the calling thread's network namespace.
+fn read_namespace() -> Option<u64> {
+    Some(rustix::fs::stat("/proc/thread-self/ns/net").ok()?.st_ino)
+}
+
+pub(crate) struct BorrowedRunner {
+    pub(crate) runner: Box<Runner>,
+    pub(super) wait_set: Arc<WaitSet>,
+    /// While the wait set reports the engine's work, when that is due at the latest.
+    wake_time: Option<Nanos>,
+    timer_time: Nanos,
+    /// Whether a socket may still be ready, for which an edge-triggered waiter gets no new event.
+    must_poll: bool,
+    /// That of the engine's thread. A borrower in another would open the engine's sockets there.
+    namespace: Option<u64>,
+    namespace_check_at: Nanos,
+    /// Whether the engine's thread could run beside the application.
+    has_spare_cpu: bool,
+    lag: LagMeter,
+    traffic: TrafficMeter,
+}
+
+impl BorrowedRunner {
+    /// Call it on the engine's thread.
+    pub(crate) fn new(mut runner: Box<Runner>, wait_set: WaitSet, has_spare_cpu: bool) -> Self {
+        runner.adapter.reporter.completions.bypass = Some(Default::default());
+        Self {
+            runner,
+            wait_set: wait_set.into(),
+            wake_time: None,
+            timer_time: 0,
+            must_poll: true,
+            namespace: read_namespace(),
+            namespace_check_at: 0,
+            has_spare_cpu,
+            lag: LagMeter::default(),
+            traffic: TrafficMeter::default(),
+        }
+    }
+
+    pub(crate) fn into_runner(mut self) -> Box<Runner> {
+        self.end_sleep(read_clock());
+        self.runner.adapter.reporter.completions.bypass = None;
+        self.runner
+    }
+
+    /// Returns whether the wait set reports all further work other than commands.
+    pub(super) fn is_asleep(&self) -> bool {
+        self.wake_time.is_some()
+    }
+
+    fn end_sleep(&mut self, now: Nanos) {
+        let poller = &mut self.runner.poller.0;
+        if let Some(wake_time) = self.wake_time.take() {
+            poller.end_sleep(Readiness::default());
+            poller.get_driver().end_sleep(now, wake_time);
+        }
+    }
+
+    /// Runs passes until the engine sleeps or has something for the application. Returns when the next
+    /// turn is due, or `None` if the loan must end.
+    pub(super) fn run_turn(
+        &mut self,
+        due_at: Nanos,
+        is_readable: bool,
+        may_sleep: bool,
+    ) -> Option<Nanos> {
+        let start = read_clock();
+        if start >= self.namespace_check_at {
+            self.namespace_check_at = start + NAMESPACE_CHECK_INTERVAL_NS;
+            (read_namespace() == self.namespace).then_some(())?;
+        }
+        self.end_sleep(start);
+        self.must_poll |= is_readable;
+        // The application does not run beside these passes.
+        self.runner.adapter.reporter.set_pass_duration(0);
+        self.runner.finish_commands(start);
+        loop {
+            let runner = &mut *self.runner;
+            if self.must_poll {
+                let readiness = self.wait_set.poll_readiness();
+                self.must_poll = readiness.has_socket_input;
+                runner.poller.0.end_sleep(readiness);
+            }
+            runner.apply_queued_commands();
+            let packet_count = runner.poller.get_counters().packets_received;
+            let message_count = runner.adapter.reporter.count_undequeued();
+            let is_busy = runner.run_pass() || self.must_poll;
+            let has_input = runner.poller.get_counters().packets_received - packet_count
+                >= MIN_FULL_BATCH_PACKETS;
+            let has_messages = runner.adapter.reporter.count_undequeued() > message_count;
+            if matches!(&runner.poller.0, PollerKind::Attached(poller) if !poller.suits_wait_set())
+            {
+                return None;
+            }
+            let now = read_clock();
+            if is_busy && (has_input || !has_messages) && now < start + MAX_TURN_NS {
+                continue;
+            }
+            runner.poller.0.get_driver().end_work(now);
+            let wake_time = if has_input {
+                now
+            } else {
+                runner.poller.0.get_wake_time().max(now)
+            };
+            if may_sleep && !is_busy && !has_messages {
+                self.begin_sleep(now, wake_time);
+            }
+            return self
+                .keeps_up(due_at.min(start), now, has_input)
+                .then_some(wake_time);
+        }
+    }
+
+    fn begin_sleep(&mut self, now: Nanos, wake_time: Nanos) {
+        if wake_time < now + MIN_SLEEP_NS || !self.runner.poller.0.begin_sleep() {
+            return;
+        }
+        self.wake_time = Some(wake_time);
+        // A needless expiry costs less than postponing the timer after each message.
+        if !(now + 1..=wake_time).contains(&self.timer_time) {
+            self.timer_time = wake_time;
+            self.wait_set.set_timer(wake_time);
+        }
+    }
+
+    fn keeps_up(&mut self, due_at: Nanos, now: Nanos, has_input: bool) -> bool {
+        let counters = self.runner.poller.get_counters();
+        let is_heavy = self.traffic.is_heavy(
+            now,
+            counters.bytes_sent + counters.bytes_received,
+            counters.messages_accepted + counters.messages_delivered,
+        );
+        let has_backlog = has_input || self.runner.adapter.reporter.has_backlog();
+        !(self
+            .lag
+            .record_turn(due_at, now, has_backlog && self.has_spare_cpu)
+            || (is_heavy && self.has_spare_cpu))
+    }
+}

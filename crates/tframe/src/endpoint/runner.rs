@@ -1,0 +1,120 @@
+//! An engine with its side of the queues. Its own thread or a borrower runs it.
+
+use tframe_proto::{Nanos, Payload};
+
+use crate::Poller;
+use crate::interface::{Adapter, Command, Reporter};
+use crate::poller::PollerKind;
+
+/// New commands per pass. More would delay the input, and their records would leave the cache.
+const MAX_BATCH_LENGTH: usize = 192;
+
+pub(super) struct Runner {
+    pub(super) poller: Poller,
+    pub(super) adapter: Adapter,
+}
+
+impl Runner {
+    /// Runs a pass and reports its events. Returns whether there was work.
+    #[inline]
+    pub(super) fn run_pass(&mut self) -> bool {
+        let is_busy = match &mut self.poller.0 {
+            PollerKind::Embedded(poller) => poller.run_pass(&mut Some(&mut self.adapter.reporter)),
+            PollerKind::Attached(poller) => poller.poll(),
+        };
+        let now = self.get_pass_time();
+        self.report_events(now);
+        is_busy
+    }
+
+    #[inline]
+    pub(super) fn get_pass_time(&mut self) -> Nanos {
+        self.poller.0.get_driver().get_pass_time()
+    }
+
+    #[inline]
+    pub(super) fn report_events(&mut self, now: Nanos) {
+        let reporter = &mut self.adapter.reporter;
+        match &mut self.poller.0 {
+            PollerKind::Embedded(poller) => {
+                if reporter.report_events(now, &mut poller.engine) {
+                    poller.driver.record_activity(now);
+                }
+            }
+            PollerKind::Attached(poller) => {
+                while let Some((event, is_first)) = poller.take_event() {
+                    reporter.forward_event(event, is_first);
+                }
+                reporter.report_backlog(poller.has_backlog());
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn apply_command(&mut self, now: Nanos, command: Command, payload: Payload<'_>) {
+        apply_command(
+            &mut self.poller,
+            &mut self.adapter.reporter,
+            now,
+            command,
+            payload,
+        );
+    }
+
+    /// Applies a batch of the queued commands, and returns their number.
+    #[inline]
+    pub(super) fn apply_queued_commands(&mut self) -> usize {
+        let Adapter { commands, reporter } = &mut self.adapter;
+        if !commands.queue.poll_entries() {
+            return 0;
+        }
+        // A send's timeout must not start before the application has made it.
+        let now = crate::read_clock();
+        let driver = self.poller.0.get_driver();
+        driver.record_activity(now);
+        reporter.set_pass_duration(now - driver.get_pass_time());
+        // The dequeue and the answer of every reported message fit, or input would displace them.
+        let limit = MAX_BATCH_LENGTH.max(2 * reporter.count_undequeued());
+        let mut command_count = 0;
+        while command_count < limit
+            && let Some((command, body)) = commands.pop().expect("the handles write valid records")
+        {
+            command_count += 1;
+            apply_command(&mut self.poller, reporter, now, command, body.as_payload());
+        }
+        commands.queue.release_entries();
+        self.finish_commands(now);
+        command_count
+    }
+
+    /// Follows a batch of commands.
+    #[inline]
+    pub(super) fn finish_commands(&mut self, now: Nanos) {
+        match &mut self.poller.0 {
+            PollerKind::Embedded(poller) => self
+                .adapter
+                .reporter
+                .finish_commands(now, &mut poller.engine),
+            PollerKind::Attached(poller) => poller.flush(),
+        }
+    }
+}
+
+#[inline(always)]
+fn apply_command(
+    poller: &mut Poller,
+    reporter: &mut Reporter,
+    now: Nanos,
+    command: Command,
+    payload: Payload<'_>,
+) {
+    match &mut poller.0 {
+        PollerKind::Embedded(poller) => {
+            reporter.apply_command(now, &mut poller.engine, command, payload)
+        }
+        PollerKind::Attached(poller) => {
+            reporter.record_forwarded_command(&command);
+            poller.forward_command(now, command, payload)
+        }
+    }
+}
