@@ -179,7 +179,7 @@ def test_refusal_precedes_the_next_line(lab: Lab, path: str) -> None:
 
 
 @PATHS
-@pytest.mark.parametrize("application", ["pipe", "endpoint", "handler"])
+@pytest.mark.parametrize("application", ["pipe", "endpoint", "direct", "handler"])
 @pytest.mark.parametrize("pause_s", [0.15, 0.6], ids=["within_lease", "beyond_lease"])
 def test_message_that_expires_at_a_paused_receiver_is_not_delivered(
     lab: Lab, path: str, application: str, pause_s: float

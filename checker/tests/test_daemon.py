@@ -92,8 +92,13 @@ def test_nothing_fails_through_daemons(lab: Lab, device: str) -> None:
 
 @pytest.mark.parametrize(
     ("device", "applications"),
-    [("packet", INTERFACES[:1] * 2), ("packet", INTERFACES[1:]), ("dpdk", INTERFACES[1:])],
-    ids=["pipe", "library", "dpdk"],
+    [
+        ("packet", INTERFACES[:1] * 2),
+        ("packet", INTERFACES[1:]),
+        ("dpdk", INTERFACES[1:]),
+        ("packet", [APPLICATIONS["direct"]] * 2),
+    ],
+    ids=["pipe", "library", "dpdk", "direct"],
 )
 def test_promises_hold_while_applications_and_daemons_fail(
     lab: Lab, device: str, applications: list[str]
@@ -108,7 +113,7 @@ def test_promises_hold_while_applications_and_daemons_fail(
     schedule.check_promises_and_liveness()
 
 
-@pytest.mark.parametrize("application", ["pipe", "endpoint"])
+@pytest.mark.parametrize("application", ["pipe", "endpoint", "direct"])
 def test_sends_get_outcomes_while_the_daemon_is_paused_or_dead(lab: Lab, application: str) -> None:
     cluster = lab.cluster
     record = cluster.record = ReattachingRecord()

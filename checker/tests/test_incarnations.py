@@ -33,7 +33,7 @@ def restart_sender_during_pause(lab: Lab, pair: Pair, step_path: Path | None = N
 
 
 @PATHS
-@pytest.mark.parametrize("application", ["pipe", "handler"])
+@pytest.mark.parametrize("application", ["pipe", "direct", "handler"])
 def test_receiver_paused_across_sender_restart(lab: Lab, path: str, application: str) -> None:
     network = lab.create_network()
     expected = lab.select_path(network, path)

@@ -32,6 +32,7 @@ MAX_CATCH_UP_S = 0.1
 APPLICATIONS = {
     "pipe": "",
     "endpoint": "# example: endpoint_pipe\nengines = 1",
+    "direct": "# example: direct_pipe\nengines = 1",
     "three_engines": "# example: endpoint_pipe\nengines = 3",
     "handler": "# example: handler_pipe\nengines = 1",
     "three_handlers": "# example: handler_pipe\nengines = 3",

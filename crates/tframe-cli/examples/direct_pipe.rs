@@ -1,0 +1,8 @@
+//! The outside checker's `Endpoint` application, with the engines on its tokio runtime.
+
+mod common;
+mod endpoint_application;
+
+fn main() -> anyhow::Result<()> {
+    endpoint_application::run_pipe(true)
+}
