@@ -55,6 +55,8 @@ fn rate_per_core_counts_engine_and_application_threads() {
             2.0,
         ),
         ("--fallback", "socket", 1.0),
+        ("--device ring --role replier", "ring", 1.0),
+        ("--device ring --role replier --size 70000", "ring", 1.0),
     ] {
         let report = measure_rate(&format!("{arguments} --peers 6 --baselines"));
         assert_eq!(report["device"], device);

@@ -31,6 +31,7 @@ struct Slot {
 pub(super) struct Request {
     pub peer: SocketAddrV4,
     pub payload: &'static [u8],
+    pub fingerprint: u16,
     pub tag: u64,
 }
 
@@ -152,6 +153,10 @@ impl CallLoop {
         self.outcome_time
     }
 
+    pub(super) fn has_interval(&self) -> bool {
+        self.plan.interval.is_some()
+    }
+
     pub(super) fn is_finished(&self) -> bool {
         self.is_ending && self.outstanding_count == 0 && self.ready.is_empty()
     }
@@ -177,11 +182,13 @@ impl CallLoop {
         let SizeRange { min, max } = self.plan.sizes;
         let bits = self.random.u64(..);
         let length = min + (((bits >> 32) * u64::from(max - min + 1)) >> 32) as u32;
-        slot.request = get_expected_content(bits as u16 % FINGERPRINT_COUNT, length);
+        let fingerprint = bits as u16 % FINGERPRINT_COUNT;
+        slot.request = get_expected_content(fingerprint, length);
         slot.start_time = now;
         Some(Request {
             peer: slot.peer,
             payload: slot.request,
+            fingerprint,
             tag: u64::from(slot.sequence) << 32 | u64::from(index),
         })
     }

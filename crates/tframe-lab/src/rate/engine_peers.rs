@@ -7,13 +7,16 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tframe_io::{Device, get_time};
 use tframe_proto::{
-    Config, Engine, Event, Handler, LEASE_NS, MessageView, Nanos, SendError, SendOptions,
+    Config, Engine, Event, Handler, LEASE_NS, MessageKind, MessageView, Nanos, SendError,
+    SendOptions,
 };
 
 use super::peer_streams::{Acceptor, PeerStreams};
 use super::peers::PeerGroup;
+use super::replier::ReplyFormat;
 use super::trial::{CALL_TIMEOUT, Trial};
 
 /// How often the deadlines of all engines are checked. An engine with a nearer one stays active.
@@ -27,9 +30,9 @@ const TRANSMIT_INTERVAL: u64 = 192;
 /// A deadline this near keeps an engine active.
 const NEAR_DEADLINE_NS: Nanos = 20_000;
 
-/// Answers each request with its own bytes.
-#[derive(Default)]
+/// Answers each request with its own bytes, and any other message with a call.
 struct Echo {
+    format: ReplyFormat,
     request_count: u64,
     error: Option<SendError>,
 }
@@ -42,7 +45,20 @@ impl Handler for Echo {
             timeout_ns: CALL_TIMEOUT.as_nanos() as Nanos,
         };
         self.request_count += 1;
-        if let Err(error) = request.reply(request.get_payload(), options) {
+        let result = if let MessageKind::Request { .. } = request.kind {
+            request.reply(request.get_payload(), options)
+        } else {
+            let (now, host) = (request.get_delivery_time(), request.get_id().get_peer());
+            let described = self
+                .format
+                .decode_request(request.data)
+                .map(Bytes::from_static);
+            let payload = described.as_ref().map_or(request.get_payload(), Into::into);
+            request
+                .get_engine()
+                .call(now, host.into(), payload, options)
+        };
+        if let Err(error) = result {
             self.error = Some(error);
         }
     }
@@ -61,6 +77,7 @@ struct Peer {
 pub(super) struct EnginePeers {
     device: Box<dyn Device>,
     acceptor: Acceptor,
+    reply_format: ReplyFormat,
     has_separate_link: bool,
     addresses: Vec<SocketAddr>,
     /// By peer index. An engine is created when the host connects to it.
@@ -78,6 +95,7 @@ impl EnginePeers {
         Self {
             device,
             acceptor,
+            reply_format: ReplyFormat::for_sizes(trial.options.size),
             has_separate_link: trial.ring.is_some() && trial.nic_cpus.is_empty(),
             addresses: indexes
                 .clone()
@@ -173,7 +191,11 @@ fn create_peer(index: usize, address: SocketAddr, has_separate_link: bool, now: 
 impl PeerGroup for EnginePeers {
     fn serve_requests(&mut self) -> Result<u64> {
         let now = get_time();
-        let mut echo = Echo::default();
+        let mut echo = Echo {
+            format: self.reply_format,
+            request_count: 0,
+            error: None,
+        };
         let is_backlogged = self.receive_packets(now, &mut echo) >= BACKLOG_PACKETS;
         if now >= self.next_scan_time + if is_backlogged { BACKLOG_DELAY_NS } else { 0 } {
             self.accept_connections(now)?;

@@ -15,12 +15,14 @@ use tframe_io::ring::RingLink;
 
 use super::call_loop::{CallLoop, Plan, SlotExchange, Totals};
 use super::callers::{BlockingCaller, Caller, HandlerCaller, PollCaller, TokioCaller};
+use super::options::MAX_OUTSTANDING_BYTES;
+use super::replier::{Replier, ReplyFormat};
 use super::report::IdleCost;
 use super::trial::{
     GATEWAY, HOST_ADDRESS, HOST_INTERFACE, PEER_INTERFACE, PEER_PREFIX_LENGTH, PEER_SUBNET, Role,
     Trial, run_pinned,
 };
-use super::{Device, Interface, Measurement, SizeRange, raw};
+use super::{Device, HostRole, Interface, Measurement, SizeRange, raw};
 use crate::namespace::{self, Namespace};
 use crate::transport::framed::{FramedTransport, bind_pollers};
 use crate::transport::{TransportConfig, TransportKind, open_transports};
@@ -28,8 +30,7 @@ use crate::workload::get_expected_content;
 
 /// Handshakes in progress per core.
 const CONNECT_CONCURRENCY: usize = 16;
-/// Limit on the bytes of outstanding requests, which is tframe's default limit for one peer.
-const MAX_OUTSTANDING_BYTES: usize = 128 << 20;
+
 /// Time for the last receipts and acknowledgments before the idle host is observed.
 const SETTLE_TIME: Duration = Duration::from_millis(100);
 
@@ -220,6 +221,9 @@ impl<'a> Host<'a> {
                     shares_cpus,
                 };
                 match trial.options.interface {
+                    _ if trial.options.role == HostRole::Replier => {
+                        Box::new(Replier(caller, ReplyFormat::for_sizes(trial.options.size))) as _
+                    }
                     Interface::Poll => Box::new(HandlerCaller(caller)) as _,
                     _ => Box::new(caller) as _,
                 }

@@ -12,6 +12,7 @@ mod options;
 mod peer_streams;
 mod peers;
 mod raw;
+mod replier;
 mod report;
 mod trial;
 
@@ -19,7 +20,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
 
-pub use self::options::{Device, Interface, RateOptions, SizeRange, Subject};
+pub use self::options::{Device, HostRole, Interface, RateOptions, SizeRange, Subject};
 pub use self::peer_streams::PeerStreams;
 pub use self::report::{Measurement, RateReport, SkippedBaseline};
 use self::trial::{Role, Trial};

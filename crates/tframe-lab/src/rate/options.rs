@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::transport::TransportKind;
 use crate::workload::MAX_MESSAGE_BYTES;
 
+/// Limit on the bytes of outstanding requests, which is tframe's default limit for one peer.
+pub(super) const MAX_OUTSTANDING_BYTES: usize = 128 << 20;
+
 /// The device that carries framed packets. Kernel transports always use the veth pair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -45,6 +48,16 @@ impl Interface {
     pub(super) fn is_polled(self) -> bool {
         matches!(self, Self::Poll | Self::PollOwned)
     }
+}
+
+/// The side of each call that the host under test takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HostRole {
+    /// The host calls its peers
+    Caller,
+    /// The peers call the host
+    Replier,
 }
 
 /// What a trial measures: a transport, or the device without a protocol.
@@ -138,6 +151,9 @@ pub struct RateOptions {
     /// Library interface that the host under test calls
     #[arg(long, value_enum, default_value = "poll")]
     pub interface: Interface,
+    /// Side of each call that the host under test takes; the baselines always call
+    #[arg(long, value_enum, default_value = "caller")]
+    pub role: HostRole,
     /// Force the framed transport onto its kernel TCP fallback
     #[arg(long, conflicts_with = "device")]
     pub fallback: bool,
@@ -182,6 +198,18 @@ impl RateOptions {
             self.daemon_clients.is_none() || !matches!(self.device, Device::Ring | Device::Xdp),
             "--daemon-clients needs --device packet or dpdk"
         );
+        if self.role == HostRole::Replier {
+            ensure!(
+                self.transport == TransportKind::Framed
+                    && !self.has_library_options()
+                    && (self.cores, self.depth) == (1, 1),
+                "--role replier needs the defaults of --transport, --interface, --fallback, --daemon-clients, --cores and --depth"
+            );
+            ensure!(
+                self.peers as usize * self.size.max as usize <= MAX_OUTSTANDING_BYTES,
+                "--role replier needs --peers × --size of at most {MAX_OUTSTANDING_BYTES} bytes"
+            );
+        }
         if self.device == Device::Dpdk {
             tframe::DpdkConfig::check_support()?;
         }
@@ -209,6 +237,7 @@ impl RateOptions {
     pub(super) fn derive_baseline_options(&self) -> Self {
         Self {
             interface: Interface::Poll,
+            role: HostRole::Caller,
             fallback: false,
             daemon_clients: None,
             ..self.clone()

@@ -108,11 +108,13 @@ impl<'a> MessageView<'a> {
     }
 
     /// Returns the identifier for a reply after the handler has returned.
+    #[inline(always)]
     pub fn get_id(&self) -> MessageId {
         self.id
     }
 
     /// Returns the sender's name and incarnation.
+    #[inline(always)]
     pub fn get_sender(&self) -> &PeerIdentity {
         let identity = match (self.queued, &self.origin) {
             (None, Origin::Engine(engine)) => engine
