@@ -33,7 +33,7 @@ SAMPLE_EMPTY_PASSES = 9
 RATE_OPTIONS = {
     "caller": [],
     "replier": ["--role", "replier"],
-    "segment": ["--peers", "8", "--size", "4194304"],
+    "segment": ["--role", "replier", "--peers", "8", "--size", "4194304"],
     "empty-pass": ["--peers", "1"],
 }
 
@@ -134,11 +134,13 @@ def trace_rate(binary: Path, subject: str, poll_offset: int) -> dict[str, float]
     try:
         os.sched_setaffinity(0, allowed_cpus[-1:])
         thread_id = wait_for_warm_thread(rate)
-        # The main thread would request a status snapshot at the end of the measured interval.
-        for traced_id in (get_child(rate.pid), thread_id):
+        # The other threads would request status snapshots and update routes, in real time.
+        for traced_id in map(int, os.listdir(f"/proc/{thread_id}/task")):
             call_ptrace(PTRACE_SEIZE, traced_id)
             traced_ids.append(traced_id)
-        call_ptrace(PTRACE_INTERRUPT, traced_ids[0])
+            if traced_id != thread_id:
+                call_ptrace(PTRACE_INTERRUPT, traced_id)
+        time.sleep(0.05)
         mappings = list_mappings(thread_id)
         program = str(binary.resolve())
         base = next(addresses.start for addresses, name in mappings if name == program)

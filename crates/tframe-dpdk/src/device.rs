@@ -6,10 +6,12 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use tframe_io::exception::{ETHERNET_HEADER_BYTES, ExceptionPath};
-use tframe_io::{Device, DeviceCounters, PacketBatch, PacketHead};
+use tframe_io::{Device, DeviceCounters, Packet, PacketBatch, PacketHead};
 
 use crate::ffi::{self, Mbuf};
-use crate::port::{Port, QueuePair};
+use crate::history::MbufHistory;
+use crate::pool::{DATA_OFFSET, prefetch_mbuf};
+use crate::port::{Port, QueuePair, TRANSMIT_DESCRIPTORS};
 
 pub const RECEIVE_BATCH: usize = 32;
 pub const TRANSMIT_BATCH: usize = 32;
@@ -17,8 +19,13 @@ pub const TRANSMIT_BATCH: usize = 32;
 const TRANSMIT_BATCH_BYTES: usize = 32 << 10;
 /// A batch that the driver refuses for this long is dropped, as when the link is down.
 const TRANSMIT_TIMEOUT_NS: u64 = 100_000_000;
+/// IPv4 and TCP with timestamps.
+const COMMON_HEADER_BYTES: usize = 52;
 /// How many packets ahead of the lent one the payload is prefetched.
 const PREFETCH_DISTANCE: usize = 2;
+
+/// Packets between two searches of the posted mbufs, for a driver that does not use them in order.
+const SEARCH_INTERVAL: u64 = 1 << 14;
 
 pub struct DpdkDevice {
     port: Arc<Port>,
@@ -27,6 +34,11 @@ pub struct DpdkDevice {
     transmit_offloads: u64,
     /// Taken from the driver and not yet lent.
     received: Vec<*mut Mbuf>,
+    /// Where the pool's posted mbufs have the one that the driver returns next.
+    posted_position: usize,
+    /// The value of `counters.received_packets` from which that position may be corrected.
+    next_search_count: u64,
+    sent: MbufHistory<{ TRANSMIT_DESCRIPTORS as usize }>,
     /// Not yet taken by the driver.
     unsent: Vec<*mut Mbuf>,
     unsent_bytes: usize,
@@ -89,6 +101,9 @@ impl DpdkDevice {
             kernel,
             transmit_offloads,
             received: Vec::with_capacity(RECEIVE_BATCH),
+            posted_position: 0,
+            next_search_count: 0,
+            sent: MbufHistory::default(),
             unsent: Vec::with_capacity(TRANSMIT_BATCH),
             unsent_bytes: 0,
             refused_since: None,
@@ -111,10 +126,26 @@ impl DpdkDevice {
                 );
                 self.received.set_len(count.into());
             }
+            if let Some(&first) = self.received.first() {
+                self.advance_posted_position(first);
+            }
         }
         !self.received.is_empty()
     }
 
+    /// Follows the driver past a batch that starts with `first`.
+    fn advance_posted_position(&mut self, first: *mut Mbuf) {
+        let posted = self.queue.frames.get_posted_mbufs();
+        if posted.get(self.posted_position) != first
+            && self.counters.received_packets >= self.next_search_count
+        {
+            self.next_search_count = self.counters.received_packets + SEARCH_INTERVAL;
+            self.posted_position = posted.find_position(first).unwrap_or(0);
+        }
+        self.posted_position += self.received.len();
+    }
+
+    #[inline(never)]
     fn transmit_batch(&mut self) {
         // SAFETY: The mbufs are complete, and the driver owns those that it takes.
         let count = unsafe {
@@ -147,18 +178,27 @@ impl DpdkDevice {
         }
     }
 
+    #[inline(always)]
+    fn send_with(&mut self, head: PacketHead<'_>, write_payload: impl FnMut(&mut [u8])) {
+        self.counters.sent_packets += 1;
+        if self.queue_packet(head, write_payload).is_none() {
+            std::hint::cold_path();
+            self.counters.send_drops += 1;
+        }
+    }
+
     /// Returns `None` if the packet is dropped.
     #[inline(always)]
     fn queue_packet(
         &mut self,
         head: PacketHead<'_>,
-        write_payload: &mut dyn FnMut(&mut [u8]),
+        mut write_payload: impl FnMut(&mut [u8]),
     ) -> Option<()> {
         self.has_capacity().then_some(())?;
         let Some(ethernet_header) = self.kernel.find_ethernet_header(&head) else {
             return self
                 .kernel
-                .send_through_kernel(head, write_payload)
+                .send_through_kernel(head, &mut { write_payload })
                 .then_some(());
         };
         let queue = &mut *self.queue;
@@ -191,6 +231,9 @@ impl DpdkDevice {
         }
         self.unsent.push(mbuf);
         self.unsent_bytes += length;
+        // A driver frees an mbuf shortly before it reuses its descriptor.
+        let position = self.sent.push(mbuf);
+        prefetch_mbuf(self.sent.get(position + 1 + TRANSMIT_BATCH));
         Some(())
     }
 
@@ -227,16 +270,27 @@ impl Device for DpdkDevice {
         };
         let prefetch_frame = |index: usize| {
             if let Some((frame, _)) = get_frame(index) {
-                // The buffer is next used for transmission.
-                tframe_io::prefetch_for_write(frame);
+                // The buffer is next used for transmission, so the lines after the frame are useful too.
+                for part in frame.chunks(256) {
+                    tframe_io::prefetch_lines_for_write::<4>(part.as_ptr());
+                }
             }
         };
         (0..PREFETCH_DISTANCE).for_each(prefetch_frame);
         let (mut frame_count, mut packet_count) = (0, 0);
+        let (posted, posted_position) =
+            (self.queue.frames.get_posted_mbufs(), self.posted_position);
+        // Without a backlog, the NIC has yet to write the next batch's frames.
+        let header_offset = DATA_OFFSET * usize::from(self.received.len() == RECEIVE_BATCH);
         handler(&mut std::iter::from_fn(|| {
             loop {
                 let (frame, is_verified) = get_frame(frame_count)?;
                 prefetch_frame(frame_count + PREFETCH_DISTANCE);
+                let next_mbuf = posted.get(posted_position + frame_count);
+                prefetch_mbuf(next_mbuf);
+                tframe_io::prefetch_lines_for_write::<1>(
+                    next_mbuf.wrapping_byte_add(header_offset).cast(),
+                );
                 frame_count += 1;
                 if let Some(packet) = self.kernel.dispatch_frame(frame, is_verified) {
                     packet_count += 1;
@@ -260,10 +314,22 @@ impl Device for DpdkDevice {
         self.unsent.len() < TRANSMIT_BATCH
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn send_in_place(&mut self, head: PacketHead<'_>, write_payload: &mut dyn FnMut(&mut [u8])) {
-        self.counters.sent_packets += 1;
-        self.counters.send_drops += u64::from(self.queue_packet(head, write_payload).is_none());
+        self.send_with(head, write_payload);
+    }
+
+    fn send_packet(&mut self, packet: Packet<'_>) {
+        let payload = packet.payload.as_slice();
+        let mut write_payload = move |buffer: &mut [u8]| buffer.copy_from_slice(payload);
+        // This copy of `send_with` is compiled for constant header lengths and offloads.
+        if packet.headers.len() == COMMON_HEADER_BYTES
+            && packet.destination.is_ipv4()
+            && packet.segment_size.is_none()
+        {
+            return self.send_with((&packet).into(), write_payload);
+        }
+        self.send_in_place((&packet).into(), &mut write_payload);
     }
 
     fn flush(&mut self) {

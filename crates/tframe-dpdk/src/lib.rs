@@ -9,6 +9,7 @@
 mod device;
 mod eal;
 mod ffi;
+mod history;
 mod pool;
 mod port;
 

@@ -9,10 +9,14 @@ use std::{io, ptr};
 
 use crate::ffi::{self, AddObject, HEADROOM_BYTES, Mbuf, Mempool, MempoolOperations, ObjectSize};
 
+use crate::history::MbufHistory;
+
+/// More than a receive ring and what a driver stages beside it.
+const POSTED_HISTORY_LENGTH: usize = 8192;
 /// Room for `rte_pktmbuf_pool_private`.
 const PRIVATE_BYTES: c_uint = 64;
 /// From the start of an mbuf to its data.
-const DATA_OFFSET: usize = size_of::<Mbuf>() + HEADROOM_BYTES;
+pub const DATA_OFFSET: usize = size_of::<Mbuf>() + HEADROOM_BYTES;
 
 pub static OPERATIONS: MempoolOperations = MempoolOperations {
     name: *b"tframe_single_threaded_stack\0\0\0\0",
@@ -29,6 +33,8 @@ pub static OPERATIONS: MempoolOperations = MempoolOperations {
 #[derive(Default)]
 struct Stack {
     mbufs: Vec<*mut Mbuf>,
+    /// What the driver has taken for its receive ring.
+    posted: MbufHistory<POSTED_HISTORY_LENGTH>,
     object_size: ObjectSize,
 }
 
@@ -98,11 +104,18 @@ impl Pool {
         unsafe { &mut (*self.stack).mbufs }
     }
 
+    /// Returns the mbufs that the driver has taken for its receive ring.
+    #[inline(always)]
+    pub fn get_posted_mbufs(&self) -> &MbufHistory<POSTED_HISTORY_LENGTH> {
+        // SAFETY: No driver call is in progress while the pool is borrowed.
+        unsafe { &(*self.stack).posted }
+    }
+
     /// Returns an mbuf of `length` bytes without offloads, and its data.
     #[inline(always)]
     pub fn allocate_frame(&mut self, length: usize) -> Option<(&mut Mbuf, &mut [u8])> {
         /// Enough for most short messages.
-        const PREFETCH_BYTES: usize = 896;
+        const PREFETCH_LINES: usize = 14;
         if length > self.frame_bytes {
             return None;
         }
@@ -110,8 +123,8 @@ impl Pool {
         let mbuf = mbufs.pop()?;
         if let Some(&[later, _]) = mbufs.last_chunk() {
             let data = later.cast::<u8>().wrapping_add(DATA_OFFSET);
-            tframe_io::prefetch_range_for_write(later.cast(), size_of::<Mbuf>());
-            tframe_io::prefetch_range_for_write(data, PREFETCH_BYTES);
+            prefetch_mbuf(later);
+            tframe_io::prefetch_lines_for_write::<PREFETCH_LINES>(data);
         }
         // SAFETY: The mbuf has left the stack, and its buffer has room for `length` bytes.
         unsafe {
@@ -142,6 +155,12 @@ impl Pool {
             }
         }
     }
+}
+
+/// Starts to load the descriptor `mbuf`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_mbuf(mbuf: *mut Mbuf) {
+    tframe_io::prefetch_lines_for_write::<2>(mbuf.cast());
 }
 
 // SAFETY: Nothing in a pool belongs to a thread.
@@ -182,20 +201,33 @@ unsafe extern "C" fn push_mbufs(
     };
     match mbufs {
         // Most drivers free one mbuf at a time, for which a call of `memcpy` is slow.
-        &[mbuf] => stack.mbufs.push(mbuf),
-        _ => stack.mbufs.extend_from_slice(mbufs),
+        &[mbuf] if stack.mbufs.len() != stack.mbufs.capacity() => {
+            stack.mbufs.push(mbuf);
+            0
+        }
+        _ => extend_stack(stack, mbufs),
     }
+}
+
+#[inline(never)]
+fn extend_stack(stack: &mut Stack, mbufs: &[*mut Mbuf]) -> c_int {
+    stack.mbufs.extend_from_slice(mbufs);
     0
 }
 
 unsafe extern "C" fn pop_mbufs(pool: *mut Mempool, mbufs: *mut *mut Mbuf, count: c_uint) -> c_int {
     // SAFETY: DPDK passes its pool and room for `count` pointers.
     unsafe {
-        let free_mbufs = &mut get_stack(pool).mbufs;
+        let Stack {
+            mbufs: free_mbufs,
+            posted,
+            ..
+        } = get_stack(pool);
         let Some(start) = free_mbufs.len().checked_sub(count as usize) else {
             return -libc::ENOBUFS;
         };
         mbufs.copy_from_nonoverlapping(free_mbufs[start..].as_ptr(), count as usize);
+        posted.extend(&free_mbufs[start..]);
         free_mbufs.truncate(start);
     }
     0

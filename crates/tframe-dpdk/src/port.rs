@@ -16,7 +16,7 @@ use crate::ffi::{
 use crate::pool::Pool;
 
 const RECEIVE_DESCRIPTORS: u16 = 4096;
-const TRANSMIT_DESCRIPTORS: u16 = 512;
+pub const TRANSMIT_DESCRIPTORS: u16 = 512;
 /// A burst is one buffer, and Intel's descriptors hold less than 16 KiB.
 pub const BURST_FRAME_BYTES: usize = (16 << 10) - 128;
 /// An Ethernet header, two VLAN tags and the frame check sequence.

@@ -28,6 +28,8 @@ mod thread;
 mod tun;
 mod xdp;
 
+pub use tframe_proto::Packet;
+
 pub use device::{
     Device, DeviceChoice, DeviceCounters, DeviceInfo, DeviceKind, LentPacket, PacketBatch,
     PacketHead, open_devices, open_shared_devices, open_subnet_devices,
@@ -41,7 +43,8 @@ pub use ports::{PortSet, Ports, RawSockets, get_peer_credentials};
 pub use shared_link::open_shared_link;
 pub use stream::close_stream;
 pub use sys::{
-    Mapping, prefetch, prefetch_for_write, prefetch_range_for_write, request_huge_pages,
+    Mapping, prefetch, prefetch_for_write, prefetch_lines_for_write, prefetch_range_for_write,
+    request_huge_pages,
 };
 pub use tcp::{defer_port_selection, get_tcp_byte_counts};
 pub use thread::{drop_capabilities, list_allowed_cpus, pin_thread};

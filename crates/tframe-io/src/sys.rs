@@ -251,6 +251,28 @@ pub fn prefetch_range_for_write(start: *const u8, length: usize) {
     iter_cache_lines(start, length).for_each(prefetch_line_for_write);
 }
 
+/// Like [`prefetch_range_for_write`], for `N` cache lines and with one instruction for each.
+#[inline(always)]
+pub fn prefetch_lines_for_write<const N: usize>(start: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch does not fault and has no visible effect.
+    unsafe {
+        std::arch::asm!(
+            ".set .Lline_offset, 0",
+            ".rept {count}",
+            "prefetchw .Lline_offset({start})",
+            ".set .Lline_offset, .Lline_offset + {step}",
+            ".endr",
+            start = in(reg) start.addr(),
+            count = const N,
+            step = const CACHE_LINE_BYTES,
+            options(att_syntax, nostack, readonly, preserves_flags),
+        );
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = start;
+}
+
 #[inline]
 fn iter_cache_lines(start: *const u8, length: usize) -> impl Iterator<Item = *const u8> {
     (0..length.div_ceil(CACHE_LINE_BYTES))

@@ -5,14 +5,19 @@
 use twox_hash::XxHash3_64;
 
 /// Returns the XXH3-64 hash of `bytes`.
-#[inline]
+#[inline(always)]
 pub fn hash_bytes(bytes: &[u8]) -> u64 {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code, reason = "calls a function that needs a CPU feature")]
     if bytes.len() >= avx512::MIN_BYTES && avx512::is_preferred() {
-        // SAFETY: `is_preferred` has detected AVX-512F.
+        // SAFETY: `is_preferred` has detected an extension of AVX-512F.
         return unsafe { avx512::hash_bytes(bytes) };
     }
+    hash_portably(bytes)
+}
+
+#[inline(never)]
+fn hash_portably(bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot(bytes)
 }
 
@@ -59,7 +64,7 @@ mod avx512 {
     /// Processors that have AVX-512 without VBMI lower their clock rate when it is used.
     #[inline]
     pub fn is_preferred() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vbmi")
+        is_x86_feature_detected!("avx512vbmi")
     }
 
     #[inline(always)]
@@ -91,6 +96,22 @@ mod avx512 {
         _mm512_add_epi64(state, _mm512_add_epi64(product_sum, swapped))
     }
 
+    /// Consumes the first `N` of `stripes`, if there are as many.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn add_run<const N: usize>(
+        state: __m512i,
+        stripes: &mut &[[u8; STRIPE_BYTES]],
+        secret: &mut &[u8],
+    ) -> __m512i {
+        let Some((run, rest)) = stripes.split_first_chunk::<N>() else {
+            return state;
+        };
+        let state = add_stripes(state, run, secret);
+        (*stripes, *secret) = (rest, &secret[8 * N..]);
+        state
+    }
+
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn scramble_state(state: __m512i) -> __m512i {
@@ -105,13 +126,18 @@ mod avx512 {
     /// `bytes` has at least `MIN_BYTES`.
     #[target_feature(enable = "avx512f")]
     pub fn hash_bytes(bytes: &[u8]) -> u64 {
-        let (stripes, _) = bytes[..bytes.len() - 1].as_chunks::<STRIPE_BYTES>();
-        let (blocks, last_stripes) = stripes.as_chunks::<STRIPES_PER_BLOCK>();
+        assert!(bytes.len() >= MIN_BYTES);
+        let (mut stripes, _) = bytes[..bytes.len() - 1].as_chunks::<STRIPE_BYTES>();
         let mut state = create_vector(INITIAL_LANES);
-        for block in blocks {
-            state = scramble_state(add_stripes(state, block, &SECRET));
+        while let Some((block, rest)) = stripes.split_first_chunk::<STRIPES_PER_BLOCK>() {
+            (state, stripes) = (scramble_state(add_stripes(state, block, &SECRET)), rest);
         }
-        state = add_stripes(state, last_stripes, &SECRET);
+        // Runs of constant lengths are unrolled, which halves the instructions per stripe.
+        let mut secret = &SECRET[..];
+        state = add_run::<8>(state, &mut stripes, &mut secret);
+        state = add_run::<4>(state, &mut stripes, &mut secret);
+        state = add_run::<2>(state, &mut stripes, &mut secret);
+        state = add_run::<1>(state, &mut stripes, &mut secret);
         let (final_stripe, _) = bytes[bytes.len() - STRIPE_BYTES..].as_chunks();
         state = add_stripes(state, final_stripe, &SECRET[LAST_STRIPE_OFFSET..]);
 

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use rustc_hash::FxHashSet;
-use tframe_proto::wire::starts_with_offer;
+use tframe_proto::wire::{PlainSegment, starts_with_offer};
 
 use crate::PortSet;
 use crate::headers::{self, ETHERNET_HEADER_BYTES, IpLayout, tcp};
@@ -52,6 +52,21 @@ impl Classifier {
             IpAddr::V4(address) => find_segment(frame, &address.octets(), &headers::IPV4),
             IpAddr::V6(address) => find_segment(frame, &address.octets(), &headers::IPV6),
         }
+    }
+
+    /// Returns the packet of the common frame for [`Recipient::Engine`]: IPv4, with timestamps as the only
+    /// option, and without padding.
+    #[inline(always)]
+    pub(super) fn match_framed_packet<'a>(&self, frame: &'a [u8]) -> Option<&'a [u8]> {
+        let IpAddr::V4(address) = self.address else {
+            return None;
+        };
+        let (link_header, packet) = frame.split_first_chunk::<ETHERNET_HEADER_BYTES>()?;
+        let segment = PlainSegment::parse(packet, address)?;
+        (link_header.ends_with(&headers::IPV4.ethertype.to_be_bytes())
+            && segment.get_timestamp().is_some()
+            && self.ports.contains(segment.get_destination_port()))
+        .then_some(packet)
     }
 
     #[inline(always)]
@@ -123,7 +138,7 @@ mod tests {
 
     fn build_frame(host: u8, port: u16, is_reset: bool, options: &[u8], payload: &[u8]) -> Vec<u8> {
         let mut header = TcpHeader::new(9, port, 0, 0xffff);
-        header.rst = is_reset;
+        (header.rst, header.ack) = (is_reset, true);
         header.set_options_raw(options).unwrap();
         let mut frame = Vec::new();
         let builder =
@@ -156,6 +171,18 @@ mod tests {
             ),
         ] {
             assert_eq!(classifier.classify_frame(frame), expected, "{frame:x?}");
+        }
+        assert!(classifier.match_framed_packet(&framed).is_some());
+        for bit in 0..8 * framed.len() {
+            let mut frame = framed.clone();
+            frame[bit / 8] ^= 1 << (bit % 8);
+            if let Some(packet) = classifier.match_framed_packet(&frame) {
+                assert_eq!(classifier.classify_frame(&frame), Engine, "bit {bit}");
+                assert_eq!(
+                    packet,
+                    headers::trim_padding(&frame[ETHERNET_HEADER_BYTES..])
+                );
+            }
         }
         for length in 0..framed.len() {
             assert_eq!(classifier.classify_frame(&framed[..length]), Kernel);

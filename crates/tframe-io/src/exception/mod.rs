@@ -41,15 +41,29 @@ impl ExceptionPath {
         frame: &'a [u8],
         is_checksum_verified: bool,
     ) -> Option<LentPacket<'a>> {
+        let bytes = self
+            .classifier
+            .match_framed_packet(frame)
+            .or_else(|| self.dispatch_other_frame(frame, is_checksum_verified))?;
+        Some(LentPacket {
+            bytes,
+            is_checksum_verified,
+            arrived_at: None,
+        })
+    }
+
+    #[inline(never)]
+    fn dispatch_other_frame<'a>(
+        &mut self,
+        frame: &'a [u8],
+        is_checksum_verified: bool,
+    ) -> Option<&'a [u8]> {
         let recipient = self.classifier.classify_frame(frame);
         if recipient != Recipient::Engine {
             self.pass_to_kernel(frame, is_checksum_verified);
         }
-        (recipient != Recipient::Kernel).then(|| LentPacket {
-            bytes: headers::trim_padding(&frame[ETHERNET_HEADER_BYTES..]),
-            is_checksum_verified,
-            arrived_at: None,
-        })
+        (recipient != Recipient::Kernel)
+            .then(|| headers::trim_padding(&frame[ETHERNET_HEADER_BYTES..]))
     }
 
     #[cold]

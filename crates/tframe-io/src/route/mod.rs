@@ -153,9 +153,13 @@ impl RouteCache {
     #[inline]
     pub(crate) fn apply_updates(&mut self) {
         let update_count = self.resolver.signals.update_count.load(Ordering::Acquire);
-        if std::mem::replace(&mut self.applied_update_count, update_count) == update_count {
-            return;
+        if std::mem::replace(&mut self.applied_update_count, update_count) != update_count {
+            self.read_updates();
         }
+    }
+
+    #[cold]
+    fn read_updates(&mut self) {
         while let Ok(update) = self.updates.try_recv() {
             match update {
                 Update::Set(destination, next_hop) => {
@@ -175,8 +179,8 @@ impl RouteCache {
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
     #[inline(always)]
     pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<&NextHop> {
-        let index = Destination::from_headers(packet.headers)
-            .and_then(|destination| self.usable_next_hops.get(build_ipv4_key(&destination)?))
+        let index = Ipv4Key::read_packet(packet.headers)
+            .and_then(|[_, destination]| self.usable_next_hops.get(destination))
             .or_else(|| {
                 self.find_published_next_hop(packet.headers, packet.segment_size.is_some())
             })?;

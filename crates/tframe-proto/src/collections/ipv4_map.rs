@@ -14,6 +14,23 @@ impl Ipv4Key {
     pub fn new(remote_ip: u32, remote_port: u16, local_port: u16) -> Self {
         Self(u64::from(remote_port) << 48 | u64::from(local_port) << 32 | u64::from(remote_ip))
     }
+
+    /// Returns the keys of the source and of the destination of what appears to be an IPv4 packet without
+    /// options, each as the remote end. Nothing else of `packet` is checked.
+    #[inline(always)]
+    pub fn read_packet(packet: &[u8]) -> Option<[Self; 2]> {
+        let words = packet
+            .first_chunk::<24>()
+            .filter(|header| header[0] == 0x45)?
+            .as_chunks()
+            .0;
+        let read_word = |index: usize| u32::from_be_bytes(words[index]);
+        let pack = |ip: u32, ports: u32| Self(u64::from(ports) << 32 | u64::from(ip));
+        Some([
+            pack(read_word(3), read_word(5)),
+            pack(read_word(4), read_word(5).rotate_left(16)),
+        ])
+    }
 }
 
 /// A hash map behind a direct-mapped cache. A hit reads one cache line, which can be prefetched
@@ -50,8 +67,14 @@ impl<V: Copy> Ipv4Map<V> {
     pub fn get(&self, key: Ipv4Key) -> Option<V> {
         match self.slots.get(self.get_index(key)) {
             Some(&Some((cached_key, value))) if cached_key.get() == key.0 => Some(value),
-            _ => self.entries.get(&key).copied(),
+            _ => self.get_uncached(key),
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn get_uncached(&self, key: Ipv4Key) -> Option<V> {
+        self.entries.get(&key).copied()
     }
 
     /// Sets the value of `key` and returns the previous one.

@@ -8,7 +8,7 @@ mod number_table;
 mod prefetch;
 mod range_set;
 mod record_store;
-mod timer_heap;
+mod timer_tree;
 
 pub use arena::Arena;
 pub use ipv4_map::{Ipv4Key, Ipv4Map};
@@ -18,4 +18,4 @@ pub use number_table::NumberTable;
 pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_half, prefetch_value};
 pub use range_set::RangeSet;
 pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};
-pub use timer_heap::TimerHeap;
+pub use timer_tree::TimerTree;

@@ -8,10 +8,12 @@ pub(crate) mod hello;
 pub(crate) mod host_packet;
 pub(crate) mod offer;
 pub(crate) mod packet;
+mod plain;
 pub(crate) mod record;
 pub(crate) mod tag;
 
 pub use offer::{OFFER_PREFIX, starts_with_offer};
+pub use plain::PlainSegment;
 
 /// The payload length of a flow's first segment in each direction.
 pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;

@@ -15,16 +15,16 @@ pub const ECE: u8 = 0x40;
 
 /// ECT(0) in the ECN field of the IP header.
 pub const ECN_CAPABLE: u8 = 2;
-const CONGESTION_EXPERIENCED: u8 = 3;
+pub(super) const CONGESTION_EXPERIENCED: u8 = 3;
 
-const PROTOCOL_TCP: u8 = 6;
+pub(super) const PROTOCOL_TCP: u8 = 6;
 const HOP_LIMIT: u8 = 64;
 const TCP_HEADER_BYTES: usize = 20;
 
 const OPTION_END: u8 = 0;
 const OPTION_NOP: u8 = 1;
 const OPTION_SACK: u8 = 5;
-const OPTION_TIMESTAMPS: u8 = 8;
+pub(super) const OPTION_TIMESTAMPS: u8 = 8;
 
 /// Length of the timestamp option and its padding.
 pub const TIMESTAMP_OPTION_BYTES: usize = 12;

@@ -117,7 +117,7 @@ impl Engine {
             return None;
         };
         self.data.subflows.prefetch_entry(index);
-        self.data.timers.prefetch_timer(index);
+
         self.balancer.prefetch_peer_work(index);
         self.delivery.send_budget.prefetch_usage(index);
         Some(index)

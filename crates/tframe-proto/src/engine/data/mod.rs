@@ -15,13 +15,13 @@ use rustc_hash::FxHashMap;
 
 use self::flow_table::Route;
 use crate::StreamId;
-use crate::collections::{Arena, RecordStore, TimerHeap};
+use crate::collections::{Arena, RecordStore, TimerTree};
 use crate::path::{Carrier, Envelope, Flow, Path};
 
 /// An engine's subflows, with their routes, records and timers.
 pub(super) struct DataPath {
     pub subflows: subflow::SubflowTable,
-    pub timers: TimerHeap,
+    pub timers: TimerTree,
     pub flows: flow_table::FlowTable,
     pub streams: FxHashMap<StreamId, Route>,
     pub records: RecordStore,
@@ -35,7 +35,7 @@ impl DataPath {
     pub fn new(engine_index: usize) -> Self {
         Self {
             subflows: subflow::SubflowTable::default(),
-            timers: TimerHeap::default(),
+            timers: TimerTree::default(),
             flows: flow_table::FlowTable::default(),
             streams: FxHashMap::default(),
             records: RecordStore::new(engine_index),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::collections::TimerHeap;
+use crate::collections::TimerTree;
 use crate::connection::{Admission, ClosingPath, DialLimiter, DialPlan, Handshake, TableCheck};
 use crate::event::SubflowId;
 use crate::path::Path;
@@ -59,7 +59,7 @@ pub struct HandshakeTable {
     free_indices: Vec<u32>,
     /// Indices of the entries with something to transmit or a timer to arm.
     ready: Vec<u32>,
-    pub timers: TimerHeap,
+    pub timers: TimerTree,
     pub dial_limiter: DialLimiter<SubflowId>,
     pub table_check: TableCheck<SubflowId>,
 }

@@ -1,0 +1,156 @@
+//! One timer per small integer key.
+
+use crate::Nanos;
+
+const ARITY: usize = 16;
+
+/// A tournament tree whose inner entries are lower bounds. Postponing a timer costs one store, and
+/// one scan of a node later corrects the bound for all of its timers.
+pub struct TimerTree {
+    /// `levels[0]` has each key's deadline. An entry of another level bounds one node of the level
+    /// before it. The last level has one node.
+    levels: Vec<Vec<Nanos>>,
+    /// Bounds the last level.
+    next_deadline: Nanos,
+}
+
+impl Default for TimerTree {
+    fn default() -> Self {
+        Self {
+            levels: vec![vec![Nanos::MAX; ARITY]],
+            next_deadline: Nanos::MAX,
+        }
+    }
+}
+
+impl TimerTree {
+    /// Returns a time before which no key expires.
+    #[inline(always)]
+    pub fn get_next_deadline(&self) -> Nanos {
+        self.next_deadline
+    }
+
+    /// Makes `key` expire at `deadline` or earlier.
+    #[inline]
+    pub fn arm(&mut self, key: u32, deadline: Nanos) {
+        if self.levels[0]
+            .get(key as usize)
+            .is_none_or(|&current| deadline < current)
+        {
+            self.lower_bounds(key, deadline);
+        }
+    }
+
+    /// Makes `key` expire at `deadline`, also if that is later than its current one.
+    #[inline(always)]
+    pub fn reschedule(&mut self, key: u32, deadline: Nanos) {
+        match self.levels[0].get_mut(key as usize) {
+            Some(current) if *current <= deadline => *current = deadline,
+            _ => self.lower_bounds(key, deadline),
+        }
+    }
+
+    fn lower_bounds(&mut self, key: u32, deadline: Nanos) {
+        let mut index = key as usize;
+        if index >= self.levels[0].len() {
+            self.grow_levels(index + 1);
+        }
+        for level in &mut self.levels {
+            if level[index] <= deadline {
+                return;
+            }
+            level[index] = deadline;
+            index /= ARITY;
+        }
+        self.next_deadline = self.next_deadline.min(deadline);
+    }
+
+    #[cold]
+    fn grow_levels(&mut self, key_count: usize) {
+        let mut level = self.levels.swap_remove(0);
+        level.resize(key_count.next_power_of_two(), Nanos::MAX);
+        self.levels.clear();
+        while level.len() > 1 {
+            level.resize(level.len().max(ARITY), Nanos::MAX);
+            let bounds = level.as_chunks().0.iter().map(find_minimum).collect();
+            self.levels.push(std::mem::replace(&mut level, bounds));
+        }
+    }
+
+    /// Stops and returns the key with the earliest deadline, unless that is after `now`.
+    #[inline(always)]
+    pub fn pop_expired(&mut self, now: Nanos) -> Option<u32> {
+        while self.next_deadline <= now && self.next_deadline != Nanos::MAX {
+            if let Some(key) = self.pop_lowest_bound() {
+                return Some(key);
+            }
+        }
+        None
+    }
+
+    /// Follows `next_deadline` towards its key, and corrects the bounds on the way. Returns `None`
+    /// if that key has been postponed.
+    fn pop_lowest_bound(&mut self) -> Option<u32> {
+        let (mut depth, mut node_index, mut key) = (self.levels.len() - 1, 0, None);
+        while let Some(offset) = self
+            .get_node(depth, node_index)
+            .iter()
+            .position(|&time| time == self.next_deadline)
+        {
+            let index = node_index * ARITY + offset;
+            if depth == 0 {
+                (self.levels[0][index], key) = (Nanos::MAX, Some(index as u32));
+                break;
+            }
+            (depth, node_index) = (depth - 1, index);
+        }
+        for depth in depth..self.levels.len() {
+            self.next_deadline = find_minimum(self.get_node(depth, node_index));
+            if let Some(bounds) = self.levels.get_mut(depth + 1) {
+                bounds[node_index] = self.next_deadline;
+            }
+            node_index /= ARITY;
+        }
+        key
+    }
+
+    #[inline(always)]
+    fn get_node(&self, depth: usize, index: usize) -> &[Nanos; ARITY] {
+        &self.levels[depth].as_chunks().0[index]
+    }
+}
+
+#[inline(always)]
+fn find_minimum(node: &[Nanos; ARITY]) -> Nanos {
+    node.iter().copied().fold(Nanos::MAX, Nanos::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn keys_expire_once_at_their_deadline(timers in proptest::collection::vec((proptest::prop_oneof![0u32..40, 0u32..5000], 0u64..200, proptest::bool::ANY), 0..99)) {
+            let mut tree = TimerTree::default();
+            let mut expected = BTreeMap::new();
+            for (key, deadline, is_exact) in timers {
+                if is_exact {
+                    tree.reschedule(key, deadline);
+                    expected.insert(key, deadline);
+                    continue;
+                }
+                tree.arm(key, deadline);
+                expected.entry(key).and_modify(|earliest| *earliest = deadline.min(*earliest)).or_insert(deadline);
+            }
+            for now in 0..200 {
+                while let Some(key) = tree.pop_expired(now) {
+                    assert_eq!(expected.remove(&key), Some(now));
+                }
+            }
+            assert!(expected.is_empty());
+        }
+    }
+}

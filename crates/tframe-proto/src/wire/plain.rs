@@ -1,0 +1,92 @@
+//! The headers that nearly all of a flow's segments have, recognized with a few comparisons.
+
+use std::net::Ipv4Addr;
+
+use super::packet::{
+    ACK, CONGESTION_EXPERIENCED, OPTION_TIMESTAMPS, PROTOCOL_TCP, PSH, TIMESTAMP_OPTION_BYTES,
+};
+
+/// An IPv4 header and a TCP header, both without options.
+const HEADER_BYTES: usize = 40;
+/// The data offset and the flags of the TCP header.
+const WITHOUT_OPTIONS: u16 = u16::from_le_bytes([5 << 4, ACK | PSH]);
+const WITH_TIMESTAMPS: u16 = u16::from_le_bytes([8 << 4, ACK | PSH]);
+
+/// An unfragmented IPv4 segment without a congestion mark, with no flag but ACK and perhaps PSH, and
+/// with no option but a flow's timestamps.
+#[derive(Clone, Copy)]
+pub struct PlainSegment<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    timestamp: Option<u32>,
+    pub(crate) payload: &'a [u8],
+}
+
+impl<'a> PlainSegment<'a> {
+    /// Returns `None` unless `packet` is exactly one such segment to `destination`. Checksums are not verified.
+    #[inline(always)]
+    pub fn parse(packet: &'a [u8], destination: Ipv4Addr) -> Option<Self> {
+        let (header, rest) = packet.split_first_chunk()?;
+        let segment = Self {
+            header,
+            timestamp: None,
+            payload: rest,
+        };
+        if header[0] != 0x45
+            || header[1] & CONGESTION_EXPERIENCED == CONGESTION_EXPERIENCED
+            || usize::from(u16::from_be_bytes(segment.read_field(2))) != packet.len()
+            || u16::from_be_bytes(segment.read_field(6)) & 0x3fff != 0
+            || header[9] != PROTOCOL_TCP
+            || segment.read_field(16) != destination.octets()
+        {
+            std::hint::cold_path();
+            return None;
+        }
+        let layout = u16::from_le_bytes(segment.read_field(32)) | u16::from(PSH) << 8;
+        if layout != WITH_TIMESTAMPS {
+            return (layout == WITHOUT_OPTIONS).then_some(segment);
+        }
+        let (option, payload) = rest.split_first_chunk::<TIMESTAMP_OPTION_BYTES>()?;
+        let value = option
+            .strip_prefix(&[OPTION_TIMESTAMPS, 10])?
+            .first_chunk()?;
+        Some(Self {
+            header,
+            timestamp: Some(u32::from_be_bytes(*value)),
+            payload,
+        })
+    }
+
+    #[inline(always)]
+    fn read_field<const N: usize>(&self, offset: usize) -> [u8; N] {
+        *self.header[offset..]
+            .first_chunk()
+            .expect("the field lies within HEADER_BYTES")
+    }
+
+    /// Returns the sender's TCP timestamp, if the segment has the option.
+    #[inline(always)]
+    pub fn get_timestamp(&self) -> Option<u32> {
+        self.timestamp
+    }
+
+    /// Returns the TCP destination port.
+    #[inline(always)]
+    pub fn get_destination_port(&self) -> u16 {
+        u16::from_be_bytes(self.read_field(22))
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_sequence(&self) -> u32 {
+        u32::from_be_bytes(self.read_field(24))
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_acknowledgment(&self) -> u32 {
+        u32::from_be_bytes(self.read_field(28))
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_window(&self) -> u16 {
+        u16::from_be_bytes(self.read_field(34))
+    }
+}
