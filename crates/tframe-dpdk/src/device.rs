@@ -6,11 +6,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use tframe_io::exception::{ETHERNET_HEADER_BYTES, ExceptionPath};
-use tframe_io::{Device, DeviceCounters, Packet, PacketBatch, PacketHead};
+use tframe_io::{Device, DeviceCounters, LentPacket, Packet, PacketBatch, PacketHead};
 
 use crate::ffi::{self, Mbuf};
 use crate::history::MbufHistory;
-use crate::pool::{DATA_OFFSET, prefetch_mbuf};
+use crate::pool::{DATA_OFFSET, PostedMbufs, prefetch_mbuf};
 use crate::port::{Port, QueuePair, TRANSMIT_DESCRIPTORS};
 
 pub const RECEIVE_BATCH: usize = 32;
@@ -253,6 +253,64 @@ impl DpdkDevice {
     }
 }
 
+/// Lends received frames, and prefetches those that follow.
+struct ReceiveBatch<'a> {
+    /// Not yet lent. The device owns them, and frees them after the batch.
+    mbufs: &'a [*mut Mbuf],
+    kernel: &'a mut ExceptionPath,
+    posted: &'a PostedMbufs,
+    /// Of the next mbuf to prefetch for the driver's next batch.
+    posted_position: usize,
+    /// From such an mbuf to a further line to prefetch.
+    header_offset: usize,
+    packet_count: usize,
+}
+
+impl<'a> ReceiveBatch<'a> {
+    #[inline(always)]
+    fn get_frame(&self, index: usize) -> Option<(&'a [u8], bool)> {
+        // SAFETY: The device owns the mbufs for `'a`.
+        self.mbufs
+            .get(index)
+            .map(|&mbuf| unsafe { read_frame(mbuf) })
+    }
+
+    #[inline(always)]
+    fn prefetch_frame(&self, index: usize) {
+        // The buffer is next used for transmission, so the lines after the frame are useful too.
+        let Some((frame, _)) = self.get_frame(index) else {
+            return;
+        };
+        let mut rest = frame.as_ptr_range();
+        while rest.start < rest.end {
+            tframe_io::prefetch_lines_for_write::<4>(rest.start);
+            rest.start = rest.start.wrapping_add(256);
+        }
+    }
+}
+
+impl<'a> Iterator for ReceiveBatch<'a> {
+    type Item = LentPacket<'a>;
+
+    fn next(&mut self) -> Option<LentPacket<'a>> {
+        loop {
+            let (frame, is_verified) = self.get_frame(0)?;
+            self.prefetch_frame(PREFETCH_DISTANCE);
+            self.mbufs = &self.mbufs[1..];
+            let posted_mbuf = self.posted.get(self.posted_position);
+            self.posted_position += 1;
+            prefetch_mbuf(posted_mbuf);
+            tframe_io::prefetch_lines_for_write::<1>(
+                posted_mbuf.wrapping_byte_add(self.header_offset).cast(),
+            );
+            if let Some(packet) = self.kernel.dispatch_frame(frame, is_verified) {
+                self.packet_count += 1;
+                return Some(packet);
+            }
+        }
+    }
+}
+
 impl Device for DpdkDevice {
     fn receive_batches(&mut self, handler: &mut dyn FnMut(PacketBatch<'_, '_>)) -> usize {
         if std::mem::take(&mut self.is_interrupt_enabled) {
@@ -263,41 +321,22 @@ impl Device for DpdkDevice {
         if !self.poll_driver() {
             return 0;
         }
-        let get_frame = |index: usize| {
-            let mbuf = *self.received.get(index)?;
-            // SAFETY: The device owns the received mbufs, and frees them after `handler` returns.
-            Some(unsafe { read_frame(mbuf) })
-        };
-        let prefetch_frame = |index: usize| {
-            if let Some((frame, _)) = get_frame(index) {
-                // The buffer is next used for transmission, so the lines after the frame are useful too.
-                for part in frame.chunks(256) {
-                    tframe_io::prefetch_lines_for_write::<4>(part.as_ptr());
-                }
-            }
-        };
-        (0..PREFETCH_DISTANCE).for_each(prefetch_frame);
-        let (mut frame_count, mut packet_count) = (0, 0);
-        let (posted, posted_position) =
-            (self.queue.frames.get_posted_mbufs(), self.posted_position);
+        let posted = self.queue.frames.get_posted_mbufs();
         // Without a backlog, the NIC has yet to write the next batch's frames.
         let header_offset = DATA_OFFSET * usize::from(self.received.len() == RECEIVE_BATCH);
-        handler(&mut std::iter::from_fn(|| {
-            loop {
-                let (frame, is_verified) = get_frame(frame_count)?;
-                prefetch_frame(frame_count + PREFETCH_DISTANCE);
-                let next_mbuf = posted.get(posted_position + frame_count);
-                prefetch_mbuf(next_mbuf);
-                tframe_io::prefetch_lines_for_write::<1>(
-                    next_mbuf.wrapping_byte_add(header_offset).cast(),
-                );
-                frame_count += 1;
-                if let Some(packet) = self.kernel.dispatch_frame(frame, is_verified) {
-                    packet_count += 1;
-                    return Some(packet);
-                }
-            }
-        }));
+        let mut batch = ReceiveBatch {
+            mbufs: &self.received,
+            kernel: &mut self.kernel,
+            posted,
+            posted_position: self.posted_position,
+            header_offset,
+            packet_count: 0,
+        };
+        (0..PREFETCH_DISTANCE).for_each(|index| batch.prefetch_frame(index));
+        handler(&mut batch);
+        let (frame_count, packet_count) =
+            (self.received.len() - batch.mbufs.len(), batch.packet_count);
+
         // SAFETY: The mbufs are from the queue's pool, and are no longer lent.
         unsafe { self.queue.frames.free_mbufs(&self.received[..frame_count]) };
         self.received.drain(..frame_count);

@@ -12,7 +12,7 @@ use crate::ffi::{self, AddObject, HEADROOM_BYTES, Mbuf, Mempool, MempoolOperatio
 use crate::history::MbufHistory;
 
 /// More than a receive ring and what a driver stages beside it.
-const POSTED_HISTORY_LENGTH: usize = 8192;
+pub type PostedMbufs = MbufHistory<8192>;
 /// Room for `rte_pktmbuf_pool_private`.
 const PRIVATE_BYTES: c_uint = 64;
 /// From the start of an mbuf to its data.
@@ -34,7 +34,7 @@ pub static OPERATIONS: MempoolOperations = MempoolOperations {
 struct Stack {
     mbufs: Vec<*mut Mbuf>,
     /// What the driver has taken for its receive ring.
-    posted: MbufHistory<POSTED_HISTORY_LENGTH>,
+    posted: PostedMbufs,
     object_size: ObjectSize,
 }
 
@@ -106,7 +106,7 @@ impl Pool {
 
     /// Returns the mbufs that the driver has taken for its receive ring.
     #[inline(always)]
-    pub fn get_posted_mbufs(&self) -> &MbufHistory<POSTED_HISTORY_LENGTH> {
+    pub fn get_posted_mbufs(&self) -> &PostedMbufs {
         // SAFETY: No driver call is in progress while the pool is borrowed.
         unsafe { &(*self.stack).posted }
     }

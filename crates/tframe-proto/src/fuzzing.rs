@@ -5,23 +5,50 @@ use std::net::SocketAddr;
 
 use crate::path::pair::FlowPair;
 use crate::path::{FlowKey, Stream};
+use crate::wire::PlainSegment;
 use crate::wire::frame::{Frame, Reader};
 use crate::wire::offer::{Offer, starts_with_offer};
 use crate::wire::packet::{self, IpHeader, Segment, Timestamps};
 use crate::wire::record::{self, AckPolicy};
-use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, StreamId};
+use crate::{Ipv4Key, MICROSECOND, MILLISECOND, Nanos, SECOND, StreamId};
 
 /// Parses an IP packet. The same fields must result when it is written and parsed again.
 pub fn check_packet(input: &[u8]) -> bool {
     let is_verified = Segment::parse(input, false).is_ok();
-    let hint = packet::peek_ipv4_flow(input);
+    let hint = Ipv4Key::read_packet(input).map(|[source, _]| source);
+    let destination = input.as_chunks::<4>().0.get(4);
+    let plain = destination.and_then(|&octets| PlainSegment::parse(input, octets.into()));
     let Ok(segment) = Segment::parse(input, true) else {
-        assert!(!is_verified);
+        assert!(!is_verified && plain.is_none());
         return false;
     };
     let key = FlowKey::from_segment(&segment);
-    assert!(hint.is_none_or(|(ip, remote_port, local_port)| key
-        == FlowKey::new((ip.to_be_bytes(), remote_port).into(), local_port)));
+    let ipv4_key = segment
+        .get_ipv4_source()
+        .map(|ip| Ipv4Key::new(ip, key.remote_port, key.local_port));
+    assert!(hint.is_none() || hint == ipv4_key);
+    if let Some(plain) = plain {
+        let header = segment.header;
+        assert_eq!(
+            (
+                plain.get_sequence(),
+                plain.get_acknowledgment(),
+                plain.get_window(),
+                plain.payload
+            ),
+            (
+                header.sequence,
+                header.acknowledgment,
+                header.window,
+                segment.payload
+            )
+        );
+        assert_eq!(
+            segment.read_flow_options(),
+            (plain.get_timestamp(), &[][..])
+        );
+        assert!(header.flags & !packet::PSH == packet::ACK && !segment.is_ce());
+    }
     let (timestamp, sack_option) = segment.read_flow_options();
     let blocks: Vec<_> = packet::decode_sack_option(sack_option)
         .take(packet::MAX_SACK_BLOCKS)

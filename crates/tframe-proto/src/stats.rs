@@ -58,6 +58,10 @@ define_counters! {
     segments_sent,
     /// Packets from the device; a coalesced packet counts once.
     packets_received,
+    /// Records received on the fast path: in order, in plain IPv4 segments.
+    records_fast_path,
+    /// Records received in any other way, kernel TCP included.
+    records_general_path,
     /// TCP payload bytes sent on flows, with retransmissions.
     bytes_sent,
     /// TCP payload bytes received on flows.

@@ -52,6 +52,7 @@ impl ExceptionPath {
         })
     }
 
+    #[cold]
     #[inline(never)]
     fn dispatch_other_frame<'a>(
         &mut self,

@@ -31,6 +31,11 @@ impl Ipv4Key {
             pack(read_word(4), read_word(5).rotate_left(16)),
         ])
     }
+
+    #[inline(always)]
+    pub(crate) fn without_local_port(self) -> Self {
+        Self(self.0 & !(0xffff << 32))
+    }
 }
 
 /// A hash map behind a direct-mapped cache. A hit reads one cache line, which can be prefetched

@@ -24,20 +24,5 @@ pub fn prefetch_value<T>(value: &T) {
 /// Starts to load the first cache line of `slice[index]`. `index` may be out of bounds.
 #[inline(always)]
 pub fn prefetch_element<T>(slice: &[T], index: usize) {
-    if let Some(element) = slice.get(index) {
-        prefetch_bytes(std::ptr::from_ref(element).cast(), 1);
-    }
-}
-
-/// Starts to load the first `half` of `value` if that is 0, and the second if it is 1.
-#[inline(always)]
-pub fn prefetch_half<T>(value: &T, half: usize) {
-    let length =
-        (size_of::<T>() + CACHE_LINE_BYTES - 8).div_ceil(2 * CACHE_LINE_BYTES) * CACHE_LINE_BYTES;
-    prefetch_bytes(
-        std::ptr::from_ref(value)
-            .cast::<u8>()
-            .wrapping_add(half * length),
-        length,
-    );
+    prefetch_bytes(slice.as_ptr().wrapping_add(index).cast(), 1);
 }

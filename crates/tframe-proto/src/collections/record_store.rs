@@ -140,6 +140,19 @@ impl RecordStore {
         }
     }
 
+    /// Starts to load the fields of a record, without its bytes.
+    #[inline(always)]
+    pub fn prefetch_record(&self, id: RecordId) {
+        super::prefetch_element(&self.records, id.index as usize);
+    }
+
+    /// Releases the reference of a flow whose peer has acknowledged the record.
+    #[inline(always)]
+    pub fn release_acknowledged(&mut self, now: Nanos, id: RecordId) {
+        self[id].acknowledged_at = Some(now);
+        self.release(id);
+    }
+
     /// Frees the buffers of records that have long been unused.
     pub fn trim_buffers(&mut self, now: Nanos) {
         if now < self.trim_at {

@@ -29,6 +29,7 @@ use crate::collections::{RecordId, RecordStore, StoredRecord};
 pub use crate::driver::Class;
 use crate::stats::Counters;
 use crate::timeouts::STALL_NS;
+use crate::wire::PlainSegment;
 use crate::wire::frame::{Frame, Reader, Rejection};
 use crate::wire::packet::Segment;
 use crate::wire::record::{self, AckPolicy};
@@ -334,6 +335,28 @@ impl Path {
             position,
             bytes: segment.payload,
         }))
+    }
+
+    /// Like `handle_segment`, if `segment` is the flow's next one. Otherwise it changes nothing.
+    #[inline(always)]
+    pub fn handle_predicted_segment<'a>(
+        &mut self,
+        now: Nanos,
+        segment: PlainSegment<'a>,
+        records: &mut RecordStore,
+    ) -> Option<(&mut Flow, Cursor<'a>)> {
+        let Carrier::Flow(flow) = &mut self.carrier else {
+            return None;
+        };
+        let position = flow.handle_predicted_header(now, segment, records)?;
+        self.received_at = now;
+        Some((
+            flow,
+            Cursor {
+                position,
+                bytes: segment.payload,
+            },
+        ))
     }
 
     /// Sends repairs of the short class, then control records, to which `append_frames` may add.

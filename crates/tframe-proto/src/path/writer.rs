@@ -37,6 +37,8 @@ pub struct PacketWriter<'a, O> {
     pub(super) output: &'a mut O,
     pub(super) settings: WriterSettings,
     pub(super) totals: WriteTotals,
+    /// The value of `totals.wire_bytes` when `output` last had capacity.
+    capacity_checked_at: u64,
     /// The clock of TCP timestamps.
     pub(super) now_ms: u32,
     /// Joins the records of a burst, and is lent to a stream until it is flushed. All paths use this
@@ -57,6 +59,7 @@ impl<'a, O: Output> PacketWriter<'a, O> {
             output,
             settings,
             totals: WriteTotals::default(),
+            capacity_checked_at: u64::MAX,
             now_ms: convert_to_timestamp(now),
             buffer,
             loopback_records: Vec::new(),
@@ -65,7 +68,13 @@ impl<'a, O: Output> PacketWriter<'a, O> {
 
     #[inline(always)]
     pub fn has_capacity(&mut self) -> bool {
-        self.output.has_capacity()
+        if self.capacity_checked_at != self.totals.wire_bytes {
+            if !self.output.has_capacity() {
+                return false;
+            }
+            self.capacity_checked_at = self.totals.wire_bytes;
+        }
+        true
     }
 
     #[inline(always)]

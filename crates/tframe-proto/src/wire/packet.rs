@@ -154,20 +154,6 @@ fn split_ip_packet(packet: &[u8]) -> Option<(&[u8], &[u8], &[u8])> {
     }
 }
 
-/// Returns the source address and the ports of what appears to be an IPv4 packet without options.
-/// Nothing else is checked, so the result is only a hint.
-#[inline(always)]
-pub fn peek_ipv4_flow(packet: &[u8]) -> Option<(u32, u16, u16)> {
-    let header = packet
-        .first_chunk::<24>()
-        .filter(|header| header[0] == 0x45)?;
-    Some((
-        read_u32(header, 12),
-        read_u16(header, 20),
-        read_u16(header, 22),
-    ))
-}
-
 impl<'a> Segment<'a> {
     #[inline(always)]
     pub fn parse(packet: &'a [u8], checksum_verified: bool) -> Result<Self, ParseError> {

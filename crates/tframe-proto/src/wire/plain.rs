@@ -76,6 +76,16 @@ impl<'a> PlainSegment<'a> {
     }
 
     #[inline(always)]
+    pub(crate) fn get_source(&self) -> Ipv4Addr {
+        self.read_field(12).into()
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_source_port(&self) -> u16 {
+        u16::from_be_bytes(self.read_field(20))
+    }
+
+    #[inline(always)]
     pub(crate) fn get_sequence(&self) -> u32 {
         u32::from_be_bytes(self.read_field(24))
     }

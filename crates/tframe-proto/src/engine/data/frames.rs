@@ -3,15 +3,25 @@
 use super::handler::{Handler, MessageView, Recipient};
 use super::subflow::Validity;
 use crate::Nanos;
+use crate::congestion::LinkState;
 use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
-use crate::path::{Cursor, Path, PathLoss};
+use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
 
 use crate::wire::frame::{Frame, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
+
+/// Passes on the round trip that `flow` has measured at `now`, if any.
+#[inline(always)]
+pub(crate) fn report_round_trip(now: Nanos, flow: &Flow, link_state: &mut LinkState) {
+    let rtt = flow.get_rtt();
+    if rtt.is_sampled_at(now) {
+        link_state.add_round_trip(rtt.get_latest(), rtt.get_minimum());
+    }
+}
 
 impl Engine {
     /// Processes a segment of a ready subflow's flow.
@@ -34,17 +44,33 @@ impl Engine {
         else {
             return Ok(());
         };
-        if let Some(rtt) = path.get_flow().map(|flow| flow.get_rtt())
-            && rtt.is_sampled_at(now)
-        {
-            self.bulk
-                .link_state
-                .add_round_trip(rtt.get_latest(), rtt.get_minimum());
+        if let Some(flow) = path.get_flow() {
+            report_round_trip(now, flow, &mut self.bulk.link_state);
         }
-        let window = segment.header.window;
-        if !subflow.session.is_tag_bound(window) || cursor.bytes.is_empty() {
-            return self.handle_records(now, index, cursor, recipient);
+        if subflow.session.is_tag_bound(segment.header.window) {
+            self.handle_tagged_bytes(now, index, segment.header.window, cursor)
+        } else {
+            self.handle_records(now, index, cursor, recipient)
         }
+    }
+
+    /// Places the payload of a ready subflow's segment whose `window` names a long message.
+    #[inline(never)]
+    pub(crate) fn handle_tagged_bytes(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        window: u16,
+        cursor: Cursor<'_>,
+    ) -> Result<(), PathLoss> {
+        let Some(subflow) = self
+            .data
+            .subflows
+            .get_mut(index)
+            .filter(|_| !cursor.bytes.is_empty())
+        else {
+            return Ok(());
+        };
         match subflow
             .session
             .place_tagged(now, window, &cursor, &mut self.counters)
@@ -55,8 +81,19 @@ impl Engine {
     }
 
     /// Processes records of a ready subflow's path.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn handle_records(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        cursor: Cursor<'_>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        self.read_records::<false>(now, index, cursor, recipient)
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_records<const IS_FAST_PATH: bool>(
         &mut self,
         now: Nanos,
         index: u32,
@@ -71,6 +108,8 @@ impl Engine {
                 .and_then(|subflow| subflow.session.get_path_mut())
             && let Some(mut reader) = path.read_record(now, &mut cursor, &mut self.counters)?
         {
+            self.counters.records_fast_path += u64::from(IS_FAST_PATH);
+            self.counters.records_general_path += u64::from(!IS_FAST_PATH);
             while !reader.is_empty() {
                 match reader.read_frame() {
                     Some(Frame::Padding) => {}

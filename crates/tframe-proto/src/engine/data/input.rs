@@ -25,7 +25,7 @@ impl Engine {
         );
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub(crate) fn receive_packet(
         &mut self,
         now: Nanos,

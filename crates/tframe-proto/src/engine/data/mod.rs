@@ -1,6 +1,7 @@
 //! The data path: from packets to messages and back, on established paths.
 
 mod batch;
+mod fast_path;
 pub(super) mod flow_table;
 mod frames;
 pub(super) mod handler;

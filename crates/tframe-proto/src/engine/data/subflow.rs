@@ -1,11 +1,11 @@
 //! A subflow: one session, the identity at its other end, and the dialer that keeps it connected.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::Nanos;
-use crate::collections::{RecordStore, prefetch_bytes, prefetch_element};
+use crate::collections::{Queue, RecordStore, prefetch_bytes};
 use crate::connection::{Dialer, ExtraMonitor};
 use crate::engine::delivery::events::EventQueues;
 use crate::engine::delivery::held::HeldMessages;
@@ -304,7 +304,7 @@ impl Subflow {
 pub struct SubflowTable {
     entries: Vec<Option<Box<Subflow>>>,
     /// Indices of the subflows with something to transmit or a timer to arm.
-    ready: VecDeque<u32>,
+    ready: Queue<u32>,
 }
 
 impl SubflowTable {
@@ -351,11 +351,6 @@ impl SubflowTable {
         let subflow = self.get_mut(index)?;
         subflow.is_ready = false;
         Some(subflow)
-    }
-
-    #[inline(always)]
-    pub fn prefetch_entry(&self, index: u32) {
-        prefetch_element(&self.entries, index as usize);
     }
 
     /// Adds a subflow and makes it ready.

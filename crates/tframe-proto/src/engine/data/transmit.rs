@@ -17,7 +17,35 @@ const FAIR_SHARE_BURSTS: u64 = 40;
 
 impl Engine {
     /// Writes what is due, short messages and control first, until `output` or the link is full.
+    #[inline(always)]
     pub fn transmit(&mut self, now: Nanos, output: &mut impl Output) {
+        if self.has_output() {
+            self.write_output(now, output);
+        }
+    }
+
+    /// Returns whether `transmit` can have any work before the next input, send or timer.
+    #[inline(always)]
+    pub fn has_output(&self) -> bool {
+        self.has_short_output()
+            || self.bulk.scheduler.has_senders()
+            || self.bulk.scheduler.due_at.is_some()
+            || !self.bulk.grants.updates.is_empty()
+            || self.bulk.grants.deadline != Nanos::MAX
+            || self.delivery.events.has_remote_outcomes()
+            || self.group.has_handoffs()
+    }
+
+    #[inline(always)]
+    fn has_short_output(&self) -> bool {
+        self.data.subflows.has_ready()
+            || !self.data.final_packets.is_empty()
+            || self.control.claims.has_packets()
+            || self.control.handshakes.has_ready()
+    }
+
+    #[inline(never)]
+    fn write_output(&mut self, now: Nanos, output: &mut impl Output) {
         if let Some(lateness) = self
             .bulk
             .scheduler
@@ -213,12 +241,9 @@ impl Engine {
         }
     }
 
+    #[inline]
     pub(crate) fn get_transmit_deadline(&self) -> Nanos {
-        let has_short = self.data.subflows.has_ready()
-            || !self.data.final_packets.is_empty()
-            || self.control.claims.has_packets()
-            || self.control.handshakes.has_ready();
-        if has_short {
+        if self.has_short_output() {
             self.bulk.scheduler.short_resume_at
         } else {
             Nanos::MAX

@@ -228,8 +228,8 @@ impl Group {
     }
 
     #[inline(always)]
-    pub fn prefetch_ipv4_address(&self, ip: u32, port: u16) {
-        self.ipv4_cache.prefetch_slot(Ipv4Key::new(ip, port, 0));
+    pub fn prefetch_ipv4_address(&self, key: Ipv4Key) {
+        self.ipv4_cache.prefetch_slot(key);
     }
 
     pub fn find_peer_subflow(&mut self, peer: PeerId) -> Option<SubflowId> {

@@ -2,6 +2,7 @@
 
 mod claims;
 mod deadlines;
+mod fast_path;
 mod fuzz;
 mod handler;
 mod handshake;

@@ -6,12 +6,12 @@ use smallvec::SmallVec;
 
 use super::Flow;
 use crate::Nanos;
-use crate::collections::{RecordId, RecordStore};
+use crate::collections::RecordStore;
 use crate::path::{Cursor, PathLoss};
 use crate::stats::Counters;
 use crate::wire::packet::{self, ACK, ECE, FIN, RST, Segment};
 use crate::wire::record::{self, Record};
-use crate::wire::{WINDOW_SCALE, tag};
+use crate::wire::{PlainSegment, WINDOW_SCALE, tag};
 
 /// Segments that start further than this from the cumulative position are dropped.
 const RECEIVE_WINDOW_BYTES: u64 = 0x8000 << WINDOW_SCALE;
@@ -20,6 +20,43 @@ const RECEIVE_WINDOW_BYTES: u64 = 0x8000 << WINDOW_SCALE;
 const RESET_TOLERANCE_BYTES: u64 = 32 << 10;
 
 impl Flow {
+    /// Like `handle_header`, if `segment` is this flow's, starts at the cumulative position, and has an
+    /// acknowledgment number that is neither old nor invalid. Otherwise it changes nothing.
+    #[inline(always)]
+    pub(in crate::path) fn handle_predicted_header(
+        &mut self,
+        now: Nanos,
+        segment: PlainSegment<'_>,
+        records: &mut RecordStore,
+    ) -> Option<u64> {
+        let (received, acknowledged) = (
+            self.receiver.get_position(),
+            self.sender.get_acknowledged_position(),
+        );
+        let ack_position = acknowledged
+            + u64::from(
+                segment
+                    .get_acknowledgment()
+                    .wrapping_sub(self.local_sequence.wrapping_add(acknowledged as u32)),
+            );
+        if segment.get_sequence() != self.remote_sequence.wrapping_add(received as u32)
+            || ack_position > self.sender.get_next_position()
+            || self.key.remote_ip != segment.get_source()
+            || self.key.remote_port != segment.get_source_port()
+            || self.key.local_port != segment.get_destination_port()
+        {
+            return None;
+        }
+        self.handle_ack(
+            now,
+            ack_position,
+            segment.get_window(),
+            (segment.get_timestamp(), &[]),
+            records,
+        );
+        Some(received)
+    }
+
     /// Processes the header of a segment without SYN. Returns the position of its payload, or
     /// `None` if the segment is to be dropped.
     #[inline(always)]
@@ -69,7 +106,13 @@ impl Flow {
         if (segment.has_flag(ECE) || segment.is_ce()) && self.uses_ecn {
             self.handle_congestion_signal(now, segment);
         }
-        self.handle_ack(now, ack_position, segment, records);
+        self.handle_ack(
+            now,
+            ack_position,
+            segment.header.window,
+            segment.read_flow_options(),
+            records,
+        );
         if segment.has_flag(FIN) && position == received {
             return Err(PathLoss::Finished);
         }
@@ -91,26 +134,28 @@ impl Flow {
         &mut self,
         now: Nanos,
         position: u64,
-        segment: &Segment<'_>,
+        window: u16,
+        (timestamp, sack_option): (Option<u32>, &[u8]),
         records: &mut RecordStore,
     ) {
-        let (timestamp, sack_option) = segment.read_flow_options();
         if let (Some(timestamps), Some(timestamp)) = (&mut self.timestamps, timestamp) {
             timestamps.remote = timestamp;
         }
         if position >= self.sender.get_acknowledged_position() {
-            self.sender.set_peer_window(
-                tag::get_usable_window(segment.header.window) << self.window_scale,
-            );
+            self.sender
+                .set_peer_window(tag::get_usable_window(window) << self.window_scale);
         }
-        let mut release_record = |id: RecordId| {
-            records[id].acknowledged_at = Some(now);
-            records.release(id);
-        };
+
         if sack_option.is_empty() {
-            self.sender.handle_ack(now, position, &[], release_record);
+            self.sender.handle_ack(
+                now,
+                position,
+                &[],
+                #[inline(always)]
+                |id| records.release_acknowledged(now, id),
+            );
         } else {
-            self.handle_sack(now, position, sack_option, &mut release_record);
+            self.handle_sack(now, position, sack_option, records);
         }
         while self
             .tagged_bursts
@@ -125,7 +170,7 @@ impl Flow {
         now: Nanos,
         position: u64,
         sack_option: &[u8],
-        release_record: &mut dyn FnMut(RecordId),
+        records: &mut RecordStore,
     ) {
         let blocks: SmallVec<[Range<u64>; 4]> = packet::decode_sack_option(sack_option)
             .filter_map(|(left, right)| {
@@ -133,8 +178,9 @@ impl Flow {
             })
             .filter(|block| !block.is_empty() && block.end <= self.sender.get_next_position())
             .collect();
-        self.sender
-            .handle_ack(now, position, &blocks, release_record);
+        self.sender.handle_ack(now, position, &blocks, |id| {
+            records.release_acknowledged(now, id)
+        });
     }
 
     #[inline(always)]

@@ -233,7 +233,7 @@ impl Flow {
     #[inline(always)]
     pub fn prefetch_first_record(&self, records: &RecordStore) {
         if let Some(id) = self.sender.get_first_span().and_then(|span| span.record) {
-            prefetch_value(&records[id]);
+            records.prefetch_record(id);
         }
     }
 

@@ -76,9 +76,13 @@ impl Flow {
         segment_size: usize,
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
-        let segment_count =
-            self.build_envelope(position, class, window)
-                .send(&[], payload, segment_size, writer);
+        let envelope = self.build_envelope(position, class, window);
+        // The first branch is compiled for constant header offsets.
+        let segment_count = if envelope.has_common_layout(&writer.settings) {
+            envelope.send(&[], payload, segment_size, writer)
+        } else {
+            envelope.send_any_layout(payload, segment_size, writer)
+        };
         self.identification = self.identification.wrapping_add(segment_count as u16);
     }
 

@@ -244,6 +244,9 @@ impl Sender {
             while let Some(span) = self.scoreboard.remove_below(position, self.segment_size) {
                 self.release_span(now, &span, &mut release_record);
                 last_transmission = Some((span.sent_at, span.ack_policy));
+                if span.get_end() == position {
+                    break;
+                }
             }
             if let Some((sent_at, ack_policy)) = last_transmission {
                 self.sample_rtt(now, sent_at, ack_policy);

@@ -299,7 +299,7 @@ impl Sender {
             return TimerOutcome::Stalled;
         }
         let mut due_times = [Nanos::MAX; 2];
-        for span in self.scoreboard.get_spans() {
+        for span in self.scoreboard.get_spans().iter() {
             let due_at = self
                 .timer
                 .compute_due_time(&self.rtt, span.sent_at, span.ack_policy)

@@ -58,10 +58,10 @@ impl RttEstimator {
 
     #[inline(always)]
     pub(super) fn add_sample(&mut self, sample: Nanos) {
-        self.variation_ns = saturate_duration(
-            (3 * self.get_variation() + self.get_smoothed().abs_diff(sample)) / 4,
-        );
-        self.smoothed_ns = saturate_duration((7 * self.get_smoothed() + sample) / 8);
+        let sample = Nanos::from(saturate_duration(sample));
+        self.variation_ns =
+            ((3 * self.get_variation() + self.get_smoothed().abs_diff(sample)) / 4) as u32;
+        self.smoothed_ns = ((7 * self.get_smoothed() + sample) / 8) as u32;
     }
 
     /// Lowers the minimum to the larger of `sample` and the previous poll's. One sample can be too

@@ -1,10 +1,9 @@
 //! The bytes of a flow that are sent and not acknowledged.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::Nanos;
-use crate::collections::RecordId;
+use crate::collections::{Queue, RecordId};
 use crate::driver::Class;
 use crate::wire::record::AckPolicy;
 
@@ -62,14 +61,14 @@ impl Span {
 /// Spans by position. Selectively acknowledged ones are removed, since peers never renege.
 #[derive(Default)]
 pub struct Scoreboard {
-    spans: VecDeque<Span>,
+    spans: Queue<Span>,
     in_flight_bytes: [u32; 2],
     waiting_bytes: [u32; 2],
 }
 
 impl Scoreboard {
     #[inline(always)]
-    pub fn get_spans(&self) -> &VecDeque<Span> {
+    pub fn get_spans(&self) -> &Queue<Span> {
         &self.spans
     }
 
@@ -132,17 +131,15 @@ impl Scoreboard {
     /// Removes the first span, or its leading segments, if they end at or before `position`.
     #[inline(always)]
     pub fn remove_below(&mut self, position: u64, segment_size: u32) -> Option<Span> {
-        let span = self.spans.front()?;
-        if span.get_end() > position
-            && (span.position >= position || !self.split_span(0, position, segment_size))
-        {
-            return None;
+        let mut span = *self.spans.front()?;
+        if span.get_end() > position {
+            std::hint::cold_path();
+            span = self
+                .split_span(0, position, segment_size)
+                .then(|| self.spans[0])?;
         }
-        let span = self.spans.pop_front()?;
-        if self.spans.is_empty() {
-            // Rewinds the ring buffer, so that the next span reuses this one's cache line.
-            self.spans.clear();
-        }
+        self.spans.remove_front(1);
+
         *self.get_total_mut(&span) -= span.length;
         Some(span)
     }
