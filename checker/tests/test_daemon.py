@@ -290,10 +290,8 @@ def test_tools_cover_the_daemon_and_each_client(lab: Lab) -> None:
     assert pair.server.address in daemon.run_tframe("stat other --peers --interval-ms 10")
     diagnosis = orjson.loads(daemon.run_tframe(f"doctor --json {pair.server.address}"))
     assert (diagnosis["findings"][0]["check"], diagnosis["mode"]) == ("daemon", "tagged")
-    with host.namespace.enter(), socket.create_connection(("127.0.0.1", 9400)) as connection:
-        connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
-        metrics = b"".join(iter(partial(connection.recv, 1 << 16), b"")).decode()
-    assert f'tframe_client_messages_accepted_total{{name="other",address="{other.address}"}} 1\n' in metrics
+    labels = f'name="other",address="{other.address}",engine="0"'
+    assert f"tframe_messages_accepted_total{{{labels}}} 1\n" in host.namespace.fetch_page(9400, "/metrics")
     daemon.child.terminate()
     assert daemon.child.wait() == 0
     assert not daemon.socket_path.exists()

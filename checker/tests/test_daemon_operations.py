@@ -1,13 +1,34 @@
 """What an operator does to `tframe daemon`, and sees of it."""
 
+import re
+import signal
 import socket
 import struct
+import subprocess
 from contextlib import suppress
 
-from test_daemon import open_listener, start_attached_pair
+import pytest
+from test_daemon import INTERFACES, open_listener, select_device, start_attached_pair
+from test_host_policy import set_firewall_rule
 
-from tframe_checker.daemon import RawClient
+from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
 from tframe_checker.lab import Lab
+from tframe_checker.load import Load, by_address, mix_lengths
+from tframe_checker.network import PORT, Host
+
+METRICS_PORT = 9400
+METRICS_CONFIG = f'metrics_address = "127.0.0.1:{METRICS_PORT}"'
+
+
+def run_failing_command(lab: Lab, host: Host, arguments: str, config: str, wrapper: str = "") -> str:
+    """Returns the error message."""
+    path = lab.output_directory / "failing.toml"
+    path.write_text(config)
+    command = f"{wrapper} {lab.cluster.binary} {arguments} --config {path}".split()
+    with host.namespace.enter():
+        result = subprocess.run(command, input="", capture_output=True, text=True, timeout=20, check=False)
+    assert result.returncode == 1, result.stderr
+    return result.stderr
 
 
 def test_descriptor_that_blocks_when_closed_delays_no_other_client(lab: Lab) -> None:
@@ -27,3 +48,136 @@ def test_descriptor_that_blocks_when_closed_delays_no_other_client(lab: Lab) -> 
     lab.cluster.run_for(0.1)
     lab.connect_pair(pair)
     lab.cluster.check_promises()
+
+
+@pytest.mark.parametrize("device", ["packet", "dpdk"])
+def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: str) -> None:
+    cluster, network = lab.cluster, lab.create_network(3)
+    record = cluster.record = ReattachingRecord()
+    config = select_device(lab, network, device)
+    daemons = [Daemon(lab, host, config) for host in network.hosts]
+    nodes = [
+        daemon.spawn_client(f"node{daemon.host.index}", config=application)
+        for daemon, application in zip(daemons, INTERFACES[1:] * 2, strict=False)
+    ]
+    cluster.wait_for_ready(*nodes)
+    for node in nodes:
+        peers = [by_address(peer) for peer in nodes if peer is not node]
+        cluster.add_load(Load(node, peers, 3000 if lab.is_full else 800, mix_lengths(0.003)))
+    for daemon in daemons * (5 if lab.is_full else 1):
+        cluster.run_for(1.5)
+        daemon.drain()
+        daemon.start()
+    cluster.run_for(1.5)
+    cluster.check_promises(allow_failures=True)
+    lab.figures.update(messages=cluster.summarize())
+    cluster.check_confirmed(
+        [index for index in range(len(record)) if record.outcomes[index].delivery != "no"]
+    )
+    assert record.delivered_count > len(record) / 2
+    assert all(outcome.detail != "closed" for outcome in record.outcome_counts)
+
+
+def test_sighup_applies_a_new_firewall_rule(lab: Lab) -> None:
+    daemon, pair = start_attached_pair(lab, lab.create_network())
+    daemon.child.send_signal(signal.SIGHUP)
+    lab.cluster.run_for(0.3)
+    lab.connect_pair(pair)
+    set_firewall_rule("input", f"ip saddr {pair.server.host.address} drop", daemon.host, True)
+    daemon.child.send_signal(signal.SIGHUP)
+    lab.cluster.run_for(0.3)
+    daemon.check_log()
+    lab.check_undelivered([lab.cluster.send(*direction, 100, 500) for direction in pair.directions])
+
+
+def test_exit_leaves_the_socket_of_a_successor(lab: Lab) -> None:
+    daemon = Daemon(lab, lab.create_network(1).hosts[0])
+    predecessor = daemon.child
+    lab.cluster.wait_until(lambda: "listening" in daemon.log_path.read_text(), 10, "readiness")
+    daemon.socket_path.unlink()
+    daemon.start()
+    daemon.start_client("first")
+    predecessor.terminate()
+    assert predecessor.wait(10) == 0
+    daemon.start_client("second", PORT + 1)
+
+
+def test_service_without_its_daemon_fails_every_health_check(lab: Lab) -> None:
+    cluster = lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon, pair = start_attached_pair(lab, lab.create_network(), application=METRICS_CONFIG)
+    namespace = daemon.host.namespace
+
+    def check_http_health(is_up: bool) -> None:
+        assert ("200 OK" in namespace.fetch_page(METRICS_PORT, "/health")) == is_up
+        assert f"tframe_up {is_up:d}\n" in namespace.fetch_page(METRICS_PORT, "/metrics")
+        command = f"{cluster.binary} stat --interval-ms 1 127.0.0.1:{METRICS_PORT}"
+        namespace.run_command(command, statuses=(int(not is_up),))
+
+    check_http_health(True)
+    daemon.stop()
+    check_http_health(False)
+    daemon.kill()
+    cluster.run_for(1.5)
+    check_http_health(False)
+    assert not pair.server.host.namespace.can_connect(daemon.host.address, PORT)
+    daemon.start()
+    lab.wait_for_confirmation(pair.server, by_address(pair.client))
+    check_http_health(True)
+    assert all(pair.server.host.namespace.can_connect(daemon.host.address, PORT, 2) for _ in range(5))
+    cluster.check_promises(allow_failures=True)
+
+
+def test_setting_without_effect_is_refused_by_name(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host, "link_gbps = 10")
+    daemon.start_client("same_settings", config='link_gbps = 10\ndevice = "packet"')
+    start_daemon = f"daemon --socket {daemon.directory}/other"
+    for arguments, settings in (
+        (start_daemon, ["drop_capabilities = true", "max_engines = 2", "fencing_token = 1"]),
+        (
+            f"pipe --bind {host.address}:0 --daemon {daemon.socket_path}",
+            ["short_dscp = 46", "link_gbps = 1", 'device = "xdp"', "max_engines = 2", "fencing_token = 1"],
+        ),
+    ):
+        for setting in settings:
+            assert setting.split()[0] in run_failing_command(lab, host, arguments, setting)
+    assert "RLIMIT_FSIZE" in run_failing_command(lab, host, start_daemon, "", "prlimit --fsize=1048576")
+    daemon.start_client("named_by_option", PORT + 1, "fencing_token = 1")
+
+
+def test_daemon_returns_the_memory_of_clients_that_have_exited(lab: Lab) -> None:
+    cluster = lab.cluster
+    daemon, pair = start_attached_pair(lab, lab.create_network(), application=INTERFACES[1])
+    clients = [daemon.spawn_client(f"client{index}", PORT + index, INTERFACES[1]) for index in range(1, 21)]
+    cluster.wait_for_ready(*clients)
+    # Glibc takes a buffer from its heap once it has freed one of that size.
+    for _ in range(2):
+        pair.server.stop()
+        for client in clients * 3:
+            cluster.send(client, pair.to_server, 4 << 20, 60_000)
+        cluster.wait_until(lambda: daemon.get_resident_bytes() > 240 << 20, 30, "queued messages")
+        daemon.start_client(f"survivor{len(cluster.processes)}", PORT + len(cluster.processes))
+        pair.server.resume()
+        cluster.wait_until(lambda: not any(client.outstanding_count for client in clients), 60, "outcomes")
+    for client in clients:
+        client.kill()
+    # The pool of reassembly buffers may keep 64 MiB.
+    cluster.wait_until(lambda: daemon.get_resident_bytes() < 128 << 20, 5, "release of the memory")
+    lab.figures["daemon_mib"] = daemon.get_resident_bytes() >> 20
+
+
+def test_daemon_exports_the_metrics_of_the_library(lab: Lab) -> None:
+    network = lab.create_network()
+    daemon = Daemon(lab, network.hosts[0], METRICS_CONFIG)
+    for host, config in zip(network.hosts, (f'daemon = "{daemon.socket_path}"', METRICS_CONFIG), strict=True):
+        lab.cluster.start_process(f"node{host.index}", host, config=config, has_default_name=True)
+    pages = [host.namespace.fetch_page(METRICS_PORT, "/metrics") for host in network.hosts]
+    daemon_names, library_names = (set(re.findall(r"^tframe_(?!daemon)\w+", page, re.M)) for page in pages)
+    assert daemon_names == library_names
+    assert re.findall(r"^(\w+).*@", pages[0], re.M) == ["tframe_info"]
+
+
+def test_version_names_the_wire_and_the_interface(lab: Lab) -> None:
+    output = subprocess.check_output([lab.cluster.binary, "--version"], text=True)
+    assert re.fullmatch(rf"tframe \S+ \(wire protocol \d+, daemon interface {INTERFACE_VERSION}\)\n", output)

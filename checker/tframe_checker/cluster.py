@@ -95,7 +95,7 @@ class Cluster:
             command += ["--name", name]
         if incarnation.fencing_token is not None:
             command += ["--fencing-token", str(incarnation.fencing_token)]
-        if self.device != "auto" and not any(key in config for key in ("tcp_only", "device")):
+        if self.device != "auto" and not any(key in config for key in ("tcp_only", "device", "daemon")):
             config = f'device = "{self.device}"\n{config}'
         if config:
             stem.with_suffix(".toml").write_text(config)

@@ -66,6 +66,12 @@ class Daemon:
         self.child.kill()
         self.child.wait()
 
+    def drain(self) -> None:
+        self.check_log()
+        self.is_running = False
+        self.child.terminate()
+        assert self.child.wait(10) == 0
+
     def stop(self) -> None:
         self.is_running = False
         self.child.send_signal(signal.SIGSTOP)
@@ -199,7 +205,7 @@ class RawClient:
         self.control.recv(100)
         self.control.send(encode_version(INTERFACE_VERSION, b"raw"))
         # An attach request in which every setting is absent, false or empty.
-        socket.send_fds(self.control, [bytes(15)], [each.fileno() for each in sockets])
+        socket.send_fds(self.control, [bytes(19)], [each.fileno() for each in sockets])
         self.answer, self.descriptors, _, _ = socket.recv_fds(self.control, 1 << 14, 4)
         self.queues = [mmap.mmap(descriptor, 0) for descriptor in self.descriptors]
         for descriptor in self.descriptors:

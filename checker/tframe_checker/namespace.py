@@ -90,6 +90,12 @@ class Namespace:
             probe.settimeout(timeout_s)
             return probe.connect_ex((address, port)) == 0
 
+    def fetch_page(self, port: int, path: str) -> str:
+        """Returns the whole HTTP response of a server on loopback."""
+        with self.enter(), socket.create_connection(("127.0.0.1", port)) as connection:
+            connection.sendall(f"GET {path} HTTP/1.0\r\n\r\n".encode())
+            return b"".join(iter(lambda: connection.recv(1 << 16), b"")).decode()
+
     def set_receive_cores(self, interface: str, cores: list[int]) -> None:
         """Moves the processing of the interface's received packets from their sender's core to cores."""
         mask = sum(1 << core for core in cores).to_bytes(4 * (max(cores) // 32 + 1)).hex(",", 4)

@@ -9,12 +9,19 @@ mod probe;
 mod text;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
+use tframe::attached::{INTERFACE_VERSION, WIRE_VERSION};
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire protocol {WIRE_VERSION}, daemon interface {INTERFACE_VERSION})")
+});
 
 /// Datacenter message transport in TCP-shaped packets.
 #[derive(Parser)]
-#[command(name = "tframe", version)]
+#[command(name = "tframe", version = VERSION.as_str())]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,

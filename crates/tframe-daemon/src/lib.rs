@@ -15,12 +15,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Wake;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use tframe::attached::{MetricsServer, Signal};
-use tframe::{BindError, Config, ConfigError, DeviceChoice};
+use tframe::{BindError, Config, ConfigError, DeviceChoice, read_clock};
+use tframe_io::queue::QueueMemory;
 
 use self::server::Server;
 use self::socket_file::SocketFile;
+use self::worker::Task;
 
 /// Why a daemon could not start.
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +45,9 @@ pub enum StartError {
         /// The cause.
         error: io::Error,
     },
+    /// A client's shared memory could not be created.
+    #[error("cannot create shared memory: {0}")]
+    SharedMemory(io::Error),
     /// The metrics listener, a descriptor or a thread could not be created.
     #[error(transparent)]
     Resource(#[from] BindError),
@@ -49,16 +55,18 @@ pub enum StartError {
 
 /// A running daemon. Dropping it detaches every client and removes the socket.
 pub struct Daemon {
+    server: Arc<Server>,
     stop_signal: Arc<Signal>,
     listener_thread: Option<JoinHandle<()>>,
-    _metrics_server: Option<MetricsServer>,
+    metrics_server: Option<MetricsServer>,
 }
 
 fn check_config(config: &Config) -> Result<(), ConfigError> {
-    config.validate()?;
     let application_keys = [
         ("name", config.name.is_some()),
+        ("fencing_token", config.fencing_token.is_some()),
         ("advertised_address", config.advertised_address.is_some()),
+        ("drop_capabilities", config.drop_capabilities),
         ("daemon", config.daemon.is_some()),
     ];
     if let Some((key, _)) = application_keys.into_iter().find(|(_, is_set)| *is_set) {
@@ -66,12 +74,17 @@ fn check_config(config: &Config) -> Result<(), ConfigError> {
             "{key} is a setting of each application; remove it from the daemon's configuration"
         )));
     }
+    if config.max_engines > Some(config.engines) {
+        return Err(ConfigError::Value(
+            "the daemon has a fixed number of threads; set engines instead of max_engines".into(),
+        ));
+    }
     if config.device == DeviceChoice::Xdp {
         return Err(ConfigError::Value(
             r#"the daemon has no xdp device; set device to "packet" or "dpdk""#.into(),
         ));
     }
-    Ok(())
+    config.validate()
 }
 
 impl Daemon {
@@ -86,6 +99,7 @@ impl Daemon {
         {
             return Err(StartError::MissingCapability);
         }
+        QueueMemory::create_file().map_err(StartError::SharedMemory)?;
         let socket = SocketFile::create(socket_path).map_err(|error| StartError::Socket {
             path: socket_path.into(),
             error,
@@ -102,25 +116,51 @@ impl Daemon {
             });
             let (metrics_server, stop_signal) =
                 (metrics_server.transpose()?, Arc::new(Signal::new()?));
-            let signal = stop_signal.clone();
+            let (signal, acceptor) = (stop_signal.clone(), server.clone());
             let builder = std::thread::Builder::new().name("tframe-listen".into());
             let listener_thread = Some(
-                builder.spawn(move || server.serve_connections(socket.get_listener(), &signal))?,
+                builder
+                    .spawn(move || acceptor.serve_connections(socket.get_listener(), &signal))?,
             );
             Ok(Self {
+                server,
                 stop_signal,
                 listener_thread,
-                _metrics_server: metrics_server,
+                metrics_server,
             })
         };
         Ok(start_threads().map_err(BindError::System)?)
+    }
+
+    /// Replaces every connection of every client, so that the host's current policy applies.
+    pub fn reconnect_all(&self) {
+        self.server.broadcast_task(|| Task::ReconnectAll);
+    }
+
+    /// Leaves the socket and the metrics address to a successor, and has each client finish its
+    /// messages within `timeout`. Their new sends wait for that successor.
+    pub fn begin_drain(&mut self, timeout: Duration) {
+        self.stop_listening();
+        let deadline = read_clock().saturating_add(timeout.as_nanos() as u64);
+        self.server.broadcast_task(|| Task::Drain(deadline));
+    }
+
+    /// Returns whether a client is attached.
+    pub fn has_clients(&self) -> bool {
+        self.server.has_clients()
+    }
+
+    fn stop_listening(&mut self) {
+        self.metrics_server = None;
+        self.stop_signal.wake_by_ref();
+        // The panic hook has already reported a thread's panic.
+        _ = self.listener_thread.take().map(JoinHandle::join);
     }
 }
 
 impl Drop for Daemon {
     fn drop(&mut self) {
-        self.stop_signal.wake_by_ref();
-        // The panic hook has already reported a thread's panic.
-        _ = self.listener_thread.take().map(JoinHandle::join);
+        self.stop_listening();
+        self.server.stop_workers();
     }
 }

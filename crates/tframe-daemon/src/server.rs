@@ -1,6 +1,6 @@
 //! Accepts connections, and gives each attaching client to a worker.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
@@ -46,14 +46,11 @@ impl Caller {
         let count = self.rejection_count.fetch_add(1, Ordering::Relaxed) + 1;
         // A flood must not fill the log.
         if count <= 100 || count.is_power_of_two() {
-            let Self {
-                process_id,
-                user_id,
-                ..
-            } = self;
-            _ = writeln!(
-                io::stderr(),
-                "tframe daemon: rejected process {process_id} of user {user_id}: {error}"
+            tracing::warn!(
+                process = self.process_id,
+                user = self.user_id,
+                cause = error.to_string(),
+                "rejected a client"
             );
         }
     }
@@ -86,7 +83,7 @@ impl Server {
         })
     }
 
-    /// Runs until `stop_signal` is raised, and then stops the workers.
+    /// Runs until `stop_signal` is raised.
     pub(crate) fn serve_connections(
         self: Arc<Self>,
         listener: &ControlListener,
@@ -109,6 +106,19 @@ impl Server {
                 std::thread::sleep(ACCEPT_BACKOFF);
             }
         }
+    }
+
+    pub(crate) fn broadcast_task(&self, create_task: impl Fn() -> Task) {
+        self.workers
+            .iter()
+            .for_each(|worker| worker.post_task(create_task()));
+    }
+
+    pub(crate) fn has_clients(&self) -> bool {
+        self.workers.iter().any(|worker| worker.count_clients() > 0)
+    }
+
+    pub(crate) fn stop_workers(&self) {
         self.workers.iter().for_each(WorkerHandle::stop);
     }
 
@@ -181,9 +191,7 @@ impl Server {
                 return Ok((ports, None));
             }
             let shared = devices.open_device(ports.get_address(), &self.config, |device| {
-                self.workers
-                    .iter()
-                    .for_each(|worker| worker.post_task(Task::AddDevice(device.clone())))
+                self.broadcast_task(|| Task::AddDevice(device.clone()))
             })?;
             let info = shared.info.clone();
             let device = Box::new(ClientDevice::open(
@@ -220,8 +228,9 @@ impl Server {
         for worker in &self.workers {
             let (sender, receiver) = mpsc::channel();
             worker.post_task(Task::ReportStatus(filter, sender));
-            let (busy_ns, clients) = receiver.recv().unwrap_or_default();
+            let (busy_ns, cpu_ns, clients) = receiver.recv().unwrap_or_default();
             status.worker_busy_ns.push(busy_ns);
+            status.worker_cpu_ns.push(cpu_ns);
             status.clients.extend(clients);
         }
         *next_time =

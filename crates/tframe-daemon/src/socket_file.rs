@@ -2,15 +2,17 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tframe::attached::{ControlListener, ControlSocket};
 
-/// Removes the socket when dropped.
+/// Removes the socket when dropped, unless another has replaced it.
 pub(crate) struct SocketFile {
     listener: ControlListener,
     path: PathBuf,
+    /// The listener keeps it from being reused.
+    inode: u64,
 }
 
 impl SocketFile {
@@ -34,6 +36,7 @@ impl SocketFile {
         let socket = Self {
             listener: ControlListener::bind(path)?,
             path: path.into(),
+            inode: fs::symlink_metadata(path)?.ino(),
         };
         // The permissions of the directory decide who may attach.
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
@@ -47,7 +50,9 @@ impl SocketFile {
 
 impl Drop for SocketFile {
     fn drop(&mut self) {
-        // The next daemon replaces a socket that remains.
-        _ = fs::remove_file(&self.path);
+        if fs::symlink_metadata(&self.path).is_ok_and(|file| file.ino() == self.inode) {
+            // The next daemon replaces a socket that remains.
+            _ = fs::remove_file(&self.path);
+        }
     }
 }

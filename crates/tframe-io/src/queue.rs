@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::process::{Resource, getrlimit};
 
 use crate::sys::{self, AtomicU64, CACHE_LINE_BYTES, Mapping, fence};
 
@@ -68,6 +69,14 @@ pub struct QueueMemory(Arc<Mapping>);
 impl QueueMemory {
     /// Creates a sealed memory file that holds an empty queue.
     pub fn create_file() -> io::Result<File> {
+        // Exceeding the limit would raise SIGXFSZ.
+        if let Some(limit) = getrlimit(Resource::Fsize).current
+            && limit < MEMORY_BYTES as u64
+        {
+            return Err(io::Error::other(format!(
+                "RLIMIT_FSIZE is {limit}, and a queue has {MEMORY_BYTES} bytes; raise it with `ulimit -f`"
+            )));
+        }
         let file = File::from(rustix::fs::memfd_create(
             "tframe-queue",
             MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING,

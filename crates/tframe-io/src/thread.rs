@@ -1,4 +1,4 @@
-//! CPU affinity and capabilities, which Linux keeps per thread.
+//! CPU affinity and capabilities, which Linux keeps per thread, and the threads' heaps.
 
 use rustix::thread::{self, CapabilitySet, CapabilitySets, CpuSet};
 
@@ -35,4 +35,13 @@ pub fn drop_capabilities() -> Result<(), Error> {
         inheritable: none,
     };
     thread::set_capabilities(None, sets).context("drop capabilities")
+}
+
+/// Returns the allocator's free pages to the kernel. Glibc otherwise keeps those below a used one.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: The function is thread-safe, and has no precondition.
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }

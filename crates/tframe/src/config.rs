@@ -226,7 +226,12 @@ impl Config {
         {
             config.max_engines.get_or_insert(1);
         }
-        config.validate()?;
+        // A program may set `name` afterwards, so only the bind checks that a token has one.
+        Self {
+            fencing_token: None,
+            ..config.clone()
+        }
+        .validate()?;
         Ok(config)
     }
 
@@ -267,11 +272,15 @@ impl Config {
             self.max_engines.unwrap_or(1),
             1..=MAX_ENGINES,
         )?;
-        if self.daemon.is_some() && self.engines > 1 {
-            return Err(ConfigError::Value(format!(
-                "engines is {}, and an endpoint has one engine in the daemon; remove engines, or bind several endpoints",
-                self.engines
-            )));
+        for (key, count) in [
+            ("engines", self.engines),
+            ("max_engines", self.max_engines.unwrap_or(1)),
+        ] {
+            if self.daemon.is_some() && count > 1 {
+                return Err(ConfigError::Value(format!(
+                    "{key} is {count}, and an endpoint has one engine in the daemon; remove {key}, or bind several endpoints"
+                )));
+            }
         }
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;
         check_range("short_dscp", self.short_dscp, 0..=63)?;

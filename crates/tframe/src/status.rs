@@ -29,6 +29,11 @@ pub struct EndpointStatus {
 }
 
 impl EndpointStatus {
+    /// Returns false for an attached endpoint whose daemon is down or does not answer.
+    pub fn is_up(&self) -> bool {
+        !self.engines.is_empty()
+    }
+
     /// Returns the sum over all engines of the counter `name`.
     pub fn sum_counter(&self, name: &str) -> u64 {
         self.engines

@@ -1,13 +1,19 @@
 //! `tframe daemon`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tframe::Config;
 use tframe_daemon::Daemon;
+use tracing::level_filters::LevelFilter;
+
+/// How long after the drain timeout the clients may take to read their last outcomes.
+const EXIT_GRACE: Duration = Duration::from_millis(500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Run the engines of this machine's applications, which then need no privileges
 #[derive(clap::Args)]
@@ -18,16 +24,23 @@ pub struct Args {
     /// Settings in TOML: the device, the number of engine threads, and the limits of each application
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// How long SIGINT or SIGTERM waits for the applications' messages in flight
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    drain_timeout_ms: u32,
+    /// The least severe events to print: off, error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
 }
 
-/// Runs until SIGINT or SIGTERM.
+/// Runs until SIGINT or SIGTERM, and then drains until a second one. SIGHUP reconnects.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args
         .config
         .map(Config::load)
         .transpose()?
         .unwrap_or_default();
-    let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+    let mut signals =
+        Signals::new([SIGHUP, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
     // Each client takes about 15 descriptors.
     let limit = getrlimit(Resource::Nofile);
     setrlimit(
@@ -38,8 +51,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     )
     .context("cannot raise the descriptor limit")?;
-    let _daemon = Daemon::start(&args.socket, &config)?;
+    tracing_subscriber::fmt()
+        .with_max_level(args.log_level)
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .init();
+    let mut daemon = Daemon::start(&args.socket, &config)?;
     eprintln!("tframe daemon: listening on {}", args.socket.display());
-    signals.forever().next();
+    sd_notify::notify(false, &[sd_notify::NotifyState::Ready])
+        .context("cannot write to NOTIFY_SOCKET")?;
+    while signals.forever().next() == Some(SIGHUP) {
+        tracing::info!("reconnecting every client");
+        daemon.reconnect_all();
+    }
+    tracing::info!("draining");
+    let timeout = Duration::from_millis(args.drain_timeout_ms.into());
+    let deadline = Instant::now() + timeout + EXIT_GRACE;
+    daemon.begin_drain(timeout);
+    while daemon.has_clients()
+        && Instant::now() < deadline
+        && signals.pending().all(|signal| signal == SIGHUP)
+    {
+        std::thread::sleep(DRAIN_POLL_INTERVAL);
+    }
     Ok(())
 }

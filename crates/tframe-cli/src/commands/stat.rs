@@ -56,10 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut output = io::stdout().lock();
     let earlier = fetch()?;
     if args.json {
-        return Ok(writeln!(output, "{}", serde_json::to_string(&earlier)?)?);
+        writeln!(output, "{}", serde_json::to_string(&earlier)?)?;
+        return check_health(&earlier);
     }
     std::thread::sleep(Duration::from_millis(args.interval_ms.into()));
     let status = fetch()?;
+    check_health(&status)?;
     ensure!(
         status.incarnation == earlier.incarnation,
         "the endpoint restarted between two samples; try again"
@@ -83,6 +85,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(tables
         .iter()
         .try_for_each(|table| write!(output, "\n{table}"))?)
+}
+
+fn check_health(status: &EndpointStatus) -> anyhow::Result<()> {
+    ensure!(
+        status.is_up(),
+        "{} carries no messages, because its daemon is down or does not answer",
+        escape_text(&status.name)
+    );
+    Ok(())
 }
 
 fn fetch_daemon(path: &Path) -> anyhow::Result<DaemonStatus> {
@@ -119,18 +130,15 @@ fn print_daemon(path: &Path, args: &Args) -> anyhow::Result<()> {
             after.saturating_sub(*before) as f64 * 100.0 / elapsed_ns
         )
     };
-    let loads = Vec::from_iter(
-        earlier
-            .worker_busy_ns
-            .iter()
-            .zip(&status.worker_busy_ns)
-            .map(format_load),
-    );
+    let format_loads = |before: &[u64], after| {
+        Vec::from_iter(std::iter::zip(before, after).map(format_load)).join(" ")
+    };
     writeln!(
         output,
-        "daemon up {}, worker load {}, {} attaches, {} rejections",
+        "daemon up {}, worker load {}, worker CPU {}, {} attaches, {} rejections",
         format_nanos(status.uptime_ns),
-        loads.join(" "),
+        format_loads(&earlier.worker_busy_ns, &status.worker_busy_ns),
+        format_loads(&earlier.worker_cpu_ns, &status.worker_cpu_ns),
         status.attach_count,
         status.rejection_count
     )?;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use tframe::attached::{HostedEndpoint, Signal};
 use tframe::driver::{SpinPolicy, ThreadTimes};
@@ -46,6 +47,18 @@ pub(crate) struct Client {
 }
 
 impl Client {
+    fn log_change(&self, change: &str) {
+        let (info, caller) = (self.endpoint.get_info(), &self.caller);
+        tracing::info!(
+            endpoint = %info.address,
+            name = info.name,
+            device = info.device_description,
+            process = caller.process_id,
+            user = caller.user_id,
+            "{change}"
+        );
+    }
+
     /// Runs a pass if one is due. Returns whether it had work and when the next is due, or `None` if the
     /// client has ended.
     #[inline]
@@ -72,8 +85,14 @@ impl Client {
 pub(crate) enum Task {
     AddDevice(Arc<SharedDevice>),
     AddClient(Box<Client>),
-    /// The answer is the worker's busy time and its clients.
-    ReportStatus(StatusFilter, mpsc::Sender<(Nanos, Vec<ClientStatus>)>),
+    /// The answer is the worker's busy time, its CPU time and its clients.
+    ReportStatus(
+        StatusFilter,
+        mpsc::Sender<(Nanos, Nanos, Vec<ClientStatus>)>,
+    ),
+    /// With the deadline.
+    Drain(Nanos),
+    ReconnectAll,
     Stop,
 }
 
@@ -146,6 +165,7 @@ struct Worker {
     clients: Slab<Box<Client>>,
     /// `None` never sleeps.
     spin_policy: Option<SpinPolicy>,
+    drain_deadline: Option<Nanos>,
     round_time: Nanos,
     socket_poll_at: Nanos,
     /// Clients that had work in the last round.
@@ -163,6 +183,7 @@ impl Worker {
             devices: Vec::new(),
             clients: Slab::new(),
             spin_policy: SpinPolicy::from_config(config),
+            drain_deadline: None,
             round_time: read_clock(),
             socket_poll_at: 0,
             busy_client_count: 0,
@@ -193,7 +214,20 @@ impl Worker {
                 Task::AddDevice(device) => self.devices.push(device),
                 Task::AddClient(client) => self.add_client(client),
                 Task::ReportStatus(filter, sender) => {
-                    _ = sender.send((self.busy_ns, self.list_clients(filter)))
+                    let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
+                    let cpu_ns = (cpu_time.tv_sec * 1_000_000_000 + cpu_time.tv_nsec) as Nanos;
+                    _ = sender.send((self.busy_ns, cpu_ns, self.list_clients(filter)))
+                }
+                Task::Drain(deadline) => {
+                    self.drain_deadline = Some(deadline);
+                    for (_, client) in &mut self.clients {
+                        client.endpoint.request_drain(deadline);
+                    }
+                }
+                Task::ReconnectAll => {
+                    for index in 0..self.clients.capacity() {
+                        self.call_client(index, |client| client.endpoint.reconnect_all());
+                    }
                 }
                 Task::Stop => return false,
             }
@@ -204,6 +238,10 @@ impl Worker {
     fn add_client(&mut self, client: Box<Client>) {
         let index = self.clients.insert(client);
         let client = &mut self.clients[index];
+        client.log_change("client attached");
+        if let Some(deadline) = self.drain_deadline {
+            client.endpoint.request_drain(deadline);
+        }
         let [control_key, streams_key] =
             [0, 1].map(|offset| EventData::new_u64(2 * index as u64 + offset));
         let result = epoll::add(
@@ -250,6 +288,7 @@ impl Worker {
     #[cold]
     fn take_client(&mut self, index: usize) -> Box<Client> {
         let mut client = self.clients.remove(index);
+        client.log_change("client detached");
         _ = epoll::delete(&self.epoll, client.endpoint.get_control_descriptor());
         _ = epoll::delete(&self.epoll, client.endpoint.get_streams_descriptor());
         self.clients.shrink_to_fit();
@@ -268,7 +307,10 @@ impl Worker {
         client.packets.close();
         // Freeing the memory is slow, and closing a descriptor that the client has passed can block.
         let builder = std::thread::Builder::new().name("tframe-release".into());
-        _ = builder.spawn(move || drop(client));
+        _ = builder.spawn(move || {
+            drop(client);
+            tframe_io::release_free_memory();
+        });
     }
 
     fn list_clients(&mut self, filter: StatusFilter) -> Vec<ClientStatus> {
@@ -279,7 +321,7 @@ impl Worker {
                 user_id,
                 ..
             } = *client.caller;
-            let incarnation = client.endpoint.get_incarnation();
+            let incarnation = client.endpoint.get_info().incarnation;
             let is_selected = filter.user_id.is_none_or(|other| other == user_id)
                 && filter.incarnation.is_none_or(|other| other == incarnation);
             is_selected.then(|| ClientStatus {

@@ -57,6 +57,8 @@ pub(super) struct Connection {
     /// By peer index.
     peers: FxHashMap<u32, Arc<PeerIdentity>>,
     has_backlog: bool,
+    /// Whether the daemon has announced its exit, so that the engine accepts only replies.
+    pub(super) is_draining: bool,
     arena: Arena,
     /// Those that this engine has learned.
     pub(super) fences: Vec<FencedPeer>,
@@ -83,6 +85,7 @@ impl Connection {
             senders: FxHashMap::default(),
             peers: FxHashMap::default(),
             has_backlog: false,
+            is_draining: false,
             arena: Arena::default(),
             fences: Vec::new(),
         })
@@ -222,6 +225,11 @@ impl Connection {
             match self.control.receive_message()? {
                 None => break,
                 Some((DaemonMessage::Wake, _)) => {}
+                Some((DaemonMessage::Drain { deadline }, _)) => {
+                    self.is_draining = true;
+                    self.commands.push(Command::ShutDown { deadline });
+                    self.flush();
+                }
                 Some((DaemonMessage::Ping, _)) => {
                     self.unsent.push_back((ClientMessage::Wake, None))
                 }

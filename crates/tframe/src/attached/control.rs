@@ -44,6 +44,8 @@ pub(super) enum DaemonMessage {
         remote: ScopedAddress,
         local_port: Option<u16>,
     },
+    /// The daemon exits by this time. The client shuts its engine down, and keeps new sends for the next.
+    Drain { deadline: Nanos },
 }
 
 /// What an attached client sends to the daemon.

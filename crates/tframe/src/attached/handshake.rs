@@ -10,10 +10,10 @@ use tframe_proto::{Limits, Nanos};
 
 use super::control::{ControlSocket, ScopedAddress};
 use crate::bind::ProcessHistory;
-use crate::{Config, read_clock};
+use crate::{Config, DeviceChoice, read_clock};
 
 /// Changes with the control messages, the records and the layout of the queues.
-const INTERFACE_VERSION: u32 = 2;
+pub const INTERFACE_VERSION: u32 = 2;
 pub(super) const HANDSHAKE_TIMEOUT_NS: Nanos = 5_000_000_000;
 const LIMIT_COUNT: usize = 9;
 
@@ -37,6 +37,8 @@ pub struct Settings {
     allowed_subnets: Vec<String>,
     /// `None` stands for the default, or the daemon's value if that is lower.
     limits: Vec<Option<u64>>,
+    /// See [`list_device_settings`].
+    device_settings: Vec<(String, String)>,
     pub(super) history: Option<ProcessHistory>,
 }
 
@@ -79,6 +81,24 @@ pub(super) fn list_limits(limits: &mut Limits) -> [(&'static str, &mut usize); L
     ]
 }
 
+/// Returns the keys that the daemon decides and that differ from their defaults, with their values.
+fn list_device_settings(config: &Config) -> Vec<(String, String)> {
+    let format_settings = |config: &Config| {
+        [
+            ("device", format!("{:?}", config.device)),
+            ("dpdk", format!("{:?}", config.dpdk)),
+            ("link_gbps", format!("{:?}", config.link_gbps)),
+            ("short_dscp", config.short_dscp.to_string()),
+        ]
+        .map(|(key, value)| (key.to_owned(), value))
+    };
+    let defaults = format_settings(&Config::default());
+    format_settings(config)
+        .into_iter()
+        .filter(|setting| !defaults.contains(setting))
+        .collect()
+}
+
 impl Acceptance {
     pub(super) fn get_limits(&self) -> Limits {
         let mut limits = Limits::default();
@@ -109,12 +129,31 @@ impl Settings {
             limits: limits
                 .map(|((_, value), (_, default))| (value != default).then_some(*value as u64))
                 .collect(),
+            device_settings: list_device_settings(config),
             history: Some(history),
         }
     }
 
     /// Returns the settings of the client's engine in a daemon that has `daemon_config`.
     pub(super) fn build_config(self, daemon_config: &Config) -> io::Result<Config> {
+        let device = match daemon_config.device {
+            DeviceChoice::Auto => DeviceChoice::Packet,
+            device => device,
+        };
+        let effective_settings = list_device_settings(&Config {
+            device,
+            ..daemon_config.clone()
+        });
+        if let Some((key, _)) = self
+            .device_settings
+            .iter()
+            .find(|setting| !effective_settings.contains(setting))
+        {
+            return Err(io::Error::other(format!(
+                "{:.64} differs from the daemon's, which applies to all its clients; remove it, or set it in the daemon's configuration",
+                key.escape_debug().to_string()
+            )));
+        }
         let subnets = self.allowed_subnets.iter().map(|subnet| subnet.parse());
         let mut config = Config {
             name: self.name,

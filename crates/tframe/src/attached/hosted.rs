@@ -17,7 +17,7 @@ use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress}
 use super::handshake::{Acceptance, Settings, list_limits, refuse_request};
 use crate::bind::{Attachment, create_embedded_pollers};
 use crate::poller::EmbeddedPoller;
-use crate::{Config, EndpointStatus, read_clock};
+use crate::{Config, EndpointInfo, EndpointStatus, read_clock};
 
 /// The engine runs only for this long after the last sign that its application does. So peers see a
 /// stopped application as they would an embedded one, and its successor can take its name.
@@ -44,6 +44,8 @@ pub struct HostedEndpoint {
     /// Received and not adopted. Closing them can block, so they end the connection instead.
     descriptors: Vec<OwnedFd>,
     heard_at: Nanos,
+    /// The deadline of a [`DaemonMessage::Drain`] that has not been sent.
+    drain_deadline: Option<Nanos>,
     is_ping_sent: bool,
     is_suspended: bool,
     is_control_readable: bool,
@@ -98,6 +100,7 @@ impl HostedEndpoint {
             control,
             descriptors: Vec::new(),
             heard_at: read_clock(),
+            drain_deadline: None,
             is_ping_sent: false,
             is_suspended: false,
             is_control_readable: false,
@@ -186,6 +189,13 @@ impl HostedEndpoint {
             (self.heard_at, self.is_ping_sent) = (now, false);
         } else if now - self.heard_at >= PING_NS && !self.is_ping_sent {
             self.is_ping_sent = self.control.send_message(&DaemonMessage::Ping, &[])?;
+        }
+        if let Some(deadline) = self.drain_deadline
+            && self
+                .control
+                .send_message(&DaemonMessage::Drain { deadline }, &[])?
+        {
+            self.drain_deadline = None;
         }
         self.is_suspended = now - self.heard_at >= SUSPENSION_NS;
         if self.is_suspended {
@@ -282,6 +292,17 @@ impl HostedEndpoint {
         self.poller.is_closed() && !self.queues.has_unsent_completions()
     }
 
+    /// Asks the client to shut its engine down by `deadline`.
+    pub fn request_drain(&mut self, deadline: Nanos) {
+        (self.drain_deadline, self.wake_time) = (Some(deadline), 0);
+    }
+
+    /// See [`Poller::reconnect_all`](crate::Poller::reconnect_all).
+    pub fn reconnect_all(&mut self) {
+        self.poller.engine.reconnect_all(read_clock());
+        self.wake_time = 0;
+    }
+
     /// Sends the client's last receipts, and resets its flows so that their peers learn at once.
     pub fn reset_flows(&mut self) {
         if self.queues.has_input() {
@@ -298,9 +319,9 @@ impl HostedEndpoint {
         }
     }
 
-    /// Returns the endpoint's incarnation.
-    pub fn get_incarnation(&self) -> u64 {
-        self.poller.get_info().incarnation
+    /// Returns the endpoint's identity and device.
+    pub fn get_info(&self) -> &EndpointInfo {
+        self.poller.get_info()
     }
 
     /// Returns a snapshot of the endpoint.

@@ -30,6 +30,10 @@ pub(super) struct OpenSend {
 }
 
 impl OpenSend {
+    pub(super) fn is_unsent(&self) -> bool {
+        matches!(self.state, SendState::Unsent(_))
+    }
+
     fn build_failure(&self, reason: FailureReason) -> Option<Event> {
         let delivery = match self.state {
             SendState::Unsent(_) => Delivery::No,
@@ -146,7 +150,7 @@ impl OpenSends {
 
     pub(super) fn expire_sends(&mut self, now: Nanos) -> Vec<Event> {
         let mut failures = self.fail_sends(FailureReason::Timeout, |send| {
-            matches!(send.state, SendState::Unsent(_)) && now >= send.deadline
+            send.is_unsent() && now >= send.deadline
         });
         self.scan_at = Nanos::MAX;
         for (_, (_, send)) in &mut self.sends {

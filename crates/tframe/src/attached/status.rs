@@ -19,6 +19,9 @@ pub struct DaemonStatus {
     pub devices: Vec<String>,
     /// For each worker thread, the time spent neither sleeping nor polling in vain.
     pub worker_busy_ns: Vec<Nanos>,
+    /// For each worker thread, its CPU time, which includes polling.
+    #[serde(default)]
+    pub worker_cpu_ns: Vec<Nanos>,
     /// Clients that have attached since the start.
     pub attach_count: u64,
     /// Connections that were refused, or ended for invalid input.

@@ -1,4 +1,4 @@
-//! The HTTP listener for `/metrics` and `/status`. It serves one connection at a time.
+//! The HTTP listener for `/metrics`, `/status` and `/health`. It serves one connection at a time.
 
 mod prometheus;
 
@@ -24,9 +24,18 @@ pub trait StatusSource: Send + 'static {
 
     /// Returns the body of `GET /status`.
     fn format_status(&self) -> io::Result<String>;
+
+    /// Returns whether `GET /health` succeeds.
+    fn is_up(&self) -> bool {
+        true
+    }
 }
 
 impl StatusSource for Monitor {
+    fn is_up(&self) -> bool {
+        self.get_status().is_up()
+    }
+
     fn format_metrics(&self) -> String {
         self.get_status().format_prometheus()
     }
@@ -105,10 +114,16 @@ fn serve_connection(mut connection: TcpStream, source: &impl StatusSource) -> io
                 source.format_metrics(),
             ),
             Some(("GET", "/status")) => ("200 OK", "application/json", source.format_status()?),
+            Some(("GET", "/health")) if source.is_up() => ("200 OK", "text/plain", "ok\n".into()),
+            Some(("GET", "/health")) => (
+                "503 Service Unavailable",
+                "text/plain",
+                "the daemon is down or does not answer\n".into(),
+            ),
             Some(_) => (
                 "404 Not Found",
                 "text/plain",
-                "use GET /metrics or GET /status\n".into(),
+                "use GET /metrics, GET /status or GET /health\n".into(),
             ),
             None => (
                 "400 Bad Request",

@@ -1,7 +1,8 @@
 //! The Prometheus text format of a status snapshot.
 
-use std::fmt::{self, Write};
+use std::fmt::{self, Formatter};
 
+use rustc_hash::FxHashMap;
 use tframe_proto::Counters;
 
 use crate::{DaemonStatus, EndpointStatus, EngineStatus, Histogram};
@@ -28,118 +29,143 @@ const GAUGES: [Gauge; 5] = [
     ),
 ];
 
+/// Each engine with its labels.
+type Series<'a> = [(String, &'a EngineStatus)];
+
 impl EndpointStatus {
     /// Returns the body of `GET /metrics`. Series are labelled by engine, never by peer.
     pub fn format_prometheus(&self) -> String {
-        let mut text = String::new();
-        self.write_metrics(&mut text)
-            .expect("writing to a String cannot fail");
-        text
+        let add_labels = |(index, engine)| (format!(r#"engine="{index}""#), engine);
+        let series = Vec::from_iter(self.engines.iter().enumerate().map(add_labels));
+        fmt::from_fn(|text| write_endpoints(text, self.is_up(), [self], &series)).to_string()
     }
+}
 
-    fn write_metrics(&self, text: &mut String) -> fmt::Result {
-        write_header(
-            text,
-            "info",
-            "gauge",
-            "Identity and device of the endpoint.",
-        )?;
+/// Writes the families that the library and the daemon share.
+fn write_endpoints<'a>(
+    text: &mut Formatter,
+    is_up: bool,
+    endpoints: impl IntoIterator<Item = &'a EndpointStatus>,
+    series: &Series,
+) -> fmt::Result {
+    write_header(
+        text,
+        "up",
+        "gauge",
+        "0 if an attached endpoint has no daemon that answers.",
+    )?;
+    writeln!(text, "tframe_up {}", u8::from(is_up))?;
+    write_header(
+        text,
+        "info",
+        "gauge",
+        "Identity and device of the endpoint.",
+    )?;
+    for EndpointStatus {
+        name,
+        incarnation,
+        address,
+        device,
+        ..
+    } in endpoints
+    {
         let [name, incarnation, device] =
-            [&self.name, &self.incarnation, &self.device].map(|value| escape_label(value));
-        let address = self.address;
+            [name, incarnation, device].map(|value| escape_label(value));
         writeln!(
             text,
             r#"tframe_info{{name="{name}",incarnation="{incarnation}",address="{address}",device="{device}"}} 1"#
         )?;
+    }
 
-        let definitions = Counters::default();
-        let is_drop = |name: &str| name.starts_with("dropped_");
-        let is_failure = |name: &str| name.starts_with("failed_");
-        for (name, help, _) in definitions
-            .iter()
-            .filter(|(name, ..)| !is_drop(name) && !is_failure(name))
-        {
+    for (name, help, _) in Counters::default().iter() {
+        if !name.starts_with("dropped_") && !name.starts_with("failed_") {
             let get_value = |engine: &EngineStatus| engine.counters.get(name).copied().unwrap_or(0);
-            self.write_family(text, &format!("{name}_total"), "counter", help, get_value)?;
+            write_family(
+                text,
+                series,
+                &format!("{name}_total"),
+                "counter",
+                help,
+                get_value,
+            )?;
         }
-        self.write_reasons(text, "dropped", "Discarded packets, records and messages.")?;
-        self.write_reasons(text, "failed", "Sends that failed.")?;
+    }
+    write_reasons(
+        text,
+        series,
+        "dropped",
+        "Discarded packets, records and messages.",
+    )?;
+    write_reasons(text, series, "failed", "Sends that failed.")?;
 
-        let help = "Time that the engine spent on work. Its rate is the load of the core.";
-        self.write_family(text, "busy_seconds_total", "counter", help, |engine| {
-            engine.busy_ns as f64 / 1e9
-        })?;
-        for (name, help, get_value) in GAUGES {
-            self.write_family(text, name, "gauge", help, get_value)?;
+    let help = "Time that the engine spent on work. Its rate is the load of the core.";
+    write_family(
+        text,
+        series,
+        "busy_seconds_total",
+        "counter",
+        help,
+        |engine| engine.busy_ns as f64 / 1e9,
+    )?;
+    for (name, help, get_value) in GAUGES {
+        write_family(text, series, name, "gauge", help, get_value)?;
+    }
+
+    write_header(
+        text,
+        "latency_seconds",
+        "histogram",
+        "Time from send to receipt.",
+    )?;
+    for (labels, engine) in series {
+        for (size, histogram) in [
+            ("short", &engine.short_latency),
+            ("long", &engine.long_latency),
+        ] {
+            write_histogram(text, &format!(r#"{labels},size="{size}""#), histogram)?;
         }
+    }
+    Ok(())
+}
 
-        write_header(
-            text,
-            "latency_seconds",
-            "histogram",
-            "Time from send to receipt.",
-        )?;
-        for (index, engine) in self.engines.iter().enumerate() {
-            for (size, histogram) in [
-                ("short", &engine.short_latency),
-                ("long", &engine.long_latency),
-            ] {
-                write_histogram(
+fn write_family<T: fmt::Display>(
+    text: &mut Formatter,
+    series: &Series,
+    name: &str,
+    kind: &str,
+    help: &str,
+    get_value: impl Fn(&EngineStatus) -> T,
+) -> fmt::Result {
+    write_header(text, name, kind, help)?;
+    for (labels, engine) in series {
+        writeln!(text, "tframe_{name}{{{labels}}} {}", get_value(engine))?;
+    }
+    Ok(())
+}
+
+/// Writes the counters named `PREFIX_REASON` as one family with a `reason` label.
+fn write_reasons(text: &mut Formatter, series: &Series, prefix: &str, help: &str) -> fmt::Result {
+    write_header(text, &format!("{prefix}_total"), "counter", help)?;
+    for (labels, engine) in series {
+        for (name, value) in &engine.counters {
+            if let Some(reason) = name.strip_prefix(&format!("{prefix}_")) {
+                writeln!(
                     text,
-                    &format!(r#"engine="{index}",size="{size}""#),
-                    histogram,
+                    r#"tframe_{prefix}_total{{{labels},reason="{reason}"}} {value}"#
                 )?;
             }
         }
-        Ok(())
     }
-
-    fn write_family<T: fmt::Display>(
-        &self,
-        text: &mut String,
-        name: &str,
-        kind: &str,
-        help: &str,
-        get_value: impl Fn(&EngineStatus) -> T,
-    ) -> fmt::Result {
-        write_header(text, name, kind, help)?;
-        for (index, engine) in self.engines.iter().enumerate() {
-            writeln!(
-                text,
-                r#"tframe_{name}{{engine="{index}"}} {}"#,
-                get_value(engine)
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Writes the counters named `PREFIX_REASON` as one family with a `reason` label.
-    fn write_reasons(&self, text: &mut String, prefix: &str, help: &str) -> fmt::Result {
-        write_header(text, &format!("{prefix}_total"), "counter", help)?;
-        for (index, engine) in self.engines.iter().enumerate() {
-            for (name, value) in &engine.counters {
-                if let Some(reason) = name.strip_prefix(&format!("{prefix}_")) {
-                    writeln!(
-                        text,
-                        r#"tframe_{prefix}_total{{engine="{index}",reason="{reason}"}} {value}"#
-                    )?;
-                }
-            }
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 impl DaemonStatus {
     /// Returns the body of the daemon's `GET /metrics`. Series are labelled by worker or by client.
     pub fn format_prometheus(&self) -> String {
-        let mut text = String::new();
-        self.write_metrics(&mut text)
-            .expect("writing to a String cannot fail");
-        text
+        fmt::from_fn(|text| self.write_metrics(text)).to_string()
     }
 
-    fn write_metrics(&self, text: &mut String) -> fmt::Result {
+    fn write_metrics(&self, text: &mut Formatter) -> fmt::Result {
         for (name, kind, help, value) in [
             (
                 "daemon_clients",
@@ -176,47 +202,45 @@ impl DaemonStatus {
                 *busy_ns as f64 / 1e9
             )?;
         }
-        let mut write_family =
-            |name: &str, kind, help, get_value: &dyn Fn(&EngineStatus) -> f64| {
-                write_header(text, &format!("client_{name}"), kind, help)?;
-                self.clients
-                    .iter()
-                    .map(|client| &client.endpoint)
-                    .try_for_each(|endpoint| {
-                        writeln!(
-                            text,
-                            r#"tframe_client_{name}{{name="{}",address="{}"}} {}"#,
-                            escape_label(&endpoint.name),
-                            endpoint.address,
-                            endpoint.engines.iter().map(get_value).sum::<f64>()
-                        )
-                    })
+        let endpoints = self.clients.iter().map(|client| &client.endpoint);
+        let (mut series, mut engine_counts) = (Vec::new(), FxHashMap::default());
+        for EndpointStatus {
+            name,
+            incarnation,
+            address,
+            engines,
+            ..
+        } in endpoints.clone()
+        {
+            // A default name would start new series at each restart.
+            let name = if name.ends_with(incarnation) {
+                ""
+            } else {
+                name
             };
-        for (name, help, _) in Counters::default().iter() {
-            write_family(&format!("{name}_total"), "counter", help, &|engine| {
-                engine.counters.get(name).map_or(0.0, |&count| count as f64)
-            })?;
+            // Clients in different network namespaces can have one address.
+            let index = engine_counts.entry((name, address)).or_insert(0);
+            for engine in engines {
+                let name = escape_label(name);
+                series.push((
+                    format!(r#"name="{name}",address="{address}",engine="{index}""#),
+                    engine,
+                ));
+                *index += 1;
+            }
         }
-        for (name, help, get_value) in GAUGES {
-            write_family(name, "gauge", help, &|engine| get_value(engine) as f64)?;
-        }
-        write_family(
-            "busy_seconds_total",
-            "counter",
-            "Time that the engine spent on work.",
-            &|engine| engine.busy_ns as f64 / 1e9,
-        )
+        write_endpoints(text, true, endpoints, &series)
     }
 }
 
-fn write_header(text: &mut String, name: &str, kind: &str, help: &str) -> fmt::Result {
+fn write_header(text: &mut Formatter, name: &str, kind: &str, help: &str) -> fmt::Result {
     writeln!(
         text,
         "# HELP tframe_{name} {help}\n# TYPE tframe_{name} {kind}"
     )
 }
 
-fn write_histogram(text: &mut String, labels: &str, histogram: &Histogram) -> fmt::Result {
+fn write_histogram(text: &mut Formatter, labels: &str, histogram: &Histogram) -> fmt::Result {
     let mut count = 0;
     for (index, bucket) in histogram.buckets.iter().enumerate() {
         count += bucket;

@@ -60,7 +60,11 @@ impl AttachedPoller {
         }
         self.counters.messages_accepted += 1;
         let (deadline, is_fail_fast) = (now.saturating_add(options.timeout_ns), self.is_fail_fast);
-        let state = match self.connection {
+        let connection = self
+            .connection
+            .as_mut()
+            .filter(|connection| !connection.is_draining || charge.is_reply);
+        let state = match connection {
             Some(_) => SendState::Submitted,
             None => SendState::Unsent(Box::new((operation, is_fail_fast, payload.to_bytes()))),
         };
@@ -71,7 +75,7 @@ impl AttachedPoller {
             deadline,
             state,
         });
-        if let Some(connection) = &mut self.connection {
+        if let Some(connection) = connection {
             let command = Command::Submit {
                 operation,
                 target,
@@ -307,11 +311,19 @@ impl AttachedPoller {
 
     pub(crate) fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
         let target = Target::from(destination.into());
-        let Some(connection) = &mut self.connection else {
-            let is_selected =
-                |send: &OpenSend| send.application_tag == tag && send.target == target;
+        if self
+            .connection
+            .as_ref()
+            .is_none_or(|connection| connection.is_draining)
+        {
+            let is_selected = |send: &OpenSend| {
+                send.is_unsent() && send.application_tag == tag && send.target == target
+            };
             let failures = self.sends.fail_sends(FailureReason::Cancelled, is_selected);
-            return self.queue_failures(failures);
+            self.queue_failures(failures);
+        }
+        let Some(connection) = &mut self.connection else {
+            return;
         };
         // The engine knows which targets stand for the same peer.
         for tag in self.sends.find_tags(|send| send.application_tag == tag) {

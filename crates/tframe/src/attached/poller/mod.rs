@@ -17,6 +17,7 @@ use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Nanos, Payload};
 
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
+use super::outage::Outage;
 use super::sends::{OUTCOME_GRACE_NS, OpenSends};
 use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT, ProcessHistory};
 use crate::clock::get_deadline;
@@ -115,14 +116,19 @@ fn wait_for_daemon(
     config: &Config,
     history: ProcessHistory,
 ) -> Option<Connection> {
+    let mut outage = Outage::begin(path);
     loop {
         std::thread::sleep(REATTACH_INTERVAL);
         let control = connect_to_daemon(path, read_clock() + HANDSHAKE_TIMEOUT_NS);
         let ports = ports.upgrade()?;
-        if let Ok(connection) = control
+        match control
             .and_then(|control| Connection::open(control, &ports, Settings::new(config, history)))
         {
-            return Some(connection);
+            Ok(connection) => {
+                outage.end(&ports);
+                return Some(connection);
+            }
+            Err(error) => outage.record_failure(&ports, &error),
         }
     }
 }
@@ -268,7 +274,9 @@ impl AttachedPoller {
         self.events.retain(
             |(event, _)| !matches!(event, Event::Message(message) if !message.id.is_reply()),
         );
-        let failures = self.sends.fail_sends(FailureReason::Closed, |_| true);
+        let failures = self.sends.fail_sends(FailureReason::Closed, |send| {
+            self.shutdown_deadline.is_some() || !send.is_unsent()
+        });
         self.queue_failures(failures);
         self.reattachment = None;
     }
