@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -35,13 +36,13 @@ from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP, Outcome
 INTERFACES = [APPLICATIONS[name] for name in ("pipe", "endpoint", "handler")]
 
 
-def select_device(lab: Lab, network: Network, device: str) -> str:
-    """Prepares the hosts, and returns the configuration of their daemons."""
+def select_device(lab: Lab, network: Network, device: str, hosts: Sequence[Host] = ()) -> str:
+    """Prepares hosts, by default all, and returns the configuration of their daemons."""
     if device == "packet":
         return "engines = 2"
     if b"rte_eal_init" not in lab.cluster.binary.read_bytes():
         pytest.skip("tframe was built without --features dpdk")
-    for host in network.hosts:
+    for host in hosts or network.hosts:
         move_address_to_tap(host)
     return DPDK_CONFIG
 
@@ -243,13 +244,11 @@ def test_client_gets_only_the_ports_that_it_holds(lab: Lab) -> None:
     assert first.queues
     assert b"belongs to another client" in second.answer
 
-    # The same address and port in a namespace of the client's own give no access to the device.
+    # The same address and port in a namespace of the client's own give no access to the host's device.
     twin = network.create_container(host)
     twin.namespace.run_ip("link set lo up", f"address add {host.address}/32 dev lo")
-    assert (
-        b"kernel TCP only"
-        in RawClient(daemon, [open_listener(lab, twin, PORT), open_listener(lab, twin)]).answer
-    )
+    assert RawClient(daemon, [open_listener(lab, twin, PORT), open_listener(lab, twin)]).queues
+    assert len(daemon.get_status()["devices"]) == 2
     lab.connect_pair(pair)
     lab.check_all_framed()
 
@@ -261,8 +260,8 @@ def test_container_with_its_own_network_uses_its_own_policy(lab: Lab) -> None:
     denied = cluster.start_process("denied", network.hosts[2])
     container.namespace.set_rules("egress", f"ip daddr {denied.host.address} drop", hook="output priority 0")
     client = daemon.start_client("container", PORT + 1, host=container)
-    assert cluster.send_and_wait(client, by_address(pair.server), 1 << 20) == CONFIRMED_TCP
-    assert cluster.send_and_wait(pair.server, by_name(client)) == CONFIRMED_TCP
+    assert cluster.send_and_wait(client, by_address(pair.server), 1 << 20) == CONFIRMED_FRAMED
+    assert cluster.send_and_wait(pair.server, by_name(client)) == CONFIRMED_FRAMED
     assert cluster.send_and_wait(client, by_address(denied), timeout_ms=500).event == "failed"
     cluster.check_promises(allow_failures=True)
     assert cluster.record.receivers[-1] is None

@@ -123,13 +123,10 @@ def test_dpdk_device(lab: Lab, kernel: Path, model: str) -> None:
     guest.run_command(f"""set -e; echo 256 >/proc/sys/vm/nr_hugepages; modprobe -a tun uio_pci_generic
         cd /sys/bus/pci/devices/{pci_address}; echo uio_pci_generic >driver_override
         echo {pci_address} >driver/unbind; echo {pci_address} >/sys/bus/pci/drivers_probe""")
-    guest.run_ip(
-        "tuntap add tf0 mode tap",
-        f"address add {host.address}/24 dev tf0",
-        "link set tf0 up",
-        f"rule add from {host.address} table 7",
-        f"route add default via {host.gateway} table 7",
-    )
+    manual = (Path(__file__).parents[2] / "docs/devices.md").read_text()
+    commands = manual[manual.index("ip tuntap add tframe0") :].split("```")[0]
+    subnet = host.address.rpartition(".")[0]
+    guest.run_command("set -e\n" + commands.replace("192.0.2.7", host.address).replace("192.0.2", subnet))
     server = guest.start_process("server", host, f'device = "dpdk"\n[dpdk]\nport = "{pci_address}"')
     check_device(lab, network, guest, server)
 

@@ -26,7 +26,19 @@ fn compile_shim() {
         println!("cargo::rustc-link-search=native={}", path.display());
     }
     // The drivers are plug-ins, which the EAL loads.
-    for name in ["rte_ethdev", "rte_mbuf", "rte_mempool", "rte_eal"] {
+    // `rte_log` left `rte_eal` in DPDK 23.11.
+    let names = [
+        "rte_ethdev",
+        "rte_mbuf",
+        "rte_mempool",
+        "rte_eal",
+        "rte_log",
+    ];
+    for name in library
+        .libs
+        .iter()
+        .filter(|name| names.contains(&name.as_str()))
+    {
         println!("cargo::rustc-link-lib={name}");
     }
 }

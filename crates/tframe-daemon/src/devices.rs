@@ -1,4 +1,4 @@
-//! The daemon's devices, one for each local address that clients have bound.
+//! The daemon's devices, one for each network namespace and local address that clients have bound.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,12 +8,12 @@ use std::sync::Arc;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tframe::{Config, Nanos};
-use tframe_io::{Device, DeviceInfo, PortSet};
+use tframe::{Config, DeviceChoice, Nanos};
+use tframe_io::{Device, DeviceInfo, DeviceKind, PortSet};
 
 use crate::client_device::PacketQueue;
 
-/// Any user can bind all of 127.0.0.0/8, and a device is never closed.
+/// Any user can bind all of 127.0.0.0/8, and a device in the daemon's namespace is never closed.
 const MAX_LOOPBACK_DEVICES: usize = 16;
 
 /// One worker's queues on a device.
@@ -27,6 +27,8 @@ pub(crate) struct DeviceQueue {
 pub(crate) struct SharedDevice {
     /// With port 0.
     address: SocketAddr,
+    /// The network namespace's cookie, unless it is the daemon's.
+    namespace: Option<u64>,
     pub(crate) info: DeviceInfo,
     /// By worker index.
     pub(crate) queues: Vec<DeviceQueue>,
@@ -45,21 +47,20 @@ pub(crate) fn read_ports(packet: &[u8]) -> Option<[u16; 2]> {
 }
 
 impl SharedDevice {
-    fn open(address: SocketAddr, config: &Config) -> io::Result<Self> {
+    fn open(address: SocketAddr, choice: DeviceChoice, config: &Config) -> io::Result<Self> {
         let ports = PortSet::from_iter([]);
-        let (devices, info) = match config.device {
+        let (devices, info) = match choice {
             #[cfg(feature = "dpdk")]
-            tframe::DeviceChoice::Dpdk if !address.ip().is_loopback() => {
-                tframe_io::exception::Tap::attach_shared(address, ports.clone()).and_then(|tap| {
+            DeviceChoice::Dpdk => tframe_io::exception::Tap::attach_shared(address, ports.clone())
+                .and_then(|tap| {
                     tframe_dpdk::open_tap_devices(
                         tap,
                         &config.dpdk.port,
                         &config.dpdk.eal_arguments,
                         config.engines,
                     )
-                })
-            }
-            tframe::DeviceChoice::Xdp => unreachable!("check_config rejects the device"),
+                }),
+            DeviceChoice::Xdp => unreachable!("check_config rejects the device"),
             _ => tframe_io::open_shared_devices(address, config.engines),
         }
         .map_err(io::Error::other)?;
@@ -88,6 +89,7 @@ impl SharedDevice {
             .collect::<io::Result<_>>()?;
         Ok(Self {
             address,
+            namespace: None,
             info,
             queues,
             routes: RwLock::default(),
@@ -149,17 +151,22 @@ impl DeviceTable {
     pub(crate) fn open_device(
         &mut self,
         mut address: SocketAddr,
+        namespace: Option<u64>,
         config: &Config,
         announce_device: impl FnOnce(&Arc<SharedDevice>),
     ) -> io::Result<Arc<SharedDevice>> {
         address.set_port(0);
-        if let Some(device) = self.0.iter().find(|device| device.address == address) {
+        if let Some(device) = self
+            .0
+            .iter()
+            .find(|device| (device.address, device.namespace) == (address, namespace))
+        {
             return Ok(device.clone());
         }
         let loopback_count = self
             .0
             .iter()
-            .filter(|device| device.address.ip().is_loopback())
+            .filter(|device| device.address.ip().is_loopback() && device.namespace == namespace)
             .count();
         let is_usual = address.is_ipv6() || address.ip() == std::net::Ipv4Addr::LOCALHOST;
         if address.ip().is_loopback() && !is_usual && loopback_count >= MAX_LOOPBACK_DEVICES {
@@ -167,10 +174,31 @@ impl DeviceTable {
                 "the daemon serves {MAX_LOOPBACK_DEVICES} loopback addresses already; bind 127.0.0.1, or set tcp_only"
             )));
         }
-        let device = Arc::new(SharedDevice::open(address, config)?);
+        // The port serves one address. The kernel gets the packets of others through the TAP interface.
+        let has_port = self
+            .0
+            .iter()
+            .any(|device| device.info.kind == DeviceKind::Dpdk);
+        let choice = match has_port || address.ip().is_loopback() || namespace.is_some() {
+            true => DeviceChoice::Packet,
+            false => config.device,
+        };
+        let device = Arc::new(SharedDevice {
+            namespace,
+            ..SharedDevice::open(address, choice, config)?
+        });
         announce_device(&device);
         self.0.push(device.clone());
         Ok(device)
+    }
+
+    /// Removes the devices that have no client and would keep another namespace alive.
+    pub(crate) fn remove_unused_devices(&mut self) -> Vec<Arc<SharedDevice>> {
+        self.0
+            .extract_if(.., |device| {
+                device.namespace.is_some() && device.routes.read().is_empty()
+            })
+            .collect()
     }
 
     pub(crate) fn list_descriptions(&self) -> Vec<String> {

@@ -11,6 +11,7 @@ mod socket_file;
 mod worker;
 
 use std::io;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Wake;
@@ -42,6 +43,14 @@ pub enum StartError {
     Socket {
         /// The socket's path.
         path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// A device could not be opened.
+    #[error("cannot open the device of {address}: {error}")]
+    Device {
+        /// The local address.
+        address: IpAddr,
         /// The cause.
         error: io::Error,
     },
@@ -90,6 +99,16 @@ fn check_config(config: &Config) -> Result<(), ConfigError> {
 impl Daemon {
     /// Starts `config.engines` worker threads, and listens at `socket_path`.
     pub fn start(socket_path: &Path, config: &Config) -> Result<Self, StartError> {
+        Self::start_with_devices(socket_path, config, &[])
+    }
+
+    /// Like [`start`](Self::start), and first opens the device of each of `addresses`. A DPDK port
+    /// goes to the first address that gets a device and is not a loopback one.
+    pub fn start_with_devices(
+        socket_path: &Path,
+        config: &Config,
+        addresses: &[IpAddr],
+    ) -> Result<Self, StartError> {
         use rustix::thread::CapabilitySet;
         check_config(config)?;
         let required = CapabilitySet::NET_RAW | CapabilitySet::NET_ADMIN;
@@ -109,6 +128,11 @@ impl Daemon {
             .map(MetricsServer::bind_listener)
             .transpose()?;
         let server = Arc::new(Server::start(config)?);
+        for &address in addresses {
+            server
+                .open_device(address)
+                .map_err(|error| StartError::Device { address, error })?;
+        }
         let start_threads = || {
             let source = server.clone();
             let metrics_server = metrics_listener.map(|(listener, _)| {

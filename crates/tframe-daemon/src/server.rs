@@ -1,6 +1,7 @@
 //! Accepts connections, and gives each attaching client to a worker.
 
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
@@ -15,7 +16,7 @@ use tframe::{BindError, Config, DaemonStatus, Nanos, read_clock};
 use tframe_io::Ports;
 
 use crate::client_device::{ClientDevice, PacketQueue};
-use crate::devices::DeviceTable;
+use crate::devices::{DeviceTable, SharedDevice};
 use crate::worker::{Client, StatusFilter, Task, WorkerHandle};
 
 const MAX_CONNECTIONS: usize = 2048;
@@ -52,6 +53,22 @@ impl Caller {
                 cause = error.to_string(),
                 "rejected a client"
             );
+        }
+    }
+}
+
+/// Dropped after a client's device, it closes the devices of namespaces that have no client left.
+#[cfg_attr(test, derive(Default))]
+pub(crate) struct DeviceGuard(Weak<Server>);
+
+impl Drop for DeviceGuard {
+    fn drop(&mut self) {
+        let Some(server) = self.0.upgrade() else {
+            return;
+        };
+        let devices = server.devices.lock().remove_unused_devices();
+        for device in devices {
+            server.broadcast_task(|| Task::RemoveDevice(device.clone()));
         }
     }
 }
@@ -114,6 +131,15 @@ impl Server {
             .for_each(|worker| worker.post_task(create_task()));
     }
 
+    pub(crate) fn open_device(&self, ip: IpAddr) -> io::Result<()> {
+        let announce_device =
+            |device: &Arc<SharedDevice>| self.broadcast_task(|| Task::AddDevice(device.clone()));
+        self.devices
+            .lock()
+            .open_device((ip, 0).into(), None, &self.config, announce_device)
+            .map(drop)
+    }
+
     pub(crate) fn has_clients(&self) -> bool {
         self.workers.iter().any(|worker| worker.count_clients() > 0)
     }
@@ -154,7 +180,11 @@ impl Server {
         Ok(())
     }
 
-    fn serve_request(&self, socket: ControlSocket, caller: &Arc<Caller>) -> io::Result<()> {
+    fn serve_request(
+        self: &Arc<Self>,
+        socket: ControlSocket,
+        caller: &Arc<Caller>,
+    ) -> io::Result<()> {
         match attached::read_request(&socket)? {
             (Request::Attach(settings), listeners) => {
                 self.attach_client(socket, caller.clone(), settings, listeners)
@@ -174,25 +204,37 @@ impl Server {
     }
 
     fn attach_client(
-        &self,
+        self: &Arc<Self>,
         socket: ControlSocket,
         caller: Arc<Caller>,
         settings: Settings,
         listeners: Vec<OwnedFd>,
     ) -> io::Result<()> {
+        let device_guard = DeviceGuard(Arc::downgrade(self));
         let mut devices = self.devices.lock();
         let (worker_index, worker) = (self.workers.iter().enumerate())
             .min_by_key(|(_, worker)| worker.count_clients())
             .expect("the daemon has a worker");
         let packets = Arc::new(PacketQueue::new(worker_index, worker.get_signal()));
         let open_device = || {
+            // This thread serves only this request. If it stays outside, the client gets no dial ports.
+            let namespace = listeners.first().filter(|_| listeners.len() > 1 && !self.config.tcp_only)
+                .map_or(Ok(None), tframe_io::enter_namespace).unwrap_or_else(|error| {
+                tracing::warn!(
+                    process = caller.process_id,
+                    %error,
+                    "a client in another network namespace uses kernel TCP; give the daemon CAP_SYS_ADMIN"
+                );
+                None
+            });
             let ports = Ports::adopt(listeners, !self.config.tcp_only)?;
             if ports.get_dial_ports().is_empty() {
                 return Ok((ports, None));
             }
-            let shared = devices.open_device(ports.get_address(), &self.config, |device| {
-                self.broadcast_task(|| Task::AddDevice(device.clone()))
-            })?;
+            let shared =
+                devices.open_device(ports.get_address(), namespace, &self.config, |device| {
+                    self.broadcast_task(|| Task::AddDevice(device.clone()))
+                })?;
             let info = shared.info.clone();
             let device = Box::new(ClientDevice::open(
                 shared,
@@ -210,6 +252,7 @@ impl Server {
             endpoint,
             packets,
             caller,
+            _device_guard: device_guard,
         })));
         Ok(())
     }

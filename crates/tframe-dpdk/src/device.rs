@@ -384,16 +384,9 @@ impl Device for DpdkDevice {
 
     fn prepare_sleep(&mut self) -> bool {
         self.flush();
-        let Some(interrupt) = self
-            .queue
-            .interrupt
-            .as_ref()
-            .filter(|_| self.unsent.is_empty())
-        else {
+        if self.queue.interrupt.is_none() || !self.unsent.is_empty() {
             return false;
-        };
-        // This fails if there has been no interrupt.
-        let _ = rustix::io::read(interrupt, &mut [0; 8]);
+        }
         self.is_interrupt_enabled = true;
         // SAFETY: The device owns the queue.
         let status = unsafe { ffi::rte_eth_dev_rx_intr_enable(self.port.id, self.queue.index) };

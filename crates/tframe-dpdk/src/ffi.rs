@@ -110,6 +110,7 @@ unsafe extern "C" {
         mtu: u32,
         has_interrupts: bool,
     ) -> c_int;
+    pub fn tframe_watch_resets(port: u16, handler: extern "C" fn(u16, bool));
     pub fn tframe_get_link_mbps(port: u16) -> u32;
     pub fn tframe_receive_burst(port: u16, queue: u16, mbufs: *mut *mut Mbuf, count: u16) -> u16;
     pub fn tframe_prepare_burst(port: u16, queue: u16, mbufs: *mut *mut Mbuf, count: u16) -> u16;
@@ -117,6 +118,7 @@ unsafe extern "C" {
     pub fn tframe_free_mbuf(mbuf: *mut Mbuf);
 
     pub fn rte_eal_init(argument_count: c_int, arguments: *mut *mut c_char) -> c_int;
+    pub safe fn rte_version_year() -> c_uint;
     pub fn rte_eal_has_hugepages() -> c_int;
     pub fn rte_dev_probe(arguments: *const c_char) -> c_int;
     pub fn rte_dev_remove(device: *mut c_void) -> c_int;
@@ -145,6 +147,7 @@ unsafe extern "C" {
         config: *const c_void,
     ) -> c_int;
     pub fn rte_eth_allmulticast_enable(port: u16) -> c_int;
+    pub fn rte_eth_dev_set_mc_addr_list(port: u16, addresses: *mut [u16; 3], count: u32) -> c_int;
     pub fn rte_eth_dev_start(port: u16) -> c_int;
     pub fn rte_eth_dev_stop(port: u16) -> c_int;
     pub fn rte_eth_dev_close(port: u16) -> c_int;

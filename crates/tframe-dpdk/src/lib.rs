@@ -8,18 +8,24 @@
 
 mod device;
 mod eal;
+mod events;
 mod ffi;
 mod history;
+mod host;
 mod pool;
 mod port;
+mod slot;
+mod supervisor;
 
 use std::sync::Arc;
 
 use tframe_io::exception::{ETHERNET_HEADER_BYTES, Tap};
-use tframe_io::{Device, DeviceInfo, DeviceKind, Error, Ports};
+use tframe_io::{Context, Device, DeviceInfo, DeviceKind, Error, Ports};
 
 use self::device::DpdkDevice;
 use self::port::{BURST_FRAME_BYTES, Port};
+use self::slot::{Slot, SlotDevice};
+use self::supervisor::Supervisor;
 
 /// Opens one device per engine for the address and ports that `ports` holds.
 ///
@@ -46,10 +52,38 @@ pub fn open_tap_devices(
     eal_arguments: &[String],
     engine_count: usize,
 ) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
+    tap.check_routes()?;
+    host::check_device(port_arguments, engine_count)?;
+    host::open_without_inheritance(|| eal::initialize_eal(eal_arguments))?;
+    let slots = (0..engine_count)
+        .map(|_| Slot::new())
+        .collect::<Result<Vec<_>, _>>()
+        .context("create the descriptors of dpdk.port")?;
+    let (sender, requests) = std::sync::mpsc::channel();
+    let mut supervisor = Supervisor {
+        port_arguments: port_arguments.into(),
+        binding: tap.get_binding(),
+        slots: slots.clone(),
+        sender,
+        port: None,
+        multicast_addresses: Vec::new(),
+    };
+    let info = supervisor.open_port(tap)?;
+    let thread = Arc::new(supervisor.start_thread(requests)?);
+    let create_device = |slot| Box::new(SlotDevice::new(slot, thread.clone())) as _;
+    Ok((slots.into_iter().map(create_device).collect(), info))
+}
+
+fn start_port(
+    tap: Tap,
+    port_arguments: &str,
+    engine_count: usize,
+) -> Result<(Arc<Port>, Vec<DpdkDevice>, DeviceInfo), Error> {
     let interface = tap.get_interface().clone();
-    eal::initialize_eal(eal_arguments)?;
-    let mut port = Port::probe(port_arguments)?;
-    let (features, queues) = port.start(engine_count, interface.mtu)?;
+    let mut port = host::open_without_inheritance(|| Port::probe(port_arguments))?;
+    let (features, queues) =
+        host::open_without_inheritance(|| port.start(engine_count, interface.mtu))?;
+    let link_bits_per_second = port.wait_for_link();
     let paths = tap.start(port.get_hardware_address()?, engine_count)?;
 
     let has_tso = features.transmit_offloads & ffi::OFFLOAD_TSO != 0;
@@ -73,7 +107,7 @@ pub fn open_tap_devices(
         } else {
             0
         },
-        link_bits_per_second: port.get_link_rate(),
+        link_bits_per_second,
         description: format!(
             "DPDK {}, {}",
             port.get_driver_name(),
@@ -82,12 +116,7 @@ pub fn open_tap_devices(
     };
     let port = Arc::new(port);
     let devices = queues.into_iter().zip(paths).map(|(queue, path)| {
-        Box::new(DpdkDevice::new(
-            port.clone(),
-            queue,
-            path,
-            features.transmit_offloads,
-        )) as _
+        DpdkDevice::new(port.clone(), queue, path, features.transmit_offloads)
     });
-    Ok((devices.collect(), info))
+    Ok((port.clone(), devices.collect(), info))
 }

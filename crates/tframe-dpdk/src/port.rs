@@ -2,7 +2,9 @@
 
 use std::ffi::{CStr, CString};
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 use std::{io, ptr};
 
 use tframe_io::{Context, Error};
@@ -21,6 +23,9 @@ pub const TRANSMIT_DESCRIPTORS: u16 = 512;
 pub const BURST_FRAME_BYTES: usize = (16 << 10) - 128;
 /// An Ethernet header, two VLAN tags and the frame check sequence.
 const MAX_FRAMING_BYTES: usize = 26;
+/// Negotiation takes up to 9 s, and most drivers do not wait for it.
+const LINK_TIMEOUT: Duration = Duration::from_secs(10);
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What belongs to one receive and one transmit queue.
 pub struct QueuePair {
@@ -35,6 +40,7 @@ pub struct QueuePair {
 pub struct Port {
     pub id: u16,
     info: PortInfo,
+    missed_count: AtomicU64,
     /// The driver refers to their buffers until the port is closed.
     retired_queues: Mutex<Vec<QueuePair>>,
 }
@@ -65,6 +71,19 @@ fn select_features(offered: &Features, queue_count: u16) -> Features {
 impl Port {
     /// Attaches the device that `arguments` names. The EAL must be initialized.
     pub fn probe(arguments: &str) -> Result<Self, Error> {
+        let port = Self::attach_device(arguments)?;
+        // By default this driver now rebuilds its rings on another thread, without an event.
+        if port.get_driver_name() == "net_iavf"
+            && ffi::rte_version_year() >= 26
+            && !arguments.contains("auto_reset")
+        {
+            drop(port);
+            return Self::attach_device(&format!("{arguments},auto_reset=0"));
+        }
+        Ok(port)
+    }
+
+    fn attach_device(arguments: &str) -> Result<Self, Error> {
         let name = arguments.split(',').next().unwrap_or_default();
         let operation = format!("open dpdk.port = {arguments:?}");
         let arguments = CString::new(arguments).context(&operation)?;
@@ -81,7 +100,8 @@ impl Port {
                 || ffi::rte_eth_dev_get_port_by_name(name.as_ptr(), &mut id) < 0
             {
                 let cause = "no DPDK driver took it; give a full PCI address, such as 0000:3b:02.0, \
-                             and bind the device with `dpdk-devbind.py --bind vfio-pci`";
+                             and bind the device with `dpdk-devbind.py --bind vfio-pci`, except that \
+                             a Mellanox one keeps mlx5_core and needs rdma-core";
                 return Err(io::Error::other(cause)).context(operation);
             }
             check_status(ffi::tframe_get_port_info(id, &mut info)).context(operation)?;
@@ -89,6 +109,7 @@ impl Port {
         Ok(Self {
             id,
             info,
+            missed_count: AtomicU64::new(0),
             retired_queues: Mutex::default(),
         })
     }
@@ -111,6 +132,8 @@ impl Port {
         } else {
             0
         };
+        // With its interrupt disabled, i40e reports received packets only four at a time.
+        let has_interrupts = self.get_driver_name() != "net_i40e";
         let features = select_features(&self.info.features, engine_count as u16);
         let _guard = lock_control();
         let queues = self
@@ -118,7 +141,7 @@ impl Port {
             .get_mut()
             .unwrap_or_else(PoisonError::into_inner);
         // No capability says whether a driver has receive interrupts.
-        start_queues(self.id, &features, mtu, line_offset, true, queues)
+        start_queues(self.id, &features, mtu, line_offset, has_interrupts, queues)
             .or_else(|_| start_queues(self.id, &features, mtu, line_offset, false, queues))?;
         Ok((features, std::mem::take(queues)))
     }
@@ -149,20 +172,50 @@ impl Port {
         }))
     }
 
-    /// Returns the rate in bits per second, if the link is up and the driver knows it.
-    pub fn get_link_rate(&self) -> Option<u64> {
-        let _guard = lock_control();
-        // SAFETY: The port is open, and the lock is held.
-        let mbps = unsafe { ffi::tframe_get_link_mbps(self.id) };
-        (1..u32::MAX)
-            .contains(&mbps)
-            .then(|| u64::from(mbps) * 1_000_000)
+    /// Waits for the link, and returns its rate in bits per second if the driver knows it.
+    pub fn wait_for_link(&self) -> Option<u64> {
+        let deadline = Instant::now() + LINK_TIMEOUT;
+        while Instant::now() < deadline {
+            let guard = lock_control();
+            // SAFETY: The port is open, and the lock is held.
+            let mbps = unsafe { ffi::tframe_get_link_mbps(self.id) };
+            drop(guard);
+            if mbps > 0 {
+                return (mbps < u32::MAX).then(|| u64::from(mbps) * 1_000_000);
+            }
+            std::thread::sleep(LINK_POLL_INTERVAL);
+        }
+        tracing::warn!("dpdk.port has no link after {LINK_TIMEOUT:?}");
+        None
     }
 
+    /// Returns the count at the last `update_statistics`.
     pub fn count_missed_packets(&self) -> u64 {
+        self.missed_count.load(Ordering::Relaxed)
+    }
+
+    /// A virtual function asks its physical one, which takes up to 50 ms.
+    pub fn update_statistics(&self) {
         let _guard = lock_control();
         // SAFETY: The port is open, and the lock is held.
-        unsafe { ffi::tframe_count_missed_packets(self.id) }
+        let count = unsafe { ffi::tframe_count_missed_packets(self.id) };
+        self.missed_count.fetch_max(count, Ordering::Relaxed);
+    }
+
+    pub fn set_multicast_addresses(&self, addresses: &[[u8; 6]]) {
+        let align_address = |bytes: &[u8; 6]| {
+            std::array::from_fn(|index| u16::from_ne_bytes(bytes.as_chunks().0[index]))
+        };
+        let mut addresses: Vec<[u16; 3]> = addresses.iter().map(align_address).collect();
+        let _guard = lock_control();
+        // SAFETY: The port is open, and the lock is held. A driver without the call has no such filter.
+        unsafe {
+            ffi::rte_eth_dev_set_mc_addr_list(
+                self.id,
+                addresses.as_mut_ptr(),
+                addresses.len() as u32,
+            )
+        };
     }
 }
 
@@ -242,7 +295,8 @@ fn start_queues(
         // IPv6 neighbour discovery uses multicast. A driver without this call has no filter for it.
         ffi::rte_eth_allmulticast_enable(port);
         for queue in queues.iter_mut().filter(|_| has_interrupts) {
-            if ffi::rte_eth_dev_rx_intr_disable(port, queue.index) == 0
+            // The second is mlx5's answer while there is no event.
+            if [0, -libc::EAGAIN].contains(&ffi::rte_eth_dev_rx_intr_disable(port, queue.index))
                 && let descriptor @ 0.. = ffi::rte_eth_dev_rx_intr_ctl_q_get_fd(port, queue.index)
             {
                 queue.interrupt = BorrowedFd::borrow_raw(descriptor).try_clone_to_owned().ok();

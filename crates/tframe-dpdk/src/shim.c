@@ -75,9 +75,28 @@ int tframe_configure_port(uint16_t port, const struct tframe_features *features,
     return rte_eth_dev_configure(port, features->queue_count, features->queue_count, &config);
 }
 
+// Returns 0 while the link is down, and UINT32_MAX if its rate is unknown.
 uint32_t tframe_get_link_mbps(uint16_t port) {
     struct rte_eth_link link;
-    return rte_eth_link_get_nowait(port, &link) == 0 ? link.link_speed : 0;
+    if (rte_eth_link_get_nowait(port, &link) != 0) return UINT32_MAX;
+    if (!link.link_status) return 0;
+    return link.link_speed ? link.link_speed : UINT32_MAX;
+}
+
+typedef void reset_handler(uint16_t port, bool is_recovering);
+
+static int forward_event(uint16_t port, enum rte_eth_event_type event, void *handler,
+                         void *result __rte_unused) {
+    ((reset_handler *)handler)(port, event == RTE_ETH_EVENT_ERR_RECOVERING);
+    return 0;
+}
+
+// Registering the same handler again has no effect.
+void tframe_watch_resets(uint16_t port, reset_handler *handler) {
+    enum rte_eth_event_type events[] = {RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_ERR_RECOVERING,
+                                        RTE_ETH_EVENT_RECOVERY_SUCCESS, RTE_ETH_EVENT_RECOVERY_FAILED};
+    for (size_t index = 0; index < RTE_DIM(events); index++)
+        rte_eth_dev_callback_register(port, events[index], forward_event, handler);
 }
 
 uint16_t tframe_receive_burst(uint16_t port, uint16_t queue, struct rte_mbuf **mbufs, uint16_t count) {

@@ -47,7 +47,9 @@ pub use sys::{
     request_huge_pages,
 };
 pub use tcp::{defer_port_selection, get_tcp_byte_counts};
-pub use thread::{drop_capabilities, list_allowed_cpus, pin_thread, release_free_memory};
+pub use thread::{
+    drop_capabilities, enter_namespace, list_allowed_cpus, pin_thread, release_free_memory,
+};
 pub use tun::{TunLayer, TunPacket, TunQueue};
 
 /// Returns the time on `CLOCK_BOOTTIME`, which is monotonic, counts suspend, and is the same in

@@ -12,6 +12,7 @@ use std::time::Duration;
 use socket2::Socket;
 use tframe_proto::TcpParameters;
 
+pub(crate) use self::adopted::get_namespace;
 pub use self::adopted::{PortSet, get_peer_credentials};
 pub use self::raw::RawSockets;
 use crate::error::{Context, Error};

@@ -1,8 +1,14 @@
-//! CPU affinity and capabilities, which Linux keeps per thread, and the threads' heaps.
+//! CPU affinity, capabilities and the network namespace, which Linux keeps per thread, and the threads' heaps.
 
-use rustix::thread::{self, CapabilitySet, CapabilitySets, CpuSet};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+
+use rustix::thread::{self, CapabilitySet, CapabilitySets, CpuSet, LinkNameSpaceType};
 
 use crate::error::{Context, Error};
+use crate::ports::get_namespace;
+use crate::sys;
 
 /// Restricts the calling thread to one CPU.
 pub fn pin_thread(cpu: usize) -> Result<(), Error> {
@@ -44,4 +50,21 @@ pub fn release_free_memory() {
     unsafe {
         libc::malloc_trim(0)
     };
+}
+
+/// Moves the calling thread to the network namespace of `socket`, and returns that namespace's cookie.
+/// Returns `None` if the thread is there already. Otherwise it needs `CAP_NET_ADMIN` and `CAP_SYS_ADMIN`.
+pub fn enter_namespace(socket: &OwnedFd) -> io::Result<Option<u64>> {
+    let cookie = get_namespace(socket)?;
+    if cookie == get_namespace(UnixDatagram::unbound()?)? {
+        return Ok(None);
+    }
+    // SAFETY: `SIOCGSKNS` has no argument, and returns a new descriptor.
+    let namespace = unsafe {
+        let descriptor = libc::ioctl(socket.as_raw_fd(), libc::SIOCGSKNS);
+        sys::check_status(descriptor)?;
+        OwnedFd::from_raw_fd(descriptor)
+    };
+    thread::move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+    Ok(Some(cookie))
 }

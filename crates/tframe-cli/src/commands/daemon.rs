@@ -1,13 +1,14 @@
 //! `tframe daemon`.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tframe::Config;
+use tframe::{Config, DeviceChoice};
 use tframe_daemon::Daemon;
 use tracing::level_filters::LevelFilter;
 
@@ -24,6 +25,9 @@ pub struct Args {
     /// Settings in TOML: the device, the number of engine threads, and the limits of each application
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// A local address whose device is opened before readiness; a DPDK port serves the first [default with DPDK: that of the only TAP interface]
+    #[arg(long, value_name = "IP")]
+    address: Vec<IpAddr>,
     /// How long SIGINT or SIGTERM waits for the applications' messages in flight
     #[arg(long, value_name = "MS", default_value_t = 5000)]
     drain_timeout_ms: u32,
@@ -57,7 +61,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
         .init();
-    let mut daemon = Daemon::start(&args.socket, &config)?;
+    let mut addresses = args.address;
+    if addresses.is_empty() && config.device == DeviceChoice::Dpdk {
+        addresses = tframe_io::exception::list_tap_addresses()?;
+        ensure!(
+            addresses.len() == 1,
+            "{} TAP interfaces have an address; create one for dpdk.port with `ip tuntap add NAME mode tap`, or select one with --address",
+            addresses.len()
+        );
+    }
+    let mut daemon = Daemon::start_with_devices(&args.socket, &config, &addresses)?;
     eprintln!("tframe daemon: listening on {}", args.socket.display());
     sd_notify::notify(false, &[sd_notify::NotifyState::Ready])
         .context("cannot write to NOTIFY_SOCKET")?;

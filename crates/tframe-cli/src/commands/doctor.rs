@@ -190,6 +190,14 @@ impl Diagnosis {
                     "bind",
                     format!("{} and its dial ports are free", info.address),
                 );
+                if info.device == "tcp" && !config.tcp_only {
+                    self.warn(
+                        "device",
+                        "kernel TCP only, because the daemon is tcp_only or cannot enter this network namespace",
+                        "remove tcp_only from the daemon's configuration, and give it CAP_SYS_ADMIN",
+                    );
+                    return false;
+                }
                 self.pass(
                     "device",
                     format!("{}: {}", info.device, info.device_description),
@@ -400,6 +408,14 @@ impl Diagnosis {
         let round_trip = format_duration(answer.round_trip);
         if answer.path == PathKind::Tcp {
             self.mode = Some("tcp");
+            if prober.poller.get_info().device == "dpdk"
+                && Interface::find_by_address(peer.ip()).is_ok()
+            {
+                return self.pass(
+                    CHECK,
+                    "not used, because a DPDK port does not reach a peer on this host",
+                );
+            }
             return self.warn(
                 CHECK,
                 format!("unavailable ({}); round trip {round_trip} on kernel TCP", cause.unwrap_or("the peer chose TCP")),

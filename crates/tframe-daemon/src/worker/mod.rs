@@ -23,7 +23,7 @@ use tframe::{BindError, ClientStatus, Config, Nanos, read_clock};
 
 use crate::client_device::PacketQueue;
 use crate::devices::SharedDevice;
-use crate::server::Caller;
+use crate::server::{Caller, DeviceGuard};
 
 /// How often a worker that does not sleep makes the system call for control sockets and TCP streams.
 const SOCKET_INTERVAL_NS: Nanos = 20_000;
@@ -44,6 +44,7 @@ pub(crate) struct Client {
     pub(crate) endpoint: HostedEndpoint,
     pub(crate) packets: Arc<PacketQueue>,
     pub(crate) caller: Arc<Caller>,
+    pub(crate) _device_guard: DeviceGuard,
 }
 
 impl Client {
@@ -84,6 +85,7 @@ impl Client {
 
 pub(crate) enum Task {
     AddDevice(Arc<SharedDevice>),
+    RemoveDevice(Arc<SharedDevice>),
     AddClient(Box<Client>),
     /// The answer is the worker's busy time, its CPU time and its clients.
     ReportStatus(
@@ -155,6 +157,16 @@ impl Drop for WorkerHandle {
     }
 }
 
+/// Freeing memory and closing a packet socket are slow, and closing a client's descriptor can block.
+fn release_on_thread(resource: impl Send + 'static) {
+    let builder = std::thread::Builder::new().name("tframe-release".into());
+    // After a failure, this thread drops the resource.
+    _ = builder.spawn(move || {
+        drop(resource);
+        tframe_io::release_free_memory();
+    });
+}
+
 struct Worker {
     index: usize,
     tasks: mpsc::Receiver<Task>,
@@ -212,6 +224,10 @@ impl Worker {
         while let Ok(task) = self.tasks.try_recv() {
             match task {
                 Task::AddDevice(device) => self.devices.push(device),
+                Task::RemoveDevice(device) => {
+                    self.devices.retain(|other| !Arc::ptr_eq(other, &device));
+                    release_on_thread(device);
+                }
                 Task::AddClient(client) => self.add_client(client),
                 Task::ReportStatus(filter, sender) => {
                     let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
@@ -305,12 +321,7 @@ impl Worker {
         }
         let client = self.take_client(index);
         client.packets.close();
-        // Freeing the memory is slow, and closing a descriptor that the client has passed can block.
-        let builder = std::thread::Builder::new().name("tframe-release".into());
-        _ = builder.spawn(move || {
-            drop(client);
-            tframe_io::release_free_memory();
-        });
+        release_on_thread(client);
     }
 
     fn list_clients(&mut self, filter: StatusFilter) -> Vec<ClientStatus> {

@@ -77,6 +77,7 @@ fn attach_poller(
         endpoint: endpoint.unwrap(),
         packets,
         caller: Arc::default(),
+        _device_guard: DeviceGuard::default(),
     }));
     application.join().unwrap().unwrap().remove(0)
 }

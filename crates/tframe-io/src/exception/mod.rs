@@ -6,6 +6,7 @@
 
 mod classifier;
 mod queue;
+mod setup;
 mod tap;
 
 use std::net::SocketAddr;
@@ -13,8 +14,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use self::classifier::{Classifier, Recipient};
-pub use self::tap::Tap;
+pub use self::setup::{has_global_address, list_tap_addresses};
 use self::tap::{Queues, TapThread};
+pub use self::tap::{Tap, TapBinding};
 pub use crate::headers::ETHERNET_HEADER_BYTES;
 use crate::route::RouteCache;
 use crate::{LentPacket, PacketHead, headers};

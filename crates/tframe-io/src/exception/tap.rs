@@ -33,7 +33,63 @@ pub struct Tap {
     queue: TunQueue,
     interface: Interface,
     address: SocketAddr,
-    classifier: Classifier,
+    ports: PortSet,
+}
+
+/// What a [`Tap`] was attached with.
+pub struct TapBinding {
+    interface: Interface,
+    address: SocketAddr,
+    ports: PortSet,
+}
+
+impl TapBinding {
+    /// Attaches to the interface that has the address now.
+    pub fn attach_tap(&self) -> Result<Tap, Error> {
+        Tap::attach_shared(self.address, self.ports.clone())
+    }
+
+    /// Returns whether the interface has been deleted or has another MTU.
+    pub fn has_changed(&self) -> bool {
+        let mut query = LinkMessage::default();
+        query.header.index = self.interface.index;
+        let mtu = LinkAttribute::Mtu(self.interface.mtu as u32);
+        match Netlink::open()
+            .and_then(|netlink| netlink.request(RouteNetlinkMessage::GetLink(query), 0))
+        {
+            Ok(replies) => {
+                matches!(&replies[..], [RouteNetlinkMessage::NewLink(link)] if !link.attributes.contains(&mtu))
+            }
+            Err(error) => error.raw_os_error() == Some(libc::ENODEV),
+        }
+    }
+
+    /// Gives the interface the MTU that it had, so that the kernel sends no frame that the NIC refuses.
+    pub fn restore_mtu(&self) {
+        let mut message = LinkMessage::default();
+        message.header.index = self.interface.index;
+        message.attributes = vec![LinkAttribute::Mtu(self.interface.mtu as u32)];
+        // This fails if the interface has been deleted.
+        _ = Netlink::open()
+            .and_then(|netlink| netlink.request(RouteNetlinkMessage::SetLink(message), 0));
+    }
+
+    /// Returns the hardware addresses of the groups that the kernel has joined on the interface.
+    pub fn list_multicast_addresses(&self) -> Vec<[u8; 6]> {
+        let parse_line = |line: &str| {
+            let mut fields = line.split_whitespace();
+            fields
+                .next()
+                .filter(|index| index.parse() == Ok(self.interface.index))?;
+            u64::from_str_radix(fields.next_back()?, 16)
+                .ok()?
+                .to_be_bytes()
+                .last_chunk()
+                .copied()
+        };
+        let table = std::fs::read_to_string("/proc/thread-self/net/dev_mcast").unwrap_or_default();
+        table.lines().filter_map(parse_line).collect()
+    }
 }
 
 pub(super) struct Queues {
@@ -70,8 +126,22 @@ impl Tap {
             queue,
             interface,
             address,
-            classifier: Classifier::new(address.ip(), ports),
+            ports,
         })
+    }
+
+    /// Fails, with the remedy, if the address's traffic would use another interface.
+    pub fn check_routes(&self) -> Result<(), Error> {
+        super::setup::check_routes(self.address.ip(), &self.interface)
+    }
+
+    /// Returns what is needed to follow the interface, and to attach again.
+    pub fn get_binding(&self) -> TapBinding {
+        TapBinding {
+            interface: self.interface.clone(),
+            address: self.address,
+            ports: self.ports.clone(),
+        }
     }
 
     /// Returns the interface, whose MTU the NIC should have.
@@ -87,6 +157,14 @@ impl Tap {
     ) -> Result<Vec<ExceptionPath>, Error> {
         // A change would flush the interface's neighbours.
         if self.interface.link_layer != LinkLayer::Ethernet(hardware_address) {
+            // A virtual function may get a new address at each start, which these make the kernel
+            // announce. After a failure, neighbours learn it when their entries expire.
+            for (family, key) in [("ipv4", "arp_notify"), ("ipv6", "ndisc_notify")] {
+                _ = std::fs::write(
+                    format!("/proc/sys/net/{family}/conf/{}/{key}", self.interface.name),
+                    "1",
+                );
+            }
             let mut message = LinkMessage::default();
             message.header.index = self.interface.index;
             message.attributes = vec![LinkAttribute::Address(hardware_address.into())];
@@ -98,8 +176,9 @@ impl Tap {
                 ))?;
         }
         let thread = Arc::new(TapThread::start(self.queue).context("start the TAP thread")?);
+        let classifier = Classifier::new(self.address.ip(), self.ports);
         let create_path = |(index, routes)| ExceptionPath {
-            classifier: self.classifier.clone(),
+            classifier: classifier.clone(),
             routes,
             interface_index: self.interface.index,
             queues: thread.queues.clone(),

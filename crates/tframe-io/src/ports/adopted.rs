@@ -56,7 +56,7 @@ pub fn get_peer_credentials(socket: impl AsFd) -> io::Result<(i32, u32)> {
     Ok((credentials.pid, credentials.uid))
 }
 
-fn get_namespace(socket: impl AsFd) -> io::Result<u64> {
+pub(crate) fn get_namespace(socket: impl AsFd) -> io::Result<u64> {
     // SAFETY: The option is an integer.
     unsafe { sys::get_option(socket, libc::SOL_SOCKET, SO_NETNS_COOKIE) }
 }
@@ -146,6 +146,19 @@ impl Ports {
         Ok(ports)
     }
 
+    /// Gives the dial ports to the owner of `stream`. `SO_REUSEPORT` shares a port only within one user,
+    /// and the process may have called `setuid`.
+    fn follow_owner(&self, stream: &Socket) -> io::Result<()> {
+        let user_id = rustix::fs::fstat(stream)?.st_uid;
+        for (_, listener) in &self.dial_listeners {
+            if rustix::fs::fstat(listener)?.st_uid == user_id {
+                break;
+            }
+            std::os::unix::fs::fchown(listener, Some(user_id), None)?;
+        }
+        Ok(())
+    }
+
     /// Takes a stream that the other process has accepted or opened.
     pub fn adopt_stream(&self, socket: OwnedFd) -> io::Result<TcpStream> {
         let socket = Socket::from(socket);
@@ -160,6 +173,8 @@ impl Ports {
                 self.address
             )));
         }
+        // After a failure, the process's dials use ephemeral ports, and so kernel TCP.
+        let _ = self.follow_owner(&socket);
         // Only an accepted stream has a filter, which is the listener's.
         let _ = socket.detach_filter();
         Ok(socket.into())

@@ -10,7 +10,8 @@ use super::quote_word;
 const FAST_LINK_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Drivers of physical NICs that have zero-copy `AF_XDP`.
 const ZERO_COPY_DRIVERS: [&str; 4] = ["i40e", "ice", "ixgbe", "mlx5_core"];
-const DEDICATED_QUEUE_COUNT: usize = 2;
+/// Several would need an RSS context, which Intel's own drivers lack.
+const DEDICATED_QUEUE_COUNT: usize = 1;
 
 /// What the choice depends on.
 #[derive(Default)]
@@ -57,7 +58,9 @@ impl NicFacts {
             let device = format!("/sys/class/net/{name}/device");
             let commands = format!(
                 "echo 1 >{device}/sriov_numvfs; port=$(basename $(readlink {device}/virtfn0)); sysctl vm.nr_hugepages=512; \
-                 {}ip tuntap add tframe0 mode tap; ip address add NEW_ADDRESS/PREFIX dev tframe0; ip link set tframe0 up; \
+                 {}ip tuntap add tframe0 mode tap; ip address add NEW_ADDRESS/PREFIX dev tframe0 noprefixroute; ip link set tframe0 up; \
+                 ip rule add from NEW_ADDRESS table 100; ip route add SUBNET/PREFIX dev tframe0 table 100; \
+                 ip route add default via GATEWAY dev tframe0 table 100; sysctl net.ipv4.conf.all.arp_ignore=1; \
                  printf 'device = \"dpdk\"\\n[dpdk]\\nport = \"%s\"\\n' $port >tframe.toml",
                 // This driver shares its functions with the kernel.
                 if driver == "mlx5_core" {
@@ -90,8 +93,8 @@ impl NicFacts {
             if ip.is_ipv4() { 4 } else { 6 },
         );
         let commands = format!(
-            "ethtool -X {name} equal {shared_count}; ethtool -X {name} context new start {shared_count} equal {DEDICATED_QUEUE_COUNT}; \
-             ethtool -K {name} ntuple on; ethtool -N {name} flow-type tcp{version} dst-ip {ip} context 1; echo 'device = \"xdp\"' >tframe.toml"
+            "ethtool -X {name} equal {shared_count}; \
+             ethtool -K {name} ntuple on; ethtool -N {name} flow-type tcp{version} dst-ip {ip} action {shared_count}; echo 'device = \"xdp\"' >tframe.toml"
         );
         (
             format!("xdp, because {name} has zero-copy queues and no virtual function"),
@@ -109,7 +112,7 @@ mod tests {
         for (gbps, virtual_function_count, driver, expected, command) in [
             (1, 8, "igb", "packet", ""),
             (25, 8, "ice", "dpdk", "vfio-pci"),
-            (25, 0, "ice", "xdp", "start 6 equal 2"),
+            (25, 0, "ice", "xdp", "action 7"),
             (25, 0, "bnxt_en", "packet", ""),
         ] {
             let facts = NicFacts {
