@@ -38,4 +38,4 @@ A client's engine takes its worker's device for one batch. After a panic in that
 
 A client that ends otherwise is dropped on a thread of its own. That also closes any unexpected descriptor there: a socket with `SO_LINGER`, or a FUSE file, blocks whoever closes it.
 
-`QueueMemory` was `Clone`, so safe code could make two producers. A private queue is now allocated as its two ends.
+`QueueMemory` was `Clone`, so safe code could make two producers. A private queue is now allocated as its two ends. A file can be mapped twice, so each end also claims a word of the queue.

@@ -28,6 +28,9 @@ const WORD_BYTES: usize = size_of::<u64>();
 /// The words of different writers are two cache lines apart, because processors fetch pairs.
 const WRITE_POSITION_OFFSET: usize = 0;
 const IS_BLOCKED_OFFSET: usize = WORD_BYTES;
+/// Nonzero once the queue has that end.
+const HAS_PRODUCER_OFFSET: usize = 2 * WORD_BYTES;
+const HAS_CONSUMER_OFFSET: usize = 3 * WORD_BYTES;
 const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
 const WAKE_THRESHOLD_OFFSET: usize = 4 * CACHE_LINE_BYTES;
 const BUFFER_OFFSET: usize = 6 * CACHE_LINE_BYTES;
@@ -103,6 +106,11 @@ impl QueueMemory {
     #[inline(always)]
     fn get_word(&self, offset: usize) -> &AtomicU64 {
         self.0.get_word(offset)
+    }
+
+    fn claim_end(&self, offset: usize) {
+        let is_first = self.get_word(offset).swap(1, Ordering::Relaxed) == 0;
+        assert!(is_first, "the queue has this end already");
     }
 
     /// Prefetches the lines between `*prefetched` and `end`, and advances `*prefetched`.
@@ -183,7 +191,12 @@ pub struct Producer {
 
 impl Producer {
     /// Returns the writing end of an empty queue.
+    ///
+    /// # Panics
+    ///
+    /// If another mapping of the queue has had one.
     pub fn new(memory: QueueMemory) -> Self {
+        memory.claim_end(HAS_PRODUCER_OFFSET);
         Self {
             memory,
             position: 0,
@@ -288,8 +301,13 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    /// Returns the reading end of a queue from which nothing has been read.
+    /// Returns the reading end of a queue.
+    ///
+    /// # Panics
+    ///
+    /// If another mapping of the queue has had one.
     pub fn new(memory: QueueMemory) -> Self {
+        memory.claim_end(HAS_CONSUMER_OFFSET);
         Self {
             memory,
             position: 0,
@@ -447,6 +465,14 @@ mod tests {
                 assert!(producer.read_consumer_position() <= get_entry_size(5));
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "has this end already")]
+    fn second_mapping_gives_no_second_producer() {
+        let file = QueueMemory::create_file().unwrap();
+        let _ends = map_ends(&file);
+        Producer::new(QueueMemory::map_file(&file).unwrap());
     }
 
     #[test]
