@@ -17,6 +17,8 @@ pub const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
 pub const MAX_FIRST_TOKEN_DELAY_NS: Nanos = 10 * MILLISECOND;
 /// A message whose sender does not renew its lease for this long is refused.
 pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
+/// The same for a long message whose memory other senders may need.
+pub const SCARCE_HOLD_NS: Nanos = 2 * SECOND;
 
 // Loss recovery.
 
@@ -107,7 +109,7 @@ const _: () = assert!(STALL_NS < ECHO_TIMEOUT_NS);
 // Congestion control.
 
 /// A measured capacity expires if traffic has not reached it for this long.
-pub const CAPACITY_TIMEOUT_NS: Nanos = 30 * SECOND;
+pub const CAPACITY_TIMEOUT_NS: Nanos = 5 * SECOND;
 /// A link that was silent for this long was idle or cut off, so its rate is not its capacity.
 pub const MAX_TRAFFIC_GAP_NS: Nanos = 20 * MILLISECOND;
 /// Bursts stay short for at most this long after the last short message.
@@ -143,6 +145,16 @@ const _: () = assert!(4 * MAX_QUERY_INTERVAL_NS < RESERVATION_TIMEOUT_NS);
 /// A queue whose oldest message has waited this long is standing, and its service rate is measured
 /// at this interval.
 pub const STANDING_QUEUE_NS: Nanos = 10 * MILLISECOND;
+/// New short messages are refused while a growing queue holds more than this much work.
+pub const MAX_QUEUE_DELAY_NS: Nanos = 50 * MILLISECOND;
+/// That starts once the queue has been served for this long.
+pub const MIN_OVERLOAD_NS: Nanos = 80 * MILLISECOND;
+/// The backlog of a pause or a start-up refuses nothing for this long.
+pub const PAUSE_GRACE_NS: Nanos = SECOND / 2;
+/// One `Throttle` frame refuses them for at most this long.
+pub const MAX_THROTTLE_NS: Nanos = 200 * MILLISECOND;
+/// The longest interval between packets of short messages on a congested flow.
+pub const MAX_SEND_GAP_NS: Nanos = SECOND / 2;
 /// A message on a link that takes nothing times out at most this late.
 pub const MAX_UNARMED_NS: Nanos = 5 * MILLISECOND;
 /// A message that has waited less than this may pass a backlog.

@@ -44,6 +44,8 @@ pub struct LinkShare<F> {
     pub compute_room: F,
     /// Whether the peer has the message with the link's best priority.
     pub is_best: bool,
+    /// What the started messages of peers with a better priority have yet to be granted.
+    pub committed_bytes: usize,
 }
 
 #[derive(Default)]

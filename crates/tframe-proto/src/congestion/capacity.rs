@@ -5,6 +5,10 @@
 //! stays at that rate while a queue stands on every path. The stated rate is only the first estimate
 //! and its limit.
 
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+
+use rustc_hash::FxBuildHasher;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Nanos;
@@ -39,6 +43,28 @@ const FIRST_PROBE_GAIN: f64 = 2.0;
 /// The number of paced samples between probes doubles this many times.
 const MAX_PROBE_BACKOFF: u32 = 5;
 
+/// The remote hosts of some long data: none, the hash of the only one, or several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
+#[repr(transparent)]
+pub struct RemoteHosts(pub(super) u64);
+
+impl RemoteHosts {
+    const NONE: Self = Self(0);
+    const SEVERAL: Self = Self(2);
+
+    pub fn new(ip: IpAddr) -> Self {
+        Self(FxBuildHasher.hash_one(ip) | 1)
+    }
+
+    pub(super) fn merge(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::NONE, hosts) | (hosts, Self::NONE) => hosts,
+            _ if self == other => self,
+            _ => Self::SEVERAL,
+        }
+    }
+}
+
 /// The traffic of one interval.
 #[derive(Clone, Copy)]
 pub struct RateSample {
@@ -46,6 +72,7 @@ pub struct RateSample {
     pub duration_ns: Nanos,
     /// Whether every round trip of the interval passed through a queue.
     pub has_standing_queue: bool,
+    pub hosts: RemoteHosts,
 }
 
 /// What is known about one direction of a link.
@@ -96,7 +123,9 @@ pub struct CapacityEstimator {
     peak_rate: f64,
     previous_rate: f64,
     plateau: Plateau,
-    /// The time since a sample last reached the estimate.
+    /// The hosts behind the standing queues. The rate of a single one may be that of its own link.
+    hosts: RemoteHosts,
+    /// The time since a sample last reached the estimate or met a standing queue.
     age_ns: Nanos,
     /// Samples that reached the estimate since the last probe.
     paced_count: u64,
@@ -147,14 +176,18 @@ impl CapacityEstimator {
             ..sample
         };
         self.peak_rate = self.peak_rate.max(rate);
+        self.age_ns += sample.duration_ns;
+        if self.age_ns > CAPACITY_TIMEOUT_NS {
+            (self.measured_rate, self.hosts, self.age_ns) = Default::default();
+        }
+        let hosts = self.hosts.merge(sample.hosts);
+        if has_standing_queue {
+            (self.hosts, self.age_ns) = (hosts, 0);
+        }
         if self.measured_rate > 0.0 {
             self.refine_measurement(sample);
-            self.age_ns += sample.duration_ns;
-            // Light traffic cannot probe, so an old measurement yields to other evidence.
-            let is_outdated = self.age_ns > CAPACITY_TIMEOUT_NS
-                && (stated_rate.is_finite() || self.peak_rate > 2.0 * self.measured_rate);
-            if is_outdated || self.measured_rate > CONFIRMED_FRACTION * stated_rate {
-                (self.measured_rate, self.age_ns) = (0.0, 0);
+            if hosts != self.hosts || self.measured_rate > CONFIRMED_FRACTION * stated_rate {
+                self.measured_rate = 0.0;
             }
         }
         let limit = if self.measured_rate > 0.0 {
@@ -217,6 +250,7 @@ mod tests {
         let add_sample = |_| {
             let pacing_rate = estimator.get_rates(stated_rate).pacing_rate;
             let sample = RateSample {
+                hosts: RemoteHosts(1),
                 duration_ns: SECOND / 10,
                 rate: pacing_rate.min(true_rate),
                 has_standing_queue: pacing_rate > true_rate,
@@ -248,6 +282,7 @@ mod tests {
         for _ in 0..100 {
             estimator.add_sample(
                 RateSample {
+                    hosts: RemoteHosts(1),
                     duration_ns: SECOND / 10,
                     rate: 0.1,
                     has_standing_queue: false,
@@ -268,6 +303,7 @@ mod tests {
         for rate in [1.0, 1.3, 1.6, 2.0, 2.4, 2.4, 1.8, 1.2].repeat(10) {
             estimator.add_sample(
                 RateSample {
+                    hosts: RemoteHosts(1),
                     duration_ns: SECOND / 10,
                     rate,
                     has_standing_queue: true,
@@ -294,6 +330,7 @@ mod tests {
         saturate_link(&mut estimator, 3.0, 0.1, 20);
         estimator.add_sample(
             RateSample {
+                hosts: RemoteHosts(1),
                 rate: 0.001,
                 duration_ns: 2 * CAPACITY_TIMEOUT_NS,
                 has_standing_queue: false,
@@ -309,6 +346,7 @@ mod tests {
         for (rate, has_standing_queue) in [(0.001, false), (2.0, true)].repeat(50) {
             estimator.add_sample(
                 RateSample {
+                    hosts: RemoteHosts(1),
                     rate,
                     duration_ns: SECOND / 10,
                     has_standing_queue,
@@ -325,6 +363,7 @@ mod tests {
         saturate_link(&mut estimator, 3.0, 0.1, 20);
         estimator.add_sample(
             RateSample {
+                hosts: RemoteHosts(1),
                 duration_ns: SECOND / 10,
                 rate: 2.0,
                 has_standing_queue: false,
@@ -332,5 +371,25 @@ mod tests {
             3.0,
         );
         assert_eq!(estimator.get_rates(3.0).capacity, 0.1);
+    }
+
+    #[test]
+    fn the_rate_of_one_slow_host_limits_no_other_and_expires_without_a_stated_rate() {
+        for (host, duration_ns, expected) in [
+            (1, SECOND, true),
+            (3, SECOND, false),
+            (1, 6 * SECOND, false),
+        ] {
+            let mut estimator = CapacityEstimator::default();
+            saturate_link(&mut estimator, f64::INFINITY, 0.006, 30);
+            let sample = RateSample {
+                rate: 0.001,
+                duration_ns,
+                has_standing_queue: false,
+                hosts: RemoteHosts(host),
+            };
+            estimator.add_sample(sample, f64::INFINITY);
+            assert_eq!(estimator.get_rates(f64::INFINITY).is_measured, expected);
+        }
     }
 }

@@ -58,6 +58,9 @@ pub struct InterruptDelay {
     next_index: usize,
     /// Slow round trips less the others, saturating.
     slow_round_trip_count: i8,
+    input_at: Nanos,
+    /// The share of recent time in which input came without long gaps.
+    continuous_share: f64,
     tolerance_ns: Nanos,
 }
 
@@ -65,6 +68,12 @@ impl InterruptDelay {
     /// Adds the excess latency of a grant to a peer that had nothing outstanding. Grants themselves can
     /// cause `threshold_ns`.
     pub fn add_sample(&mut self, delay: Nanos, threshold_ns: Nanos) {
+        // Moderated input comes in batches. A queue that other processes keep delivers it evenly.
+        let delay = if self.continuous_share > 0.5 {
+            0
+        } else {
+            delay
+        };
         self.samples[self.next_index] = delay.try_into().unwrap_or(u32::MAX);
         self.next_index = (self.next_index + 1) % INTERRUPT_SAMPLE_COUNT;
         let mut sorted = self.samples;
@@ -79,6 +88,14 @@ impl InterruptDelay {
         } else {
             0
         };
+    }
+
+    /// Records that the engine has read packets. A gap is long from `threshold_ns`.
+    pub fn record_input(&mut self, now: Nanos, threshold_ns: Nanos) {
+        let gap_ns = now.saturating_sub(std::mem::replace(&mut self.input_at, now));
+        let weight = (gap_ns as f64 / MILLISECOND as f64).min(0.5);
+        self.continuous_share +=
+            (f64::from(gap_ns <= threshold_ns) - self.continuous_share) * weight;
     }
 
     /// Adds the excess of any round trip over its path's minimum.
@@ -132,6 +149,18 @@ mod tests {
                 .repeat(20)
                 .into_iter()
                 .for_each(|sample| delay.add_sample(sample, 16_000));
+            assert_eq!(delay.get_tolerance(), expected);
+        }
+    }
+
+    #[test]
+    fn delay_without_gaps_in_the_input_is_not_interrupt_moderation() {
+        for (gap_ns, expected) in [(5000, 0), (50_000, MAX_INTERRUPT_DELAY_NS)] {
+            let mut delay = InterruptDelay::default();
+            for step in 0..1000 {
+                delay.record_input(step * gap_ns, 16_000);
+                delay.add_sample(40_000, 16_000);
+            }
             assert_eq!(delay.get_tolerance(), expected);
         }
     }

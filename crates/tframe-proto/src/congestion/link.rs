@@ -25,6 +25,7 @@ struct MemberSlot {
     best_priority: AtomicU64,
     blocked_priority: AtomicU64,
     waiting_peer_count: AtomicU64,
+    committed_bytes: AtomicU64,
 }
 
 /// An engine's claim on a member slot. Once it has expired, another engine may take the slot.
@@ -45,6 +46,8 @@ pub struct GrantSummary {
     pub blocked_priority: u64,
     /// How many of their peers have bytes to grant.
     pub waiting_peer_count: usize,
+    /// What the started messages of the best peers have yet to be granted.
+    pub committed_bytes: usize,
 }
 
 /// The state of a [`Link`]. It starts as zero bytes and has no pointer or lock, so processes with
@@ -63,7 +66,7 @@ pub struct LinkMemory {
 
 impl LinkMemory {
     /// Changes with the layout or the meaning of the fields. Only equal versions may share memory.
-    pub const VERSION: u32 = 3;
+    pub const VERSION: u32 = 4;
 
     /// Records that short messages use the link until `time`, and returns the latest such time.
     pub(super) fn extend_short_traffic(&self, time: Nanos, resolution_ns: Nanos) -> Nanos {
@@ -81,6 +84,7 @@ impl LinkMemory {
             best_priority: u64::MAX,
             blocked_priority: u64::MAX,
             waiting_peer_count: 0,
+            committed_bytes: 0,
         };
         let members = self
             .members
@@ -93,6 +97,7 @@ impl LinkMemory {
             if now < valid_until && !is_own {
                 others.granted_rate += f64::from_bits(member.granted_rate.load(Relaxed));
                 others.waiting_peer_count += member.waiting_peer_count.load(Relaxed) as usize;
+                others.committed_bytes += member.committed_bytes.load(Relaxed) as usize;
                 others.best_priority = others.best_priority.min(member.best_priority.load(Relaxed));
                 others.blocked_priority = others
                     .blocked_priority
@@ -130,6 +135,9 @@ impl LinkMemory {
             self.used_slot_count.fetch_max(index as u64 + 1, Relaxed);
         }
         let member = &self.members[index];
+        member
+            .committed_bytes
+            .store(grants.committed_bytes as u64, Relaxed);
         member.best_priority.store(grants.best_priority, Relaxed);
         member
             .granted_rate
@@ -199,6 +207,7 @@ mod tests {
         best_priority: 5,
         blocked_priority: 7,
         waiting_peer_count: 2,
+        committed_bytes: 9,
     };
 
     #[test]

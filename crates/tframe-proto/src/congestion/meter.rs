@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use zerocopy::{FromBytes, transmute};
 
-use super::capacity::{CapacityEstimator, RateSample};
+use super::capacity::{CapacityEstimator, RateSample, RemoteHosts};
 use crate::Nanos;
 use crate::timeouts::MAX_TRAFFIC_GAP_NS;
 
@@ -25,6 +25,7 @@ const ESTIMATOR_WORDS: usize = size_of::<CapacityEstimator>() / 8;
 pub struct Traffic {
     pub wire_bytes: u64,
     pub long_bytes: u64,
+    pub hosts: RemoteHosts,
     /// The least excess of a round trip over its path's minimum; `Nanos::MAX` without a round trip.
     pub min_queue_delay_ns: Nanos,
 }
@@ -34,6 +35,7 @@ impl Default for Traffic {
         Self {
             wire_bytes: 0,
             long_bytes: 0,
+            hosts: RemoteHosts::default(),
             min_queue_delay_ns: Nanos::MAX,
         }
     }
@@ -46,7 +48,8 @@ pub struct Meter {
     wire_bytes: AtomicU64,
     long_bytes: AtomicU64,
     traffic_at: AtomicU64,
-    /// These two cover the current sample.
+    /// These three cover the current sample.
+    hosts: AtomicU64,
     max_gap_ns: AtomicU64,
     min_queue_delay_ns: AtomicU64,
     /// The time, `wire_bytes` and `long_bytes` at its start.
@@ -87,6 +90,8 @@ impl Meter {
         }
         if traffic.long_bytes > 0 {
             self.long_bytes.fetch_add(traffic.long_bytes, Relaxed);
+            let hosts = RemoteHosts(self.hosts.load(Relaxed)).merge(traffic.hosts);
+            self.hosts.store(hosts.0, Relaxed);
         }
         if traffic.min_queue_delay_ns < self.min_queue_delay_ns.load(Relaxed) {
             self.min_queue_delay_ns
@@ -115,6 +120,7 @@ impl Meter {
         let sample = RateSample {
             rate,
             duration_ns: duration,
+            hosts: RemoteHosts(self.hosts.swap(0, Relaxed)),
             has_standing_queue: queue_delay != Nanos::MAX
                 && max_gap_ns < MAX_TRAFFIC_GAP_NS
                 && idle_ns * rate < MAX_GAP_BYTES
@@ -140,6 +146,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for (step, &min_queue_delay_ns) in (1..=1000).zip(queue_delays.iter().cycle()) {
             let traffic = Traffic {
+                hosts: RemoteHosts::default(),
                 wire_bytes: 10_000,
                 long_bytes,
                 min_queue_delay_ns,
@@ -154,6 +161,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for step in 1..100 {
             let traffic = Traffic {
+                hosts: RemoteHosts::default(),
                 wire_bytes: 300_000,
                 long_bytes: 300_000,
                 min_queue_delay_ns: crate::SECOND,
@@ -168,6 +176,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for step in (1..=10_000).filter(|step| step % 30 < 10) {
             let traffic = Traffic {
+                hosts: RemoteHosts::default(),
                 wire_bytes: 10_000,
                 long_bytes: 10_000,
                 min_queue_delay_ns: 8000,

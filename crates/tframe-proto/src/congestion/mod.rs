@@ -13,14 +13,17 @@ mod host_delay;
 mod link;
 mod meter;
 mod pacer;
+mod priority;
 mod state;
 mod tuning;
 mod window;
 
 pub use budget::{GrantBudget, LinkShare};
+pub use capacity::RemoteHosts;
 pub use host_delay::HoldingTimeReporter;
 pub use link::{GrantSummary, Link, LinkMemory};
 pub use pacer::Pacer;
+pub use priority::{BACKLOG_DIVISOR, compute_priority};
 pub use state::{LinkState, PacketArrival};
 pub use tuning::{CongestionControl, Tuning};
 pub use window::{Demand, GrantWindow, PathProfile};

@@ -1,11 +1,12 @@
 //! One engine's view of its link. Updates of the shared state are batched, so that packets cost no
 //! atomic operation.
 
-use super::capacity::Rates;
+use super::capacity::{Rates, RemoteHosts};
 use super::host_delay::{HostDelay, InterruptDelay};
 use super::link::{GrantSummary, Link, SlotClaim};
 use super::meter::{Meter, Traffic};
 use super::pacer::Pacer;
+use super::priority::AGING_DIVISOR;
 use super::tuning::{CongestionControl, Tuning};
 use crate::timeouts::SHORT_TRAFFIC_TIMEOUT_NS;
 use crate::{MICROSECOND, Nanos};
@@ -26,8 +27,6 @@ const SHORT_TRAFFIC_TIMEOUT_BYTES: f64 = 100e6;
 /// Above this rate, 4 Gb/s, a link without a stated rate is usually limited by the cost per packet.
 const FAST_LINK_RATE: f64 = 0.5;
 const HOST_LIMITED_BULK_BYTES: usize = 128 << 10;
-/// A waiting long message gains one byte of priority per this many bytes sent and received.
-const AGING_DIVISOR: u64 = 160;
 const SATURATED_FRACTION: f64 = 0.875;
 const FULL_FRACTION: f64 = 0.97;
 /// A lasting delay of this many bursts is measured again with a drained window. If it remains on
@@ -253,8 +252,13 @@ impl LinkState {
         self.downlink.traffic.wire_bytes += wire_bytes as u64;
     }
 
-    pub fn add_sent_long_bytes(&mut self, bytes: u64) {
+    pub fn add_sent_long_bytes(&mut self, bytes: u64, host: RemoteHosts) {
+        self.uplink.traffic.hosts = self.uplink.traffic.hosts.merge(host);
         self.uplink.traffic.long_bytes += bytes;
+    }
+
+    pub fn record_long_sender(&mut self, host: RemoteHosts) {
+        self.downlink.traffic.hosts = self.downlink.traffic.hosts.merge(host);
     }
 
     /// Adds a round trip that the current packet has completed.
@@ -307,9 +311,15 @@ impl LinkState {
             self.uplink =
                 self.update_meter(now, &self.link.get_memory().uplink, self.uplink.traffic);
         }
-        if self.downlink.traffic.wire_bytes >= METER_STEP_BYTES {
+        if self.has_unmetered_input() {
             self.update_downlink(now);
         }
+    }
+
+    /// Returns whether `end_transmit` is due, because the other engines' grants depend on this one's input.
+    #[inline(always)]
+    pub fn has_unmetered_input(&self) -> bool {
+        self.downlink.traffic.wire_bytes >= METER_STEP_BYTES
     }
 
     fn share_short_traffic(&mut self) {
@@ -321,6 +331,10 @@ impl LinkState {
     }
 
     fn update_downlink(&mut self, now: Nanos) {
+        if self.downlink.traffic.wire_bytes > 0 {
+            self.interrupt_delay
+                .record_input(now, self.get_drain_threshold());
+        }
         self.share_short_traffic();
         self.downlink =
             self.update_meter(now, &self.link.get_memory().downlink, self.downlink.traffic);
@@ -370,6 +384,15 @@ impl LinkState {
 
     pub(super) fn get_receive_rates(&self) -> &Rates {
         &self.downlink.rates
+    }
+
+    /// Returns the minimum round trip of the path that was measured last, which is usually a busy one.
+    pub(super) fn get_typical_rtt(&self) -> Nanos {
+        if self.min_rtt_ns > 0 {
+            self.min_rtt_ns
+        } else {
+            Nanos::MAX
+        }
     }
 
     pub(super) fn has_waiting_peers(&self) -> bool {

@@ -80,7 +80,13 @@ impl Engine {
             return;
         };
         match command {
-            Command::Submit(submission, data) => {
+            Command::Submit(submission, _)
+                if submission.is_refusable && peer.session.is_throttled(now) =>
+            {
+                self.reject_submission(&submission, FailureReason::Backpressure)
+            }
+            Command::Submit(mut submission, data) => {
+                submission.is_refusable = false;
                 match peer
                     .session
                     .check_submission(submission.role, submission.session)

@@ -3,10 +3,18 @@
 //! A queue is served oldest first while that finishes everything in time. Once it would not, the
 //! queue is overloaded: recent messages go first, and the older ones get only spare capacity until
 //! they are refused. Recent messages also pass a backlog that is shrinking and has time to spare.
+//! A queue that grows while it is served has its senders refuse new messages.
 //! `journal/overload.md` has the alternatives.
 
 use crate::Nanos;
-use crate::timeouts::{MAX_REFUSAL_MARGIN_NS, RECENT_MESSAGE_NS, STANDING_QUEUE_NS};
+use crate::congestion::LinkState;
+use crate::timeouts::{
+    MAX_QUEUE_DELAY_NS, MAX_REFUSAL_MARGIN_NS, MAX_THROTTLE_NS, MIN_OVERLOAD_NS, RECENT_MESSAGE_NS,
+    STANDING_QUEUE_NS,
+};
+
+/// Headers at an MTU of 1,500 bytes.
+const WIRE_BYTES_PER_BYTE: f64 = 1538.0 / 1448.0;
 
 /// When a message entered a queue, and when it must have left it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,30 +44,48 @@ impl QueueTimes {
     }
 
     pub fn is_recent(&self, now: Nanos) -> bool {
-        now < self.queued_at + RECENT_MESSAGE_NS
+        now < self.queued_at + RECENT_MESSAGE_NS.min(self.get_max_wait() / 4)
     }
 }
 
 /// How long a long message takes.
 #[derive(Clone, Copy)]
 pub struct TransferTime {
-    /// Nanoseconds per byte; 0 if unknown.
-    pub at_capacity: f64,
-    pub measured: f64,
+    /// At the link's capacity; 0 if that is unknown.
+    pub ns_per_byte: f64,
     /// Whether that time is taken from other messages.
     pub is_link_saturated: bool,
 }
 
 impl TransferTime {
-    /// A measurement may extrapolate a short stall, so it claims at most half of a message's time. A
-    /// message that has started may only be waiting for shorter ones, so only the capacity counts for it.
-    pub fn estimate_duration(&self, bytes: usize, has_started: bool, times: QueueTimes) -> Nanos {
-        let [minimum, measured] =
-            [self.at_capacity, self.measured].map(|ns| (bytes as f64 * ns) as Nanos);
-        if has_started {
-            return minimum;
+    pub fn new(link: &LinkState) -> Self {
+        Self {
+            ns_per_byte: link
+                .get_receive_limit()
+                .map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
+            is_link_saturated: link.is_saturated(),
         }
-        minimum.max(measured.min(times.get_max_wait() / 2))
+    }
+
+    pub fn compute_duration(&self, bytes: usize) -> Nanos {
+        (bytes as f64 * self.ns_per_byte) as Nanos
+    }
+
+    /// Returns whether a message of `length` may start behind `committed_bytes` of others. On a saturated
+    /// link it needs time to spare, or all messages would expire just before their end.
+    pub fn can_start(
+        &self,
+        now: Nanos,
+        length: usize,
+        committed_bytes: usize,
+        times: QueueTimes,
+    ) -> bool {
+        let duration = self.compute_duration(committed_bytes + length);
+        let spare_ns = times
+            .get_max_wait()
+            .saturating_sub(self.compute_duration(length));
+        (!self.is_link_saturated && committed_bytes == 0)
+            || now + duration + duration.min(spare_ns / 2) <= times.refuse_at
     }
 }
 
@@ -76,16 +102,25 @@ pub enum Choice {
 pub struct Backlog {
     /// The start of the current measurement of the service rate, or 0 if the queue does not stand.
     measured_since: Nanos,
+    standing_since: Nanos,
     served_amount: u64,
     /// Nanoseconds per unit in the last two measurements. A pause of the reader inflates only one.
     service_ns: [f32; 2],
     peak_amount: u64,
+    /// The least amount since the queue began to stand.
+    min_amount: u64,
+    /// When the queue's sender can next be told to refuse, or 0 if it has not been told.
+    throttled_until: Nanos,
     overloaded_until: Nanos,
 }
 
 impl Backlog {
     pub fn is_overloaded(&self, now: Nanos) -> bool {
         now < self.overloaded_until
+    }
+
+    pub fn is_throttled(&self, now: Nanos) -> bool {
+        now < self.throttled_until
     }
 
     /// Returns whether the queue is overloaded with messages that have at least as long as `times`.
@@ -128,7 +163,9 @@ impl Backlog {
             self.overloaded_until = self.overloaded_until.max(newest.refuse_at);
         }
         self.peak_amount = self.peak_amount.max(amount);
-        let can_wait = !oldest.is_recent(now)
+        self.min_amount = self.min_amount.min(amount);
+        let can_wait = self.throttled_until == 0
+            && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
             && oldest.refuse_at.saturating_sub(now) / 5 > drain_ns / 4;
         match (self.is_overloaded(now), newest.is_recent(now)) {
@@ -143,6 +180,31 @@ impl Backlog {
         }
     }
 
+    /// Follows `choose_end`. Returns for how long the sender must refuse new messages, if it is to be told
+    /// now. A queue that a pause or a closed loop has filled does not grow, and so refuses none.
+    #[inline(always)]
+    pub fn update_throttle(
+        &mut self,
+        now: Nanos,
+        amount: u64,
+        rtt_ns: impl FnOnce() -> Nanos,
+    ) -> Option<Nanos> {
+        if self.measured_since == 0 || now < self.throttled_until {
+            return None;
+        }
+        std::hint::cold_path();
+        let has_grown = self.throttled_until > 0
+            || (now >= self.standing_since + MIN_OVERLOAD_NS
+                && amount > self.min_amount + self.min_amount / 4 + 1);
+        let drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
+        let duration = drain_ns
+            .checked_sub(MAX_QUEUE_DELAY_NS + 8 * rtt_ns())
+            .filter(|_| has_grown)?
+            .clamp(STANDING_QUEUE_NS, MAX_THROTTLE_NS);
+        self.throttled_until = now + duration / 2;
+        Some(duration)
+    }
+
     /// Returns the service time per unit, which is 0 until it has been measured twice.
     pub fn get_service_time(&self) -> f32 {
         self.service_ns[0].min(self.service_ns[1])
@@ -152,6 +214,8 @@ impl Backlog {
         if self.measured_since == 0 {
             *self = Self {
                 measured_since: now,
+                standing_since: now,
+                min_amount: u64::MAX,
                 ..Self::default()
             };
         } else if now >= self.measured_since + STANDING_QUEUE_NS && self.served_amount > 0 {

@@ -186,7 +186,7 @@ impl ReceiveBudget {
         &self.pool
     }
 
-    pub(super) fn is_long_memory_scarce(&self) -> bool {
+    pub fn is_long_memory_scarce(&self) -> bool {
         self.usage.long_bytes > self.limit.long_bytes / 2
     }
 

@@ -6,8 +6,8 @@ use super::backlog::{Backlog, Choice, QueueTimes};
 use crate::Nanos;
 use crate::collections::{List, ListPool, prefetch_element};
 
-/// A scan for late messages is repeated no sooner than this time per message.
-const SCAN_NS_PER_MESSAGE: Nanos = 200;
+/// A scan for late messages is repeated no sooner than this time per message that it has left.
+const SCAN_NS_PER_MESSAGE: Nanos = 4000;
 
 #[derive(Default)]
 struct PeerQueue {
@@ -32,6 +32,10 @@ pub struct FairQueue<T> {
     paused: Vec<u32>,
     /// No message must be refused before this time.
     scan_at: Nanos,
+    /// Until then, a scan stops at each peer's first message that is not late.
+    full_scan_at: Nanos,
+    /// A peer whose queue is too long, and for how long it must refuse new messages.
+    throttle: Option<(u32, Nanos)>,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -44,6 +48,8 @@ impl<T> Default for FairQueue<T> {
             deferred: VecDeque::new(),
             paused: Vec::new(),
             scan_at: Nanos::MAX,
+            full_scan_at: 0,
+            throttle: None,
         }
     }
 }
@@ -168,6 +174,12 @@ impl<T> FairQueue<T> {
             let choice =
                 peer.backlog
                     .choose_end(now, peer.entries.get_length().into(), oldest, get_newest);
+            if let Some(duration) =
+                peer.backlog
+                    .update_throttle(now, peer.entries.get_length().into(), || 0)
+            {
+                self.throttle = Some((index, duration));
+            }
             if choice == Choice::OldestIfIdle {
                 if !std::mem::replace(&mut peer.is_deferred, true) {
                     self.deferred.push_back(index);
@@ -182,6 +194,19 @@ impl<T> FairQueue<T> {
                 .pop_end(&mut peer.entries, choice == Choice::Newest);
         }
         self.pop_deferred()
+    }
+
+    /// Returns the peer that the last `pop` has found to need a `Throttle` frame, and its duration.
+    #[inline(always)]
+    pub fn take_throttle(&mut self) -> Option<(u32, Nanos)> {
+        self.throttle.take()
+    }
+
+    /// Returns whether a peer's queue has grown too long while it was being served.
+    pub fn is_throttled(&self, now: Nanos, peer_index: u32) -> bool {
+        self.peers
+            .get(peer_index as usize)
+            .is_some_and(|peer| peer.backlog.is_throttled(now))
     }
 
     fn pop_deferred(&mut self) -> Option<(QueueTimes, T)> {
@@ -214,7 +239,8 @@ impl<T> FairQueue<T> {
 
     /// Removes the messages that can no longer finish in time.
     pub fn remove_late(&mut self, now: Nanos) -> Vec<T> {
-        let (mut late, mut earliest) = (Vec::new(), Nanos::MAX);
+        let (mut late, mut earliest, mut kept_count) = (Vec::new(), Nanos::MAX, 0);
+        let is_full_scan = now >= self.full_scan_at;
         for &index in self
             .rotation
             .iter()
@@ -222,19 +248,29 @@ impl<T> FairQueue<T> {
             .chain(&self.deferred)
             .chain(&self.paused)
         {
-            let is_late = |(times, _): &(QueueTimes, T)| {
+            let mut is_late = |(times, _): &(QueueTimes, T)| {
                 if now < times.refuse_at {
                     earliest = earliest.min(times.refuse_at);
+                    kept_count += 1;
                 }
                 now >= times.refuse_at
             };
-            self.pool.remove_matching(
-                &mut self.peers[index as usize].entries,
-                is_late,
-                |(_, value)| late.push(value),
-            );
+            let entries = &mut self.peers[index as usize].entries;
+            if is_full_scan {
+                self.pool
+                    .remove_matching(entries, &mut is_late, |(_, value)| late.push(value));
+            }
+            while !is_full_scan && self.pool.get_front(entries).is_some_and(&mut is_late) {
+                late.extend(self.pool.pop_end(entries, false).map(|(_, value)| value));
+            }
         }
-        self.scan_at = earliest.max(now + self.pool.get_length() as u64 * SCAN_NS_PER_MESSAGE);
+        let allowed_at = now + kept_count * SCAN_NS_PER_MESSAGE;
+        if is_full_scan {
+            self.full_scan_at = allowed_at;
+        } else {
+            earliest = earliest.min(self.full_scan_at);
+        }
+        self.scan_at = earliest.max(allowed_at);
         late
     }
 }

@@ -7,6 +7,7 @@ use super::budget::{CallOrder, Reservation};
 use crate::Nanos;
 use crate::collections::RangeSet;
 use crate::collections::prefetch_bytes;
+use crate::congestion::compute_priority;
 use crate::wire::checksum::Digest;
 use crate::wire::frame::Role;
 use crate::wire::tag::OffsetResolver;
@@ -84,7 +85,7 @@ pub struct Incoming {
     pub(super) slot: u8,
     pub(super) offsets: OffsetResolver,
     /// The part of the priority that depends on the time of the announcement.
-    age_priority: u64,
+    pub(super) age_priority: u64,
     received: RangeSet,
     received_bytes: usize,
     buffer: Vec<u8>,
@@ -127,7 +128,7 @@ impl Incoming {
         } else {
             self.age_priority
         };
-        (self.length - self.granted_bytes) as u64 + age_priority
+        compute_priority(self.length - self.granted_bytes, age_priority)
     }
 
     pub fn get_reservation(&self) -> Reservation {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use crate::Nanos;
 use crate::collections::RecordStore;
+use crate::congestion::compute_priority;
 use crate::driver::Output;
 use crate::path::{Carrier, Class, PacketWriter, Path, RecordBatch};
 use crate::wire::checksum::Digest;
@@ -68,7 +69,10 @@ impl LongMessage {
 
     /// Returns the priority, where lower is better. Only the first `age_priority` counts.
     pub fn update_priority(&mut self, age_priority: u64) -> u64 {
-        self.get_remaining_bytes() as u64 + *self.age_priority.get_or_insert(age_priority)
+        compute_priority(
+            self.get_remaining_bytes(),
+            *self.age_priority.get_or_insert(age_priority),
+        )
     }
 
     pub fn has_granted_bytes(&self) -> bool {

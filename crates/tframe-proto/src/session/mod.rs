@@ -18,6 +18,7 @@ mod redirect;
 mod repair;
 mod scheduling;
 mod send;
+mod send_gap;
 mod shared_lease;
 mod slots;
 mod state;

@@ -7,12 +7,14 @@ use super::backlog::{Backlog, Choice, QueueTimes};
 use super::budget::CallOrder;
 use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
+use super::send_gap::{GapVerdict, SendGap};
 use crate::Nanos;
 use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord, prefetch_bytes};
 use crate::driver::Output;
 use crate::event::{Delivery, Payload};
-use crate::path::{Class, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
-use crate::wire::frame::{Frame, MAX_DATA_HEADER_BYTES};
+use crate::path::{Class, Flow, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
+use crate::timeouts::{MAX_QUEUE_DELAY_NS, MAX_THROTTLE_NS, PAUSE_GRACE_NS};
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, MAX_DATA_HEADER_BYTES};
 use crate::wire::record::{self, AckPolicy};
 
 /// A scan for expired messages is repeated no sooner than this time per message.
@@ -32,6 +34,11 @@ pub struct Outbox {
     /// Records of messages that wait for transmission. They do not depend on the path.
     unsent: VecDeque<(RecordId, QueueTimes)>,
     backlog: Backlog,
+    send_gap: Option<Box<SendGap>>,
+    /// New short messages and calls are refused before this time.
+    throttled_until: Nanos,
+    /// `throttled_until` is not extended before this time.
+    grace_until: Nanos,
     record_capacity: usize,
     /// No message expires before this time.
     expiry_at: Nanos,
@@ -48,6 +55,9 @@ impl Default for Outbox {
             next_number: 0,
             unsent: VecDeque::new(),
             backlog: Backlog::default(),
+            send_gap: None,
+            throttled_until: 0,
+            grace_until: 0,
             record_capacity: MAX_SHORT_RECORD_BYTES,
             expiry_at: Nanos::MAX,
             uncovered_failure: None,
@@ -79,6 +89,39 @@ impl Outbox {
     pub fn prefetch_first(&self) {
         self.messages.prefetch_first();
         prefetch_bytes(self.unsent.as_slices().0.as_ptr().cast(), 1);
+    }
+
+    #[inline(always)]
+    pub fn is_throttled(&self, now: Nanos) -> bool {
+        now < self.throttled_until
+    }
+
+    /// Spaces packets until the round trip of `flow` shows that there is no need.
+    pub fn start_send_gap(&mut self, flow: &Flow) {
+        self.send_gap
+            .get_or_insert_with(|| Box::new(SendGap::new(flow)));
+    }
+
+    pub fn extend_throttle(&mut self, now: Nanos, duration: Nanos) {
+        if now >= self.grace_until {
+            self.throttled_until = self
+                .throttled_until
+                .max(now + duration.min(MAX_THROTTLE_NS));
+        }
+    }
+
+    /// Records that the peer has been unreachable until `now`. The queues that this causes are no overload,
+    /// unless one has preceded them.
+    pub fn record_pause(&mut self, now: Nanos) {
+        let has_backlog = self
+            .iter()
+            .next()
+            .is_some_and(|(_, first)| now >= first.submission.accepted_at + MAX_QUEUE_DELAY_NS);
+        if has_backlog
+            && (self.throttled_until == 0 || now >= self.throttled_until + PAUSE_GRACE_NS)
+        {
+            self.grace_until = now + PAUSE_GRACE_NS;
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Outgoing)> {
@@ -209,7 +252,7 @@ impl Outbox {
         record_capacity: usize,
         records: &mut RecordStore,
     ) -> Vec<u64> {
-        self.backlog = Backlog::default();
+        (self.backlog, self.send_gap, self.throttled_until) = Default::default();
         let must_repack =
             record_capacity < std::mem::replace(&mut self.record_capacity, record_capacity);
         if must_repack {
@@ -279,9 +322,11 @@ impl Outbox {
             .map_or(self.next_number, |(number, _)| number)
     }
 
-    /// Returns whether a `Resolved` frame would close a gap in the receiver's sets.
-    pub fn has_coverable_failure(&self) -> bool {
-        self.uncovered_failure.is_some() && self.get_resolved_end() > self.reported_end
+    /// Returns how many more numbers a `Resolved` frame would cover, or 0 if no failure calls for one.
+    #[inline(always)]
+    pub fn count_coverable_numbers(&self) -> u64 {
+        self.uncovered_failure
+            .map_or(0, |_| self.get_resolved_end() - self.reported_end)
     }
 
     pub fn build_resolved_frame(&mut self) -> Option<Frame<'static>> {
@@ -328,7 +373,8 @@ impl Outbox {
             return false;
         };
         let newest = self.unsent.back().map_or(oldest, |entry| entry.1);
-        let room = path.admit_unscheduled(now, oldest.get_max_wait().min(newest.get_max_wait()));
+        let max_wait_ns = oldest.get_max_wait().min(newest.get_max_wait());
+        let room = path.admit_unscheduled(now, max_wait_ns);
         if room < self.record_capacity {
             return false;
         }
@@ -336,16 +382,48 @@ impl Outbox {
         if is_flow && !writer.has_capacity() {
             return true;
         }
+        if let (Some(gap), Some(flow)) = (&mut self.send_gap, path.get_flow()) {
+            match gap.admit_packet(
+                now,
+                max_wait_ns,
+                newest.refuse_at.max(oldest.refuse_at),
+                flow,
+            ) {
+                GapVerdict::Send => {}
+                GapVerdict::Wait(time) => {
+                    self.expiry_at = self.expiry_at.min(time);
+                    return false;
+                }
+                GapVerdict::End => self.send_gap = None,
+            }
+        }
         writer.record_short_messages();
         let is_newest_first =
             self.backlog
                 .choose_end(now, self.unsent.len() as u64, oldest, || newest)
-                != Choice::Oldest;
+                != Choice::Oldest
+                || (self.send_gap.is_some() && newest.refuse_at > oldest.refuse_at);
+        let min_rtt_ns = || {
+            path.get_flow()
+                .map_or(path.get_rtt(), |flow| flow.get_rtt().get_minimum())
+        };
+        if let Some(duration) =
+            self.backlog
+                .update_throttle(now, self.unsent.len() as u64, min_rtt_ns)
+        {
+            self.extend_throttle(now, duration);
+        }
         if is_newest_first {
             self.unsent.rotate_right(1);
         }
         let first = self.unsent[0].0;
         append_frames(&mut records[first]);
+        if self.count_coverable_numbers() > 0
+            && records[first].has_room(MAX_CONTROL_BYTES, self.record_capacity)
+            && let Some(frame) = self.build_resolved_frame()
+        {
+            frame.encode(&mut records[first].bytes);
+        }
         let mut count = 1;
         if self.unsent.len() > 1 && !is_newest_first {
             let max_bytes = if is_flow { limit.max_bytes } else { usize::MAX };

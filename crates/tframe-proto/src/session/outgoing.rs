@@ -34,6 +34,8 @@ pub struct Submission {
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
+    /// Whether a throttled session refuses the message.
+    pub is_refusable: bool,
 }
 
 impl Submission {

@@ -10,7 +10,7 @@ use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
 use super::outbox::Outbox;
 use super::slots::{Slot, SlotTable};
 use crate::Nanos;
-use crate::congestion::{Demand, GrantWindow, LinkShare, LinkState, PathProfile};
+use crate::congestion::{BACKLOG_DIVISOR, Demand, GrantWindow, LinkShare, LinkState, PathProfile};
 use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::RESERVATION_TIMEOUT_NS;
@@ -19,6 +19,8 @@ use crate::wire::tag::{self, SLOT_COUNT};
 
 /// Announcements kept per peer. The sender repeats those that are dropped.
 const MAX_ANNOUNCEMENTS: usize = 4096;
+/// Bounds the search for a message that has enough time to start.
+const MAX_SKIPPED_MESSAGES: usize = 16;
 
 #[derive(Default)]
 pub struct Reassembly {
@@ -31,6 +33,8 @@ pub struct Reassembly {
     started: Vec<u64>,
     slots: SlotTable,
     reserved_bytes: usize,
+    /// The total length of `messages`.
+    announced_bytes: u64,
     /// When the peer last sent long data, or was given something new to send.
     progress_at: Nanos,
     window: GrantWindow,
@@ -118,6 +122,15 @@ impl Reassembly {
             .map(|(priority, _)| priority)
     }
 
+    /// Returns the bytes that started messages have yet to be granted.
+    pub fn sum_committed_bytes(&self) -> usize {
+        self.started
+            .iter()
+            .map(|number| &self.messages[number])
+            .map(|message| message.length - message.granted_bytes)
+            .sum()
+    }
+
     fn find_best_started(&self) -> Option<(u64, u64)> {
         self.started
             .iter()
@@ -126,9 +139,20 @@ impl Reassembly {
     }
 
     /// Returns the best message that has memory or can reserve it.
-    pub(super) fn find_grantable(&self, budget: &ReceiveBudget, outbox: &Outbox) -> Option<u64> {
+    pub(super) fn find_grantable(
+        &self,
+        can_start: impl Fn(&Incoming) -> bool,
+        budget: &ReceiveBudget,
+        outbox: &Outbox,
+    ) -> Option<u64> {
         let oldest_reply = self.waiting_replies.first().map(|entry| entry.1);
-        let waiting = [self.waiting.first().map(|entry| entry.1), oldest_reply]
+        let best = self
+            .waiting
+            .iter()
+            .take(MAX_SKIPPED_MESSAGES)
+            .map(|entry| entry.1)
+            .find(|number| can_start(&self.messages[number]));
+        let waiting = [best, oldest_reply]
             .into_iter()
             .flatten()
             .find(|number| {
@@ -170,12 +194,8 @@ impl Reassembly {
             } else {
                 0
             };
-            let refuse_at =
-                (message.times.refuse_at + margin_ns).saturating_sub(transfer.estimate_duration(
-                    remaining_bytes,
-                    message.granted_bytes > 0,
-                    message.times,
-                ));
+            let refuse_at = (message.times.refuse_at + margin_ns)
+                .saturating_sub(transfer.compute_duration(remaining_bytes));
             if now >= refuse_at {
                 if !has_margin || transfer.is_link_saturated {
                     late_numbers.push(number);
@@ -229,6 +249,7 @@ impl Reassembly {
         outbox: &Outbox,
         budget: &mut ReceiveBudget,
     ) -> bool {
+        message.age_priority += self.announced_bytes / BACKLOG_DIVISOR;
         if message.is_unscheduled {
             let has_room =
                 budget.can_reserve(message.get_reservation(), self.reserved_bytes, || {
@@ -251,6 +272,7 @@ impl Reassembly {
                 .extend(message.call_order.map(|order| (order, number)));
             self.has_grant_update = true;
         }
+        self.announced_bytes += message.length as u64;
         self.messages.insert(number, Box::new(message));
         true
     }
@@ -470,6 +492,7 @@ impl Reassembly {
         budget: &mut ReceiveBudget,
     ) -> Option<Box<Incoming>> {
         let message = self.messages.remove(&number)?;
+        self.announced_bytes -= message.length as u64;
         if message.granted_bytes == 0 {
             self.waiting.remove(&(message.get_priority(), number));
             self.waiting_replies

@@ -61,16 +61,17 @@ impl Session {
     }
 
     /// Drops a message for which there is no room. Its sender repeats it, so it is refused only if it
-    /// would expire before that.
+    /// would expire before that, or if its sender `is_throttled` and repeats would add to the overload.
     #[cold]
     pub fn handle_full_queue(
         &mut self,
         now: Nanos,
         number: u64,
         role: Role,
+        is_throttled: bool,
         counters: &mut Counters,
     ) {
-        if self.convert_deadline(role) < now + 2 * MAX_QUERY_INTERVAL_NS {
+        if is_throttled || self.convert_deadline(role) < now + 2 * MAX_QUERY_INTERVAL_NS {
             counters.dropped_overload += 1;
             self.refuse_message(number, Refusal::Overloaded);
         } else {
@@ -213,7 +214,15 @@ impl Session {
         budget: &mut ReceiveBudget,
     ) -> Option<usize> {
         let reassembly = self.reassembly.as_mut()?;
-        let number = reassembly.find_grantable(budget, &self.outbox)?;
+        let can_start = |message: &Incoming| {
+            TransferTime::new(link_state).can_start(
+                now,
+                message.length,
+                share.committed_bytes,
+                message.times,
+            )
+        };
+        let number = reassembly.find_grantable(can_start, budget, &self.outbox)?;
         reassembly.issue_grant(
             now,
             share,

@@ -91,6 +91,7 @@ mod tests {
             accepted_at: 0,
             deadline: 1_000_000,
             is_fail_fast: false,
+            is_refusable: false,
         };
         session.submit(
             0,

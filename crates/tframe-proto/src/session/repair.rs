@@ -15,10 +15,12 @@ use crate::collections::RecordStore;
 use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
-use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS};
+use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS, MAX_QUEUE_DELAY_NS};
 use crate::wire::frame::{Frame, MAX_QUERY_LENGTH, Refusal};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
+/// A `Resolved` frame for fewer messages waits for a record that is sent anyway.
+const MIN_RESOLVED_NUMBERS: u64 = 32;
 
 impl Session {
     /// Adopts a path whose handshake renewed the lease until `lease_end`. After `keepalive_ns` of
@@ -42,6 +44,7 @@ impl Session {
             .outbox
             .prepare_restart(path.get_short_capacity(), records);
         self.path = Some(path);
+        self.outbox.record_pause(now);
         self.queries.start_unlimited_round();
         // The failure of a reply may have been lost too.
         self.send_queries(|message| {
@@ -202,6 +205,12 @@ impl Session {
             .max(4 * path.get_rtt());
         let cutoff = now.saturating_sub(self.queries.get_interval().max(min_age));
         let is_silent = path.get_receive_time() + MAX_QUERY_INTERVAL_NS <= now;
+        let pause_start = now.saturating_sub(MAX_QUEUE_DELAY_NS);
+        if path.get_flow().map_or(is_silent, |flow| {
+            path.get_receive_time() < pause_start && !flow.is_acknowledged_until(pause_start)
+        }) {
+            self.outbox.record_pause(now);
+        }
         let (mut is_overdue, mut is_resending) = (false, false);
         // While older bytes are unacknowledged, TCP-level repair is still responsible.
         if is_settled_until(path, cutoff) {
@@ -214,7 +223,7 @@ impl Session {
                     .is_some_and(|time| time <= cutoff)
             }) | self.repeat_announcements(cutoff);
         }
-        if self.outbox.has_coverable_failure()
+        if self.outbox.count_coverable_numbers() >= MIN_RESOLVED_NUMBERS
             && let Some(frame) = self.outbox.build_resolved_frame()
         {
             self.push_control(frame);

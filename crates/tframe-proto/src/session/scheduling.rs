@@ -2,7 +2,7 @@
 
 use super::state::Session;
 use crate::Nanos;
-use crate::congestion::LinkState;
+use crate::congestion::{LinkState, RemoteHosts};
 use crate::path::Path;
 use crate::wire::frame::Frame;
 
@@ -32,9 +32,16 @@ impl Session {
         }
     }
 
+    pub fn get_remote_host(&self) -> RemoteHosts {
+        self.get_path().map_or(RemoteHosts::default(), |path| {
+            RemoteHosts::new(path.get_key().remote_ip)
+        })
+    }
+
     /// Updates the grant window with the long data of the current packet.
     #[inline]
     pub fn apply_long_arrivals(&mut self, now: Nanos, link: &mut LinkState) {
+        link.record_long_sender(self.get_remote_host());
         if let (Some(reassembly), Some(path)) = (&mut self.reassembly, &self.path) {
             let latest_rtt_ns = path
                 .get_flow()

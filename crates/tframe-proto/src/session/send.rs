@@ -33,6 +33,16 @@ impl Session {
         }
     }
 
+    /// Returns whether a queue on the way to the peer's application is too long for new short messages.
+    #[inline(always)]
+    pub fn is_throttled(&self, now: Nanos) -> bool {
+        self.outbox.is_throttled(now)
+    }
+
+    pub fn handle_throttle(&mut self, now: Nanos, duration: Nanos) {
+        self.outbox.extend_throttle(now, duration);
+    }
+
     #[inline(always)]
     pub fn submit(
         &mut self,
@@ -336,6 +346,17 @@ impl Session {
             }
             Some(_) => FailureReason::Timeout,
         };
+        let has_expired_in_network = |(_, message): (u64, &Outgoing)| {
+            message.submission.deadline <= now
+                && matches!(message.body, Body::Inline { .. })
+                && !message.is_unsent(records)
+        };
+        if let Some(flow) = self.path.as_ref().and_then(Path::get_flow)
+            && flow.has_short_bytes_below(u64::MAX)
+            && self.outbox.iter().any(has_expired_in_network)
+        {
+            self.outbox.start_send_gap(flow);
+        }
         let failures = self.fail_outgoing(records, |message, records| {
             (message.submission.deadline <= now).then(|| {
                 if message.is_unsent(records) {

@@ -40,6 +40,7 @@ const HELLO: u8 = 23;
 const BIND: u8 = 24;
 const REJECT: u8 = 25;
 const HOLDING_TIME: u8 = 48;
+const THROTTLE: u8 = 49;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const FIRST_EXTENSION: u8 = offer::FRAME_TYPE + 1;
 
@@ -121,6 +122,8 @@ pub enum Frame<'a> {
     },
     /// The nanoseconds that grants wait in the host of this frame's sender before it acts on them.
     HoldingTime(u64),
+    /// The nanoseconds for which the recipient should refuse new short messages and calls.
+    Throttle(u64),
     Cancel {
         number: u64,
     },
@@ -233,6 +236,7 @@ impl Frame<'_> {
                 limit,
             } => write_fields(buffer, GRANT, [number, slot.into(), limit]),
             Self::HoldingTime(duration) => write_fields(buffer, HOLDING_TIME, [duration]),
+            Self::Throttle(duration) => write_fields(buffer, THROTTLE, [duration]),
             Self::Cancel { number } => write_fields(buffer, CANCEL, [number]),
             Self::Receipt(ref range) => write_range(buffer, RECEIPT, range),
             Self::Query(ref range) => write_range(buffer, QUERY, range),
@@ -335,6 +339,7 @@ impl<'a> Reader<'a> {
                 limit: self.read_integer()?,
             },
             HOLDING_TIME => Frame::HoldingTime(self.read_integer()?),
+            THROTTLE => Frame::Throttle(self.read_integer()?),
             CANCEL => Frame::Cancel {
                 number: self.read_integer()?,
             },

@@ -177,10 +177,16 @@ fn apply_command(
     }
     // A client states the deadline, so that a pause of the daemon does not extend it.
     if let Command::Submit {
-        timeout_ns, tag, ..
+        timeout_ns,
+        tag,
+        operation,
+        ..
     } = &mut command
     {
         let Some(remaining_ns) = timeout_ns.checked_sub(now) else {
+            if let Operation::Reply(request) = operation {
+                engine.report_failed_reply(now, *request);
+            }
             reporter.completions.push(Completion::Failed {
                 tag: *tag,
                 reason: FailureReason::Timeout,

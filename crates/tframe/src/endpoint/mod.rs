@@ -275,7 +275,7 @@ impl Endpoint {
     ) -> Result<Receipt, SendError> {
         let target = destination.into().into();
         let channel = self.get_shared().get_channel(&target);
-        self.submit_when_ready(channel, Operation::Send, target, payload.into())
+        self.submit_when_ready(channel, Operation::SendWhenReady, target, payload.into())
             .await
             .map(Receipt)
     }
@@ -288,7 +288,7 @@ impl Endpoint {
     ) -> Result<Call, SendError> {
         let target = destination.into().into();
         let channel = self.get_shared().get_channel(&target);
-        self.submit_when_ready(channel, Operation::Call, target, payload.into())
+        self.submit_when_ready(channel, Operation::CallWhenReady, target, payload.into())
             .await
             .map(Call)
     }

@@ -63,7 +63,7 @@ impl Service<Bytes> for Client {
 
     fn call(&mut self, request: Bytes) -> Self::Future {
         match self.endpoint.submit(
-            Operation::Call,
+            Operation::CallWhenReady,
             self.target.clone(),
             Payload::Shared(&request),
         ) {

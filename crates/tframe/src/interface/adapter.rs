@@ -234,10 +234,18 @@ impl Reporter {
             } => {
                 self.submit_count += 1;
                 engine.set_fail_fast(is_fail_fast);
+                engine.set_accepts_delay(matches!(
+                    operation,
+                    Operation::SendWhenReady | Operation::CallWhenReady
+                ));
                 let options = SendOptions { tag, timeout_ns };
                 let result = match operation {
-                    Operation::Send => engine.send(now, target.as_destination(), payload, options),
-                    Operation::Call => engine.call(now, target.as_destination(), payload, options),
+                    Operation::Send | Operation::SendWhenReady => {
+                        engine.send(now, target.as_destination(), payload, options)
+                    }
+                    Operation::Call | Operation::CallWhenReady => {
+                        engine.call(now, target.as_destination(), payload, options)
+                    }
                     Operation::Probe => submit_probe(now, engine, &target, payload, options),
                     Operation::Reply(request) => engine.reply(now, request, payload, options),
                 };

@@ -71,6 +71,9 @@ pub(crate) enum Operation {
     Call,
     Reply(MessageId),
     Probe,
+    /// The caller of these two waits for capacity, so they are not refused for the delay of a queue.
+    SendWhenReady,
+    CallWhenReady,
 }
 
 /// The fields of a [`tframe_proto::Message`] that are plain data.

@@ -9,14 +9,18 @@ use super::{Case, Figure, ScenarioOptions, create_row};
 use crate::sim::{MILLISECOND, SECOND, SimReport};
 use crate::workload::{TraceRow, get_load_bytes};
 
-const LINK_GBPS: f64 = 1.0;
-/// The load before and after the overload.
 const NORMAL_LOAD: f64 = 0.8;
 /// Blocked framing falls back in this time.
 const OVERLOAD_START_NS: Nanos = SECOND;
 
 #[derive(Clone, Copy)]
 struct Overload {
+    link_mbps: u32,
+    /// The load before and after the overload.
+    normal_load: f64,
+    start_ns: Nanos,
+    /// The load that fills the link together with the protocol's own bytes.
+    max_load: f64,
     is_fallback: bool,
     length: u32,
     sender_count: u32,
@@ -24,24 +28,49 @@ struct Overload {
     timeout_ms: u64,
 }
 
+/// Messages that share the link with more than four others all expire.
+const MANY_LONG_SENDERS: Overload = Overload {
+    link_mbps: 1000,
+    normal_load: NORMAL_LOAD,
+    start_ns: OVERLOAD_START_NS,
+    max_load: 1.0,
+    is_fallback: false,
+    length: 1 << 20,
+    sender_count: 100,
+    factor: 10,
+    timeout_ms: 50,
+};
+/// One message of each sender takes the link twice the timeout.
+const MANY_SHORT_SENDERS: Overload = Overload {
+    link_mbps: 10,
+    normal_load: 0.4,
+    start_ns: 5 * SECOND,
+    // Each message also costs 55 bytes of frames, and the acknowledgment of its receipt.
+    max_load: 0.82,
+    length: 600,
+    sender_count: 180,
+    factor: 2,
+    ..MANY_LONG_SENDERS
+};
+
 impl Overload {
     fn get_end(&self) -> Nanos {
-        OVERLOAD_START_NS + SECOND + self.timeout_ms * MILLISECOND * 3 / 2
+        2 * self.start_ns + self.timeout_ms * MILLISECOND * 3 / 2
     }
 
     fn get_transfer_ns(&self) -> f64 {
-        get_load_bytes(self.length) as f64 * 8.0 / LINK_GBPS
+        get_load_bytes(self.length) as f64 * 8000.0 / f64::from(self.link_mbps)
     }
 
     /// Returns evenly spaced messages from random senders to host 0.
     fn create_rows(&self, end: Nanos, seed: u64) -> Vec<TraceRow> {
         let mut random = fastrand::Rng::with_seed(seed);
         let get_next_time = |time: &Nanos| {
-            let is_overloaded = (OVERLOAD_START_NS..self.get_end()).contains(time);
+            let is_overloaded = (self.start_ns..self.get_end()).contains(time);
             let load = if is_overloaded {
                 self.factor.into()
             } else {
-                NORMAL_LOAD
+                self.normal_load
             };
             Some(time + (self.get_transfer_ns() / load) as Nanos).filter(|&time| time < end)
         };
@@ -53,7 +82,7 @@ impl Overload {
     fn evaluate(&self, report: &SimReport) -> Vec<Figure> {
         let measurements = &report.common.measurements;
         let overloaded_ms =
-            (OVERLOAD_START_NS / MILLISECOND) as f64..=(self.get_end() / MILLISECOND) as f64;
+            (self.start_ns / MILLISECOND) as f64..=(self.get_end() / MILLISECOND) as f64;
         let utilizations: Vec<f64> = (measurements.timeline.windows(2))
             .filter(|pair| {
                 pair.iter()
@@ -73,7 +102,7 @@ impl Overload {
                 "goodput in the last third of the overload",
                 last_third.iter().sum::<f64>() / last_third.len() as f64,
             )
-            .require_min(0.9),
+            .require_min(0.9 * self.max_load),
             Figure::new(
                 "share of the excess that is refused",
                 counts.refused as f64 / (counts.refused + counts.failed) as f64,
@@ -87,7 +116,7 @@ impl Overload {
 
     fn create_case(self, options: &ScenarioOptions) -> Result<Case> {
         let mut network = NetworkConfig {
-            link_gbps: LINK_GBPS,
+            link_gbps: f64::from(self.link_mbps) / 1000.0,
             ..NetworkConfig::default()
         };
         if self.is_fallback {
@@ -133,16 +162,57 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
         timeouts
     )
     .map(
-        |(is_fallback, length, &sender_count, &factor, &timeout_ms)| {
-            Overload {
-                is_fallback,
-                length,
-                sender_count,
-                factor,
-                timeout_ms,
-            }
-            .create_case(options)
+        |(is_fallback, length, &sender_count, &factor, &timeout_ms)| Overload {
+            link_mbps: 1000,
+            normal_load: NORMAL_LOAD,
+            start_ns: OVERLOAD_START_NS,
+            max_load: 1.0,
+            is_fallback,
+            length,
+            sender_count,
+            factor,
+            timeout_ms,
         },
     )
+    .chain([options.choose_scale(
+        Overload {
+            link_mbps: 200,
+            length: 200 << 10,
+            sender_count: 20,
+            ..MANY_LONG_SENDERS
+        },
+        MANY_LONG_SENDERS,
+    )])
+    .chain(options.choose_scale(None, Some(MANY_SHORT_SENDERS)))
+    .map(|overload| overload.create_case(options))
     .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput() {
+        let mut options = ScenarioOptions {
+            seed: 1,
+            ..ScenarioOptions::default()
+        };
+        (options.sim.engines, options.sim.threads) = (Some(1), Some(1));
+        let overload = Overload {
+            link_mbps: 5,
+            sender_count: 90,
+            ..MANY_SHORT_SENDERS
+        };
+        let figures = overload.create_case(&options).unwrap().run().figures;
+        let [wrong_deliveries, goodput, _, recovery] = &figures[..] else {
+            panic!("{figures:?}")
+        };
+        assert!(
+            wrong_deliveries.is_met()
+                && goodput.value > 0.8 * overload.max_load
+                && recovery.is_met(),
+            "{figures:?}"
+        );
+    }
 }

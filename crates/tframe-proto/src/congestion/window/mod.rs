@@ -27,6 +27,9 @@ const STALE_ROUND_TRIPS: u64 = 4;
 /// A window below one segment becomes a pause of at most this many round trips between grants.
 const MAX_PAUSE_ROUND_TRIPS: f64 = 16.0;
 
+/// Until this much has arrived, a path's minimum round trip may be the duration of a handshake step.
+const SEEDED_BYTES: u64 = 32 << 10;
+
 const SLACK_BURSTS: f64 = 1.5;
 /// Below this share of the link, the slack falls with the square root of the rate.
 const FULL_SLACK_SHARE: f64 = 0.3;
@@ -390,6 +393,9 @@ impl GrantWindow {
         link: &LinkState,
     ) -> Option<Allowance> {
         self.path = path;
+        if self.arrived_bytes < SEEDED_BYTES {
+            self.path.min_rtt_ns = path.min_rtt_ns.min(link.get_typical_rtt());
+        }
         self.resume_at = 0;
         self.target_ns = match path.segment_size {
             Some(_) => self.compute_target_latency(now, link),

@@ -11,8 +11,6 @@ use crate::timeouts::STANDING_QUEUE_NS;
 
 /// A review is repeated no sooner than this time per waiting message.
 const REVIEW_NS_PER_MESSAGE: Nanos = 500;
-/// Headers at an MTU of 1,500 bytes.
-const WIRE_BYTES_PER_BYTE: f64 = 1538.0 / 1448.0;
 
 pub struct LongAdmission {
     /// Subflows that may have announced messages without a grant.
@@ -61,17 +59,7 @@ impl LongAdmission {
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Vec<u32> {
-        let mut transfer = TransferTime {
-            at_capacity: link
-                .get_receive_limit()
-                .map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
-            measured: 0.0,
-            is_link_saturated: link.is_saturated(),
-        };
-        // The bottleneck may be a sender or the core, and not this link.
-        if self.backlog.is_overloaded(now) {
-            transfer.measured = self.backlog.get_service_time().into();
-        }
+        let transfer = TransferTime::new(link);
         let reviewed: Vec<u32> = std::mem::take(&mut self.indices).into_iter().collect();
         let mut summary = WaitingSummary::default();
         for &index in &reviewed {

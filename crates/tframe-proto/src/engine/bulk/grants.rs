@@ -67,6 +67,15 @@ fn find_window(subflows: &SubflowTable, index: u32) -> Option<&GrantWindow> {
     Some(subflows.get(index)?.session.get_reassembly()?.get_window())
 }
 
+/// Returns what a peer's started messages have yet to be granted, or 0 if the peer has stopped sending.
+fn sum_committed_bytes(now: Nanos, subflows: &SubflowTable, index: u32, link: &LinkState) -> usize {
+    subflows
+        .get(index)
+        .and_then(|peer| peer.session.get_reassembly())
+        .filter(|reassembly| link.is_saturated() || now < reassembly.get_window().get_stale_time())
+        .map_or(0, |reassembly| reassembly.sum_committed_bytes())
+}
+
 impl GrantScheduler {
     #[inline]
     pub(crate) fn issue_grants(
@@ -144,9 +153,9 @@ impl GrantScheduler {
         self.budget
             .update_rates(now, self.round_trip_ns, link_state);
         let mut blocked_priority = u64::MAX;
-        let mut position = 0;
+        let (mut position, mut committed_bytes) = (0, 0);
         while let Some(&(priority, index)) = self.waiting.get(position) {
-            let is_best = position == 0 && priority <= others.best_priority;
+            let is_best = committed_bytes == 0 && priority <= others.best_priority;
             let compute_room = |target_ns| {
                 if others.blocked_priority < priority {
                     0
@@ -161,6 +170,8 @@ impl GrantScheduler {
                     LinkShare {
                         compute_room,
                         is_best,
+                        committed_bytes: committed_bytes
+                            + others.committed_bytes * usize::from(others.best_priority < priority),
                     },
                     peer.dialer.fallback.allows_tags(now),
                     link_state,
@@ -174,10 +185,12 @@ impl GrantScheduler {
                     {
                         self.deadline = self.deadline.min(resume_at);
                     }
+                    committed_bytes += sum_committed_bytes(now, subflows, index, link_state);
                     position += 1;
                 }
                 Some(0) => {
                     blocked_priority = priority;
+                    committed_bytes += sum_committed_bytes(now, subflows, index, link_state);
                     break;
                 }
                 Some(bytes) => {
@@ -196,6 +209,7 @@ impl GrantScheduler {
                 best_priority: self.waiting.first().map_or(u64::MAX, |entry| entry.0),
                 blocked_priority,
                 waiting_peer_count: self.waiting.len(),
+                committed_bytes,
             },
         );
         let retry_ns = match blocked_priority {

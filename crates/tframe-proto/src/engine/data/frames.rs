@@ -152,9 +152,13 @@ impl Engine {
             && !self.make_inbound_room(now, index)
         {
             if let Some(subflow) = self.data.subflows.get_mut(index) {
-                subflow
-                    .session
-                    .handle_full_queue(now, number, role, &mut self.counters);
+                subflow.session.handle_full_queue(
+                    now,
+                    number,
+                    role,
+                    self.delivery.events.get_inbound().is_throttled(now, index),
+                    &mut self.counters,
+                );
             }
             return;
         }
@@ -433,6 +437,7 @@ impl Engine {
                 session.handle_grant(now, number, slot, limit);
             }
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
+            Some(Frame::Throttle(duration)) => session.handle_throttle(now, duration),
             Some(Frame::Cancel { number }) => {
                 if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
                     let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);

@@ -30,6 +30,13 @@ impl Engine {
         self.is_fail_fast = is_fail_fast;
     }
 
+    /// Sets whether later sends and calls are refused only at the budget, however long their queue.
+    /// It is for a caller that waits for capacity, and so slows down by itself.
+    #[inline]
+    pub fn set_accepts_delay(&mut self, accepts_delay: bool) {
+        self.delivery.accepts_delay = accepts_delay;
+    }
+
     /// Queues a one-way message.
     #[inline(always)]
     pub fn send(
@@ -169,7 +176,13 @@ impl Engine {
         };
 
         let peer = self.data.subflows.activate(id);
+        let is_refusable =
+            !is_reply && length <= SHORT_MESSAGE_BYTES && !self.delivery.accepts_delay;
         match &peer {
+            Some(peer) if peer.session.is_throttled(now) && is_refusable => {
+                self.counters.messages_refused += 1;
+                return Err(SendError::Backpressure);
+            }
             Some(peer) => peer.session.check_submission(role, session)?,
             None if self.group.find_subflow_owner(id).is_some() => {}
             None => {
@@ -196,6 +209,7 @@ impl Engine {
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
             is_fail_fast: self.is_fail_fast,
+            is_refusable: is_refusable && peer.is_none(),
         };
         match peer {
             Some(peer) => peer.submit(now, submission, payload, &mut self.data.records),

@@ -29,6 +29,7 @@ impl Engine {
     pub fn has_output(&self) -> bool {
         self.has_short_output()
             || self.bulk.scheduler.has_senders()
+            || self.bulk.link_state.has_unmetered_input()
             || self.bulk.scheduler.due_at.is_some()
             || !self.bulk.grants.updates.is_empty()
             || self.bulk.grants.deadline != Nanos::MAX
@@ -233,7 +234,9 @@ impl Engine {
                 .transmit_long(now, max_bytes, &mut self.data.records, writer);
             let sent_bytes = writer.get_totals().payload_bytes - sent_bytes;
             self.balancer.add_peer_work(index, sent_bytes as usize);
-            self.bulk.link_state.add_sent_long_bytes(sent_bytes);
+            self.bulk
+                .link_state
+                .add_sent_long_bytes(sent_bytes, peer.session.get_remote_host());
             self.data.timers.arm(index, peer.get_deadline());
             if peer.session.get_path().is_some_and(Path::has_control) {
                 self.data.subflows.mark_ready(index);

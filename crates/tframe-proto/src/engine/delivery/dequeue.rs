@@ -9,7 +9,7 @@ use crate::engine::data::handler::{Handler, MessageView};
 use crate::engine::group::{Command, Target};
 use crate::event::{Event, FailureReason, Message, MessageId, MessageKind};
 use crate::session::{Charge, QueueTimes, Ticket};
-use crate::wire::frame::Refusal;
+use crate::wire::frame::{Frame, Refusal};
 use crate::wire::record::AckPolicy;
 
 impl Engine {
@@ -68,6 +68,11 @@ impl Engine {
                 .delivery
                 .events
                 .pop_event(now, &mut self.delivery.receive_budget)?;
+            if let Some((index, duration)) = self.delivery.events.take_throttle()
+                && let Some(subflow) = self.data.subflows.mark_ready(index)
+            {
+                subflow.session.push_control(Frame::Throttle(duration));
+            }
             if let Event::Message(message) = &mut event {
                 if now >= refuse_at {
                     self.refuse_late_message(now, message.id);
@@ -188,6 +193,15 @@ impl Engine {
         );
     }
 
+    /// Fails the call of `request`, whose reply has failed before it reached the engine.
+    pub fn report_failed_reply(&mut self, now: Nanos, request: MessageId) {
+        self.route_command(
+            now,
+            Target::Subflow(request.subflow),
+            Command::Refuse(request, Refusal::ReplyFailed),
+        );
+    }
+
     /// Takes back an unconfirmed message that the application has not seen. It is returned again
     /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
     /// gone becomes a `Failed` event.
@@ -303,7 +317,9 @@ impl Engine {
             );
         }
         let Some(validity) = subflow.check_lease(now, id, held.ticket) else {
-            subflow.held.push(held, &mut self.delivery.receive_budget);
+            subflow
+                .held
+                .push(now, held, &mut self.delivery.receive_budget);
             return subflow.session.request_echo(now);
         };
         held.message.kind = validity.kind;

@@ -179,6 +179,11 @@ impl EventQueues {
         Some((event, None, times.refuse_at))
     }
 
+    #[inline(always)]
+    pub fn take_throttle(&mut self) -> Option<(u32, Nanos)> {
+        self.inbound.take_throttle()
+    }
+
     /// See [`FairQueue::evict_oldest`].
     pub fn evict_inbound(
         &mut self,

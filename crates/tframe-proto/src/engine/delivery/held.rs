@@ -1,8 +1,9 @@
 //! Received messages that wait for their sender to renew its lease.
 
 use crate::event::{Delivery, FailureReason, Message};
+use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Failure, ReceiveBudget, Ticket};
-use crate::timeouts::MAX_HOLD_NS;
+use crate::timeouts::{MAX_HOLD_NS, SCARCE_HOLD_NS};
 use crate::{MICROSECOND, Nanos};
 
 /// A message that the application has not seen.
@@ -20,6 +21,15 @@ impl HeldMessage {
             expires_at: message.id.call_deadline.min(now + MAX_HOLD_NS),
             message,
             ticket,
+        }
+    }
+
+    /// A long reply keeps the reservation of its reassembly.
+    fn get_charged_length(&self) -> usize {
+        if self.ticket.is_some() {
+            0
+        } else {
+            self.message.data.len()
         }
     }
 
@@ -59,11 +69,14 @@ impl HeldMessages {
     }
 
     pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
-        self.messages.iter().map(|held| held.message.data.len())
+        self.messages.iter().map(HeldMessage::get_charged_length)
     }
 
-    pub fn push(&mut self, held: HeldMessage, budget: &mut ReceiveBudget) {
-        budget.add_held_message(held.message.data.len());
+    pub fn push(&mut self, now: Nanos, mut held: HeldMessage, budget: &mut ReceiveBudget) {
+        budget.add_held_message(held.get_charged_length());
+        if held.message.data.len() > SHORT_MESSAGE_BYTES && budget.is_long_memory_scarce() {
+            held.expires_at = held.expires_at.min(now + SCARCE_HOLD_NS);
+        }
         self.expiry_at = self.expiry_at.min(held.expires_at);
         self.messages.push(held);
     }

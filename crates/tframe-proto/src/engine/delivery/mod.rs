@@ -13,11 +13,14 @@ pub(super) struct DeliveryQueue {
     pub lending: events::LendingPeriod,
     pub send_budget: SendBudget,
     pub receive_budget: ReceiveBudget,
+    /// See `Engine::set_accepts_delay`.
+    pub accepts_delay: bool,
 }
 
 impl DeliveryQueue {
     pub fn new(engine_index: usize, config: &Config) -> Self {
         Self {
+            accepts_delay: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),
             send_budget: SendBudget::new(config.limits.clone()),

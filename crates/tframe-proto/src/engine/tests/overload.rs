@@ -77,3 +77,94 @@ fn overloaded_link_sheds_no_message_that_can_still_finish() {
     tags.sort();
     assert_eq!(tags, expected_tags);
 }
+
+/// Runs for 2 s with a reader that takes one message per step of 100 µs, except in `paused_steps`.
+/// `count_sends` gets the step and the open sends. Returns the refusals and the longest delay.
+fn run_slow_reader(
+    accepts_delay: bool,
+    paused_steps: std::ops::Range<u64>,
+    count_sends: impl Fn(u64, u64) -> u64,
+) -> (u64, crate::Nanos) {
+    let mut pair = super::deadlines::create_connected_pair([4096; 2]);
+    pair.engines[0].set_accepts_delay(accepts_delay);
+    let (mut open_count, mut max_delay_ns) = (0, 0);
+    for step in 0..20_000 {
+        let now = pair.now + step * MILLISECOND / 10;
+        for _ in 0..count_sends(step, open_count) {
+            let result = pair.engines[0].send(
+                now,
+                super::get_address(1).into(),
+                (&now.to_be_bytes()).into(),
+                Default::default(),
+            );
+            open_count += u64::from(result.is_ok());
+        }
+        if !paused_steps.contains(&step)
+            && let Some(crate::Event::Message(message)) = pair.engines[1].poll_event(now)
+        {
+            let sent_at = u64::from_be_bytes(message.data[..].try_into().unwrap());
+            max_delay_ns = max_delay_ns.max(now - sent_at);
+        }
+        while let Some(event) = pair.engines[0].poll_event(now) {
+            assert!(matches!(event, crate::Event::Confirmed { .. }), "{event:?}");
+            open_count -= 1;
+        }
+        for side in 0..2 {
+            let mut packets = Packets::default();
+            pair.engines[side].handle_timers(now);
+            pair.engines[side].transmit(now, &mut packets);
+            for packet in packets.0 {
+                pair.engines[1 - side].handle_packet(now, &packet, true);
+            }
+        }
+    }
+    (
+        pair.engines[0].get_counters().messages_refused,
+        max_delay_ns,
+    )
+}
+
+#[test]
+fn growing_queue_refuses_the_excess_long_before_the_timeout() {
+    let (refused_count, max_delay_ns) =
+        run_slow_reader(false, 0..0, |step, _| 1 + u64::from(step % 5 == 0));
+    assert!((3000..4000).contains(&refused_count), "{refused_count}");
+    assert!(max_delay_ns < 100 * MILLISECOND, "{max_delay_ns}");
+}
+
+#[test]
+fn pauses_closed_loops_and_waiting_senders_are_not_refused() {
+    assert_eq!(
+        run_slow_reader(false, 1000..6000, |step, _| u64::from(step % 5 != 0)).0,
+        0
+    );
+    assert_eq!(
+        run_slow_reader(false, 0..0, |_, open_count| 3000 - open_count).0,
+        0
+    );
+    assert_eq!(
+        run_slow_reader(true, 0..0, |step, _| 1 + u64::from(step % 5 == 0)).0,
+        0
+    );
+}
+
+#[test]
+fn backlog_of_an_outage_refuses_no_send() {
+    for (outage_ms, expected) in [(1, Err(crate::SendError::Backpressure)), (200, Ok(()))] {
+        let mut pair = super::deadlines::create_connected_pair([4096; 2]);
+        pair.send_to(1, 1, 100);
+        pair.run_with(outage_ms * MILLISECOND, |_| Vec::new());
+        let receiver = pair.engines[1].data.subflows.mark_ready(0).unwrap();
+        receiver
+            .session
+            .push_control(crate::wire::frame::Frame::Throttle(100 * MILLISECOND));
+        pair.run(MILLISECOND);
+        let result = pair.engines[0].send(
+            pair.now,
+            super::get_address(1).into(),
+            b"next".into(),
+            Default::default(),
+        );
+        assert_eq!(result, expected);
+    }
+}

@@ -155,6 +155,15 @@ impl Flow {
         self.has_received_bad_record
     }
 
+    pub fn get_send_position(&self) -> u64 {
+        self.sender.get_next_position()
+    }
+
+    /// Returns whether short messages or control frames below `position` are unacknowledged.
+    pub fn has_short_bytes_below(&self, position: u64) -> bool {
+        self.sender.has_bytes_below(Class::Short, position)
+    }
+
     pub fn get_retransmitted_bytes(&self) -> u64 {
         self.sender.get_retransmitted_bytes()
     }

@@ -117,6 +117,13 @@ impl Sender {
         &self.rtt
     }
 
+    pub fn has_bytes_below(&self, class: Class, position: u64) -> bool {
+        self.scoreboard
+            .get_spans()
+            .iter()
+            .any(|span| span.class == class && span.position < position)
+    }
+
     pub fn get_retransmitted_bytes(&self) -> u64 {
         self.retransmitted_bytes
     }

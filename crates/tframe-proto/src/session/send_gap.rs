@@ -1,0 +1,92 @@
+//! A window of less than one packet for short messages.
+//!
+//! With enough senders, one packet of each fills a slow link's queue for longer than their timeouts.
+//! Each then keeps one packet in flight, and adapts the interval between packets to the round trip.
+
+use crate::Nanos;
+use crate::path::Flow;
+use crate::timeouts::{MAX_SEND_GAP_NS, MIN_DRAIN_TIME_NS};
+
+/// The queue should take one part in this many of a message's time.
+const TARGET_DIVISOR: u64 = 4;
+/// The gap changes by this share of the round trip's relative distance from the target.
+const GAIN: f64 = 0.25;
+const MAX_RTT_RATIO: f64 = 3.0;
+
+/// Exists from the timeout of a message in the network until the queue is gone.
+#[derive(Default)]
+pub struct SendGap {
+    gap_ns: Nanos,
+    /// When the last packet was sent, or 0 before the first.
+    sent_at: Nanos,
+    /// When a packet last met a queue.
+    queued_at: Nanos,
+    /// The flow's position and retransmitted bytes at that time, until the packet is acknowledged.
+    pending: Option<(u64, u64)>,
+}
+
+pub enum GapVerdict {
+    Send,
+    /// Ask again at this time, or after an acknowledgment or a submission.
+    Wait(Nanos),
+    End,
+}
+
+impl SendGap {
+    pub fn new(flow: &Flow) -> Self {
+        Self {
+            pending: Some((flow.get_send_position(), 0)),
+            ..Self::default()
+        }
+    }
+
+    /// Decides on a packet whose messages may wait for `max_wait_ns` in all, until `refuse_at`.
+    #[cold]
+    pub fn admit_packet(
+        &mut self,
+        now: Nanos,
+        max_wait_ns: Nanos,
+        refuse_at: Nanos,
+        flow: &Flow,
+    ) -> GapVerdict {
+        let rtt = flow.get_rtt();
+        let target_ns =
+            (max_wait_ns / TARGET_DIVISOR).max(MIN_DRAIN_TIME_NS) + 2 * rtt.get_minimum();
+        if let Some((position, retransmitted_bytes)) = self.pending {
+            if flow.has_short_bytes_below(position) {
+                return GapVerdict::Wait(Nanos::MAX);
+            }
+            self.pending = None;
+            if self.sent_at > 0 {
+                // A retransmitted packet gives no sample.
+                let rtt_ns = if flow.get_retransmitted_bytes() > retransmitted_bytes {
+                    (now - self.sent_at).min(2 * target_ns)
+                } else {
+                    rtt.get_latest()
+                };
+                let floor_ns = if rtt_ns > target_ns { rtt_ns } else { 0 };
+                let error = (rtt_ns as f64 / target_ns as f64).min(MAX_RTT_RATIO) - 1.0;
+                let gap_ns = self.gap_ns.max(floor_ns) as f64 * (1.0 + GAIN * error);
+                self.gap_ns = (gap_ns as Nanos).min(MAX_SEND_GAP_NS);
+                if rtt_ns > rtt.get_minimum() + target_ns / 4 {
+                    self.queued_at = self.sent_at;
+                }
+                if self.gap_ns < target_ns || self.sent_at > self.queued_at + MAX_SEND_GAP_NS {
+                    return GapVerdict::End;
+                }
+            }
+        }
+        if now < self.sent_at + self.gap_ns {
+            return GapVerdict::Wait(self.sent_at + self.gap_ns);
+        }
+        // A message that has waited for too long to pass the queue leaves the turn to the next.
+        if self.gap_ns > 0
+            && refuse_at.saturating_sub(now) < max_wait_ns - max_wait_ns / TARGET_DIVISOR
+        {
+            return GapVerdict::Wait(Nanos::MAX);
+        }
+        self.sent_at = now;
+        self.pending = Some((flow.get_send_position() + 1, flow.get_retransmitted_bytes()));
+        GapVerdict::Send
+    }
+}
