@@ -8,6 +8,7 @@ mod grpc;
 mod message;
 mod polled;
 mod samples;
+mod saturation;
 mod server;
 mod suites;
 mod testbed;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::suites::Case;
 use crate::testbed::{CPUS_PER_CASE, Testbed};
 
-/// Runs the overload, isolation, shared-cores, cpu and echo suites
+/// Runs the overload, saturation, isolation, shared-cores, cpu and echo suites
 #[derive(Parser)]
 struct Arguments {
     /// Run only the cases whose name has all of these words
@@ -45,6 +46,7 @@ enum Role {
     Client(client::ClientOptions),
     EchoServer(echo::EchoOptions, u16),
     EchoClient(echo::EchoOptions),
+    Senders(usize, [u64; 2]),
     BusyLoop,
 }
 
@@ -74,6 +76,7 @@ impl Role {
             Self::Client(options) => client::run_client(&options),
             Self::EchoServer(options, index) => echo::run_server(options, index),
             Self::EchoClient(options) => echo::run_client(options),
+            Self::Senders(host_index, rates) => saturation::run_senders(host_index, rates),
             Self::BusyLoop => loop {
                 std::hint::black_box(());
             },

@@ -15,7 +15,7 @@ use crate::samples::Outcome;
 use crate::server::{Interface, ServerOptions};
 use crate::testbed::{CpuQuota, Testbed};
 
-const ECHO: CallShape = CallShape {
+pub const ECHO: CallShape = CallShape {
     request_bytes: 600,
     reply_bytes: 600,
     service_us: 0,
@@ -70,6 +70,8 @@ pub enum Case {
     SharedCores(Contention),
     /// At this many calls per second.
     Cpu(f64),
+    /// The server has this many CPUs.
+    Saturation(Interface, usize),
     Echo(crate::echo::EchoOptions),
 }
 
@@ -90,6 +92,14 @@ pub fn list_cases() -> Vec<Case> {
         }),
     );
     cases.extend(crate::echo_suite::list_options().map(Case::Echo));
+    cases.extend(
+        [
+            (Interface::Poller, 1),
+            (Interface::Loop, 1),
+            (Interface::Loop, 2),
+        ]
+        .map(|(interface, cpu_count)| Case::Saturation(interface, cpu_count)),
+    );
     let servers = [Interface::Loop, Interface::Serve, Interface::Poller].map(|interface| {
         [false, true].map(|tcp_only| ServerOptions {
             interface,
@@ -158,6 +168,9 @@ impl fmt::Display for Case {
                 format!("shared-cores quota={percent}%")
             }
             Self::Echo(options) => options.to_string(),
+            Self::Saturation(interface, cpu_count) => {
+                format!("saturation {interface:?} cpus={cpu_count}")
+            }
             Self::Cpu(rate) => format!("cpu rate={rate}"),
         };
         formatter.write_str(&name.to_lowercase())
@@ -171,6 +184,9 @@ impl Case {
             Self::Isolation(server, size, fault) => measure_isolation(testbed, server, size, fault),
             Self::SharedCores(contention) => measure_shared_cores(testbed, contention),
             Self::Echo(options) => crate::echo_suite::compare_with_tcp(testbed, options),
+            Self::Saturation(interface, cpu_count) => {
+                crate::saturation::measure_saturation(testbed, interface, cpu_count)
+            }
             Self::Cpu(rate) => measure_cpu(testbed, rate),
         }
     }
