@@ -97,6 +97,7 @@ fn run_isolated(case: Case, cpus: &[usize]) -> Result<bool> {
         "{}",
         String::from_utf8_lossy(&output.stderr).trim_end()
     );
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
     print!("{}", String::from_utf8_lossy(&output.stdout));
     Ok(output.stdout.starts_with(b"met"))
 }

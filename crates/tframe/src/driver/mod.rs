@@ -8,7 +8,7 @@ use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
 
 pub use self::spin::{SpinPolicy, ThreadTimes};
 
-/// A pass that starts later than this after the previous one reads all input, not one batch.
+/// A pass that starts later than this after the previous one reads more than one batch.
 const LATE_PASS_NS: Nanos = 100_000;
 /// Each packet of the previous pass adds this. A reader that is this fast is behind only by its
 /// batch, and a larger batch would leave the cache and make the next pass late as well.
@@ -18,6 +18,8 @@ const PACKET_ALLOWANCE_NS: Nanos = 8_000;
 const BACKLOG_TRANSMIT_PACKETS: u64 = 128;
 /// Bounds such a pass if input arrives as fast as it is read.
 const MAX_BATCHES_PER_PASS: usize = 256;
+/// While messages wait, a pass reads for this fraction of the time since the previous one.
+const BACKLOG_INPUT_DIVISOR: Nanos = 4;
 
 /// One engine's clock, packet device and TCP streams. No method blocks.
 pub trait Platform {
@@ -131,18 +133,21 @@ impl Driver {
         let previous_packet_count = engine.get_counters().packets_received;
         engine.set_busy_time(self.busy_ns);
         let delivered_count = engine.get_counters().messages_delivered;
-        // A backlog belongs in the engine, which is fair to peers and sheds what cannot finish. And
-        // acknowledgments that arrived in time must not lose to expired timers.
-        let batch_limit = if now >= self.late_at + self.packet_count * PACKET_ALLOWANCE_NS {
-            MAX_BATCHES_PER_PASS
-        } else {
-            1
-        };
-        let has_input = (0..batch_limit)
-            .take_while(|_| receive_input(now, arrival_time, engine, platform, handler))
-            .count()
-            > 0;
-        self.late_at = now + LATE_PASS_NS;
+        let catch_up_ns = self.compute_catch_up_time(now, engine);
+        let has_input = receive_input(now, arrival_time, engine, platform, handler);
+        let mut input_end = now;
+        if has_input && catch_up_ns > 0 {
+            let deadline = platform.read_clock() + catch_up_ns;
+            for _ in 1..MAX_BATCHES_PER_PASS {
+                if input_end >= deadline
+                    || !receive_input(now, arrival_time, engine, platform, handler)
+                {
+                    break;
+                }
+                input_end = platform.read_clock();
+            }
+        }
+        self.late_at = input_end + LATE_PASS_NS;
         if let Some(policy) = &mut self.spin_policy {
             let message_count = delivered_count + engine.get_counters().messages_accepted;
             policy.record_messages(
@@ -167,6 +172,24 @@ impl Driver {
         engine.handle_timers(now);
         self.is_busy = run_actions(now, engine, platform) || has_input || is_due;
         self.is_busy
+    }
+
+    /// Returns how long a pass may read after its first batch.
+    ///
+    /// A backlog belongs in the engine, which is fair to peers and sheds what cannot finish, and
+    /// acknowledgments that arrived in time must not lose to expired timers. But reading must leave
+    /// most of the time to the messages that wait.
+    #[inline]
+    fn compute_catch_up_time(&self, now: Nanos, engine: &Engine) -> Nanos {
+        if now < self.late_at + self.packet_count * PACKET_ALLOWANCE_NS {
+            return 0;
+        }
+        let gap_ns = now - self.late_at + LATE_PASS_NS;
+        if engine.count_queued_messages() > 0 {
+            gap_ns / BACKLOG_INPUT_DIVISOR
+        } else {
+            gap_ns
+        }
     }
 
     /// Accounts for the work since the last pass. A pass does this itself, so it is for a caller that

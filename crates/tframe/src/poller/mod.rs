@@ -158,8 +158,9 @@ impl EmbeddedPoller {
     fn run_extra_pass(&mut self) {
         let (batch_end, start) = (self.batch_end, read_clock());
         self.poll();
+        let end = read_clock();
         self.extra_pass_at =
-            start + (EXTRA_PASS_RATIO * (read_clock() - start)).min(MAX_EXTRA_PASS_INTERVAL_NS);
+            end + ((EXTRA_PASS_RATIO - 1) * (end - start)).min(MAX_EXTRA_PASS_INTERVAL_NS);
         (self.batch_end, self.has_extra_pass) = (batch_end, true);
         // The pass may have consumed a call of the waker.
         self.signal.raise(signal::WORK);

@@ -29,6 +29,8 @@ pub(crate) struct BorrowedRunner {
     /// While the wait set reports the engine's work, when that is due at the latest.
     wake_time: Option<Nanos>,
     timer_time: Nanos,
+    /// The duration of the last turn.
+    pub(super) turn_ns: Nanos,
     /// Whether a socket may still be ready, for which an edge-triggered waiter gets no new event.
     must_poll: bool,
     /// That of the engine's thread. A borrower in another would open the engine's sockets there.
@@ -49,6 +51,7 @@ impl BorrowedRunner {
             wait_set: wait_set.into(),
             wake_time: None,
             timer_time: 0,
+            turn_ns: 0,
             must_poll: true,
             namespace: read_namespace(),
             namespace_check_at: 0,
@@ -126,8 +129,11 @@ impl BorrowedRunner {
             if may_sleep && !is_busy && !has_messages {
                 self.begin_sleep(now, wake_time);
             }
+            self.turn_ns = now - start;
+            // On a single CPU, the engine's thread would need as long for these passes.
+            let served_at = if self.has_spare_cpu { now } else { start };
             return self
-                .keeps_up(due_at.min(start), now, has_input)
+                .keeps_up(due_at.min(start), served_at, has_input)
                 .then_some(wake_time);
         }
     }

@@ -14,8 +14,10 @@ use crate::endpoint::channel::{Channel, Completions};
 use crate::interface::{Command, Completion};
 use crate::poller::wait_set::WaitSet;
 
-/// A borrower that keeps sending or dequeuing runs a turn that has been due for this long.
-const MAX_BATCHING_NS: Nanos = 100_000;
+/// A borrower that keeps sending or dequeuing runs a turn that has been due for twice the duration of
+/// the last, within these bounds.
+const MIN_BATCHING_NS: Nanos = 100_000;
+const MAX_BATCHING_NS: Nanos = 500_000;
 /// A thread that transmits more messages one by one, without a wait, needs the engine's thread to batch them.
 const MAX_SINGLE_TRANSMISSIONS: usize = 8;
 /// The receipt of a reply waits at least this long for other traffic.
@@ -94,6 +96,7 @@ pub(crate) struct Loan {
     /// Whether the wait set has been readable since the last turn began.
     pub(crate) is_readable: bool,
     has_commands: bool,
+    batching_ns: Nanos,
     /// How many of the last turn's messages and replies the application has yet to dequeue.
     undequeued_count: usize,
     pub(crate) single_transmission_count: usize,
@@ -130,6 +133,7 @@ impl Loan {
             panic: None,
             is_readable: false,
             has_commands: false,
+            batching_ns: MIN_BATCHING_NS,
             undequeued_count: 0,
             single_transmission_count: 0,
         }
@@ -194,7 +198,7 @@ impl Loan {
     /// Returns whether the calling thread should have run a turn at the last command.
     #[inline(always)]
     pub(crate) fn is_turn_late(&self) -> bool {
-        self.used_at.saturating_sub(self.due_at) >= MAX_BATCHING_NS
+        self.used_at.saturating_sub(self.due_at) >= self.batching_ns
             && self.borrower.owns_current_thread()
     }
 
@@ -220,6 +224,7 @@ impl Loan {
             result => (self.panic, self.is_recalled, self.has_failed) = (result.err(), true, true),
         }
         self.has_commands |= engine.runner.adapter.commands.queue.poll_entries();
+        self.batching_ns = (2 * engine.turn_ns).clamp(MIN_BATCHING_NS, MAX_BATCHING_NS);
         self.engine = Some(engine);
         self.take_completions(completions);
         if let Borrower::Thread(_) = self.borrower {
