@@ -1,4 +1,6 @@
-"""An attached process keeps its age and its fences when its daemon restarts."""
+"""An attached process keeps its age, its fences and its timeouts when its daemon fails."""
+
+import time
 
 import pytest
 
@@ -37,3 +39,17 @@ def test_predecessor_stays_superseded_after_its_daemon_restarts(
     later_index = cluster.send(successor, by_address(server), 100)
     lab.check_undelivered(load.indices)
     cluster.check_confirmed([later_index])
+
+
+def test_timeouts_are_on_time_while_the_daemon_is_paused(lab: Lab) -> None:
+    """The fastest of ten leaves out the machine's scheduling delays."""
+    network, cluster = lab.create_network(), lab.cluster
+    daemon = Daemon(lab, network.hosts[0])
+    client, server = daemon.start_client("client"), cluster.start_process("server", network.hosts[1])
+    daemon.stop()
+    durations_s = []
+    for _ in range(10):
+        start = time.monotonic()
+        assert cluster.wait_for_outcome(cluster.send(client, by_address(server), 100, 50)).event == "failed"
+        durations_s.append(time.monotonic() - start)
+    assert 0.05 <= min(durations_s) < 0.07

@@ -42,6 +42,7 @@ mod memory;
 mod metrics;
 mod monitor;
 mod poller;
+mod sends;
 mod status;
 
 pub use attached::{ClientStatus, DaemonStatus};

@@ -1,6 +1,5 @@
 //! The cloneable handle, for blocking and asynchronous code.
 
-pub(crate) mod budget;
 mod cancellation;
 pub(crate) mod channel;
 mod direct;

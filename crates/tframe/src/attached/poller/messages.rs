@@ -12,10 +12,10 @@ use super::AttachedPoller;
 use crate::attached::sends::{OpenSend, SendState};
 use crate::clock::CachedClock;
 use crate::clock::get_deadline;
-use crate::endpoint::budget::Charge;
 use crate::interface::{Command, MessageHeader, Operation, Target};
 use crate::poller::signal;
 use crate::read_clock;
+use crate::sends::Charge;
 
 impl AttachedPoller {
     #[inline]
@@ -51,7 +51,7 @@ impl AttachedPoller {
         }) {
             return Err(SendError::Closed);
         }
-        if let Err(error) = self.sends.check_capacity(&target, charge) {
+        if let Err(error) = self.sends.table.check_capacity(&target, charge) {
             self.counters.messages_refused += u64::from(error == SendError::Backpressure);
             if let (SendError::TooLarge { .. }, Operation::Reply(request)) = (error, operation) {
                 self.push_command(Command::ReportOversizedReply(request));
@@ -68,13 +68,15 @@ impl AttachedPoller {
             Some(_) => SendState::Submitted,
             None => SendState::Unsent(Box::new((operation, is_fail_fast, payload.to_bytes()))),
         };
-        let tag = self.sends.insert(OpenSend {
-            application_tag: options.tag,
-            target: target.clone(),
+        let tag = self.sends.insert(
+            target.clone(),
             charge,
-            deadline,
-            state,
-        });
+            OpenSend {
+                application_tag: options.tag,
+                deadline,
+                state,
+            },
+        );
         if let Some(connection) = connection {
             let command = Command::Submit {
                 operation,
@@ -284,16 +286,19 @@ impl AttachedPoller {
             return;
         };
         if let MessageKind::Reply { tag } = &mut kind {
-            *tag = self.sends.insert(OpenSend {
-                application_tag: *tag,
-                target: Target::Peer(id.get_peer()),
-                charge: Charge {
-                    length: 0,
-                    is_reply: false,
+            let charge = Charge {
+                length: 0,
+                is_reply: false,
+            };
+            *tag = self.sends.insert(
+                Target::Peer(id.get_peer()),
+                charge,
+                OpenSend {
+                    application_tag: *tag,
+                    deadline: id.get_call_deadline(),
+                    state: SendState::Requeued,
                 },
-                deadline: id.get_call_deadline(),
-                state: SendState::Requeued,
-            });
+            );
         }
         self.requeued_count += 1;
         let command = Command::Requeue(
@@ -316,17 +321,19 @@ impl AttachedPoller {
             .as_ref()
             .is_none_or(|connection| connection.is_draining)
         {
-            let is_selected = |send: &OpenSend| {
-                send.is_unsent() && send.application_tag == tag && send.target == target
-            };
-            let failures = self.sends.fail_sends(FailureReason::Cancelled, is_selected);
+            let failures = self.sends.fail_sends(FailureReason::Cancelled, |entry| {
+                entry.state.is_unsent()
+                    && entry.state.application_tag == tag
+                    && entry.target == target
+            });
             self.queue_failures(failures);
         }
         let Some(connection) = &mut self.connection else {
             return;
         };
         // The engine knows which targets stand for the same peer.
-        for tag in self.sends.find_tags(|send| send.application_tag == tag) {
+        let sends = &self.sends.table;
+        for tag in sends.list_tags(|entry| entry.state.application_tag == tag) {
             connection
                 .commands
                 .push(Command::Cancel(target.clone(), tag));

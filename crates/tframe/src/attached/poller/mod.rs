@@ -18,7 +18,7 @@ use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Nanos, Payload};
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
 use super::outage::Outage;
-use super::sends::{OUTCOME_GRACE_NS, OpenSends};
+use super::sends::OpenSends;
 use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT, ProcessHistory};
 use crate::clock::get_deadline;
 use crate::driver::{Driver, SpinPolicy};
@@ -207,7 +207,7 @@ impl AttachedPoller {
         if now - previous_time > RARE_POLL_NS {
             (self.renewal_deadline, self.requeued_count) = (now + RENEWAL_TIMEOUT_NS, 0);
             if previous_time >= self.expiry_resume_time {
-                self.expiry_resume_time = now + OUTCOME_GRACE_NS;
+                self.expiry_resume_time = now + RENEWAL_TIMEOUT_NS;
             }
         }
         let expiry_time = self.get_expiry_time();
@@ -275,7 +275,7 @@ impl AttachedPoller {
             |(event, _)| !matches!(event, Event::Message(message) if !message.id.is_reply()),
         );
         let failures = self.sends.fail_sends(FailureReason::Closed, |send| {
-            self.shutdown_deadline.is_some() || !send.is_unsent()
+            self.shutdown_deadline.is_some() || !send.state.is_unsent()
         });
         self.queue_failures(failures);
         self.reattachment = None;

@@ -23,7 +23,6 @@ use tframe_proto::{
     PeerIdentity, SHORT_MESSAGE_BYTES, SendError,
 };
 
-use super::budget::Charge;
 use super::direct::{Borrower, Loan, Work};
 use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
@@ -33,6 +32,7 @@ use crate::interface::{
     Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target,
 };
 use crate::read_clock;
+use crate::sends::Charge;
 
 /// How many completions are read per acquisition of the lock.
 const BATCH_LENGTH: usize = 64;
@@ -390,7 +390,9 @@ impl Channel {
         }
         let mut state = self.lock_updated();
         let charge = state.check_submission(operation, &target, length)?;
-        let tag = state.slots.insert(target.clone(), charge);
+        let tag = state
+            .slots
+            .insert(target.clone(), charge, Progress::Pending(None));
         let command = Command::Submit {
             operation,
             target,
@@ -476,7 +478,7 @@ impl Channel {
 
     /// Asks the engine to fail a send.
     pub(super) fn cancel(&self, tag: u64) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         if let Some(target) = state.slots.get_pending_target(tag) {
             self.push_and_unlock(state, Command::Cancel(target, tag));
         }

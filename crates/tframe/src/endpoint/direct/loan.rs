@@ -163,9 +163,10 @@ impl Loan {
             .as_mut()
             .expect("the engine is available")
             .runner;
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| {
-            runner.apply_command(now, command, payload)
-        })) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(
+            #[inline(always)]
+            || runner.apply_command(now, command, payload),
+        )) {
             (self.panic, self.is_recalled) = (Some(panic), true);
         }
     }

@@ -1,0 +1,139 @@
+//! The application's record of its accepted sends, for an engine that another thread or process may run.
+
+mod budget;
+
+use slab::Slab;
+use tframe_proto::{Limits, SendError};
+
+use self::budget::Budget;
+pub(crate) use self::budget::Charge;
+use crate::interface::Target;
+
+pub(crate) struct SendEntry<State> {
+    /// A serial number above the entry's 32-bit index. A cancellation or an outcome can arrive after the
+    /// index has been reused, and must not match then.
+    pub(crate) tag: u64,
+    pub(crate) target: Target,
+    charge: Option<Charge>,
+    pub(crate) state: State,
+}
+
+impl<State> SendEntry<State> {
+    /// Returns `None` once the charge has been released.
+    pub(crate) fn get_charge(&self) -> Option<Charge> {
+        self.charge
+    }
+}
+
+/// Sends by tag, within the send limits.
+pub(crate) struct SendTable<State> {
+    entries: Slab<SendEntry<State>>,
+    serial_number: u32,
+    budget: Budget,
+}
+
+fn get_index(tag: u64) -> usize {
+    tag as u32 as usize
+}
+
+fn list_charges<State>(
+    entries: &Slab<SendEntry<State>>,
+) -> impl Iterator<Item = (&Target, Charge)> {
+    entries
+        .iter()
+        .filter_map(|(_, entry)| Some((&entry.target, entry.charge?)))
+}
+
+impl<State> SendTable<State> {
+    pub(crate) fn new(limits: &Limits) -> Self {
+        Self {
+            entries: Slab::new(),
+            serial_number: 0,
+            budget: Budget::new(limits),
+        }
+    }
+
+    pub(crate) fn set_limits(&mut self, limits: &Limits) {
+        self.budget = Budget::new(limits);
+        list_charges(&self.entries)
+            .for_each(|(target, charge)| self.budget.add_charge(target, charge));
+    }
+
+    /// See [`Budget::check_capacity`].
+    #[inline(always)]
+    pub(crate) fn check_capacity(
+        &mut self,
+        target: &Target,
+        charge: Charge,
+    ) -> Result<(), SendError> {
+        self.budget
+            .check_capacity(target, charge, || list_charges(&self.entries))
+    }
+
+    /// See [`Budget::is_full_of_replies`].
+    #[inline(always)]
+    pub(crate) fn is_full_of_replies(&mut self, target: &Target) -> bool {
+        self.budget
+            .is_full_of_replies(target, || list_charges(&self.entries))
+    }
+
+    /// Adds a send and returns its tag.
+    #[inline(always)]
+    pub(crate) fn insert(&mut self, target: Target, charge: Charge, state: State) -> u64 {
+        self.budget.add_charge(&target, charge);
+        self.serial_number = self.serial_number.wrapping_add(1);
+        let tag = u64::from(self.serial_number) << 32 | self.entries.vacant_key() as u64;
+        self.entries.insert(SendEntry {
+            tag,
+            target,
+            charge: Some(charge),
+            state,
+        });
+        tag
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_mut(&mut self, tag: u64) -> Option<&mut SendEntry<State>> {
+        self.entries
+            .get_mut(get_index(tag))
+            .filter(|entry| entry.tag == tag)
+    }
+
+    /// Returns a send that stays in the table, and no longer counts against the limits.
+    #[inline(always)]
+    pub(crate) fn release_charge(&mut self, tag: u64) -> Option<&mut SendEntry<State>> {
+        let entry = self
+            .entries
+            .get_mut(get_index(tag))
+            .filter(|entry| entry.tag == tag)?;
+        if let Some(charge) = entry.charge.take() {
+            self.budget.release_charge(&entry.target, charge);
+        }
+        Some(entry)
+    }
+
+    #[inline(always)]
+    pub(crate) fn remove(&mut self, tag: u64) -> Option<State> {
+        self.release_charge(tag)?;
+        Some(self.entries.remove(get_index(tag)).state)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &SendEntry<State>> {
+        self.entries.iter().map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut SendEntry<State>> {
+        self.entries.iter_mut().map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn list_tags(&self, is_selected: impl Fn(&SendEntry<State>) -> bool) -> Vec<u64> {
+        self.iter()
+            .filter(|entry| is_selected(entry))
+            .map(|entry| entry.tag)
+            .collect()
+    }
+
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.entries.shrink_to_fit();
+    }
+}
