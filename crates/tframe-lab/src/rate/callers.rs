@@ -277,8 +277,9 @@ pub(super) struct TokioCaller(pub Endpoint);
 
 impl Caller for TokioCaller {
     fn run_calls(&mut self, calls: CallLoop) -> Result<CallLoop> {
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().build_local(Default::default())?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_io()
+            .build_local(Default::default())?;
         let task_count = calls.get_concurrency();
         let calls = Rc::new(RefCell::new(calls));
         let spawn = |_| runtime.spawn_local(run_task(self.0.clone(), calls.clone()));

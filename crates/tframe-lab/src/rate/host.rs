@@ -230,7 +230,15 @@ impl<'a> Host<'a> {
             };
             pollers.into_iter().map(wrap).collect()
         } else {
-            let endpoint = Endpoint::start(pollers)?.with_timeout(config.timeout);
+            // Engine threads without a core of their own inherit the application's.
+            let cpu = trial.host_cpus[self.callers.len()];
+            let (mut endpoints, ()) = run_pinned(
+                &[cpu],
+                [pollers],
+                |pollers| Ok(Endpoint::start(pollers)?),
+                || Ok(()),
+            )?;
+            let endpoint = endpoints.remove(0).with_timeout(config.timeout);
             let wrap = |_| match trial.options.interface {
                 Interface::Blocking => Box::new(BlockingCaller(endpoint.clone())) as _,
                 _ => Box::new(TokioCaller(endpoint.clone())) as _,

@@ -151,6 +151,9 @@ pub struct RateOptions {
     /// Library interface that the host under test calls
     #[arg(long, value_enum, default_value = "poll")]
     pub interface: Interface,
+    /// Give the blocking or tokio interface no engine core, as with the default configuration
+    #[arg(long)]
+    pub direct: bool,
     /// Side of each call that the host under test takes; the baselines always call
     #[arg(long, value_enum, default_value = "caller")]
     pub role: HostRole,
@@ -189,6 +192,10 @@ pub struct RateOptions {
 
 impl RateOptions {
     pub(super) fn validate(&self) -> Result<()> {
+        ensure!(
+            !self.direct || (!self.interface.is_polled() && self.cores == 1),
+            "--direct needs --interface blocking or tokio, and --cores 1"
+        );
         ensure!(
             self.transport == TransportKind::Framed || !self.has_library_options(),
             "--interface, --daemon-clients and --fallback apply to the framed transport; remove them or --transport {}",
@@ -237,6 +244,7 @@ impl RateOptions {
     pub(super) fn derive_baseline_options(&self) -> Self {
         Self {
             interface: Interface::Poll,
+            direct: false,
             role: HostRole::Caller,
             fallback: false,
             daemon_clients: None,

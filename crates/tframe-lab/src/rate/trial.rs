@@ -53,7 +53,11 @@ impl Trial {
     pub(super) fn new(options: &RateOptions, subject: Subject) -> Result<Self> {
         let cpus = tframe_io::list_allowed_cpus()?;
         let cores = options.cores as usize;
-        let threads_per_caller = if options.interface.is_polled() { 1 } else { 2 };
+        let threads_per_caller = if options.interface.is_polled() || options.direct {
+            1
+        } else {
+            2
+        };
         let host_threads = match options.daemon_clients {
             Some(client_count) => client_count as usize * threads_per_caller + cores,
             None => cores * threads_per_caller,
