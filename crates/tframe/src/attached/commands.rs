@@ -1,12 +1,12 @@
 //! The daemon's end of a client's shared memory. It checks each command before the adapter sees it.
 
 use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
-use tframe_proto::{Delivery, Engine, FailureReason, Limits, MessageKind, Nanos};
+use tframe_proto::{Engine, Limits, MessageKind, Nanos};
 
 use super::bulk::{BulkReceiver, BulkSender};
 use crate::interface::{
-    Adapter, Body, Command, Completion, Content, MAX_NAME_BYTES, Operation, Receiver, Reporter,
-    Sender, read_record,
+    Adapter, Body, Command, Content, MAX_NAME_BYTES, Operation, Receiver, Reporter, Sender,
+    read_record,
 };
 
 /// The cost of the commands that one call applies, after which other clients have their turn.
@@ -149,7 +149,7 @@ fn apply_command(
     engine: &mut Engine,
     reporter: &mut Reporter,
     limits: &Limits,
-    mut command: Command,
+    command: Command,
     body: Body<'_>,
 ) -> Result<(), CorruptQueue> {
     let is_valid = match &command {
@@ -160,6 +160,7 @@ fn apply_command(
         | Command::Dequeue { id, .. }
         | Command::DiscardReply(id)
         | Command::Confirm(id)
+        | Command::Refuse(id)
         | Command::ReportOversizedReply(id) => !engine.is_forged(*id),
         Command::Requeue(header, sender) => {
             let (short_messages, long_bytes) = engine.get_receive_usage();
@@ -174,27 +175,6 @@ fn apply_command(
     };
     if !is_valid {
         return Err(CorruptQueue);
-    }
-    // A client states the deadline, so that a pause of the daemon does not extend it.
-    if let Command::Submit {
-        timeout_ns,
-        tag,
-        operation,
-        ..
-    } = &mut command
-    {
-        let Some(remaining_ns) = timeout_ns.checked_sub(now) else {
-            if let Operation::Reply(request) = operation {
-                engine.report_failed_reply(now, *request);
-            }
-            reporter.completions.push(Completion::Failed {
-                tag: *tag,
-                reason: FailureReason::Timeout,
-                delivery: Delivery::No,
-            });
-            return Ok(());
-        };
-        *timeout_ns = remaining_ns;
     }
     reporter.apply_command(now, engine, command, body.as_payload());
     Ok(())

@@ -69,7 +69,7 @@ fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHe
         operation,
         target,
         tag,
-        timeout_ns: now + (tag << 24),
+        deadline: now + (tag << 24),
         is_fail_fast: flag,
     };
     match (step.kind % 16, header) {

@@ -142,7 +142,7 @@ impl OpenSends {
                 operation,
                 target: target.clone(),
                 tag: *tag,
-                timeout_ns: send.deadline,
+                deadline: send.deadline,
                 is_fail_fast,
             };
             Some((command, payload))

@@ -56,16 +56,18 @@ impl Drop for Threads {
         let shared = self.shared.clone();
         let shut_down = move || {
             while shared.has_lingering_sends() {
+                shared.refuse_messages();
                 thread::sleep(LINGER_INTERVAL);
             }
             shared.shut_down(get_deadline(DROP_TIMEOUT));
         };
-        // A waker can own the last handle, and engine threads drop wakers.
+        // A waker or a payload can own the last handle, and engines drop those.
         let current = thread::current().id();
-        if self
-            .handles
-            .iter()
-            .all(|handle| handle.thread().id() != current)
+        if !direct::is_in_turn()
+            && self
+                .handles
+                .iter()
+                .all(|handle| handle.thread().id() != current)
         {
             shut_down();
             // The panic hook has already reported a thread's panic.
@@ -352,7 +354,7 @@ impl Endpoint {
         retry_on_event(&channel.capacity, || {
             match self.submit_to(channel, operation, target.clone(), payload) {
                 Err(SendError::Backpressure) => {
-                    channel.begin_wait();
+                    channel.begin_wait(false);
                     None
                 }
                 result => Some(result),
@@ -383,7 +385,7 @@ impl Endpoint {
                         shared
                             .channels
                             .iter()
-                            .for_each(|channel| channel.begin_wait());
+                            .for_each(|channel| channel.begin_wait(true));
                     }
                     None
                 }

@@ -68,7 +68,6 @@ impl Runner {
         if !commands.queue.poll_entries() {
             return 0;
         }
-        // A send's timeout must not start before the application has made it.
         let now = crate::read_clock();
         let driver = self.poller.0.get_driver();
         driver.record_activity(now);

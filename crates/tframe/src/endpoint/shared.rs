@@ -13,10 +13,11 @@ use tframe_proto::{Nanos, PeerEvent, PeerId, PeerIdentity};
 use super::Received;
 use super::cancellation::Cancellations;
 use super::channel::Channel;
-use crate::interface::{Adapter, Target, create_queue};
+use crate::interface::{Adapter, Command, Target, create_queue};
 use crate::{Monitor, Poller};
 
 const OWNER_TABLE_LENGTH: usize = 1 << 16;
+const REFUSAL_BATCH_LENGTH: usize = 4096;
 const PEER_CHANGE_CAPACITY: usize = 4096;
 
 /// A change in a peer's state.
@@ -146,6 +147,13 @@ impl Shared {
         self.channels
             .iter()
             .any(|channel| channel.has_open_sends(is_starting))
+    }
+
+    /// Refuses a batch of the messages that no handle is left to dequeue.
+    pub(super) fn refuse_messages(&self) {
+        for message in std::iter::from_fn(|| self.pop_message(false)).take(REFUSAL_BATCH_LENGTH) {
+            self.channels[message.engine_index].push(Command::Refuse(message.header.id));
+        }
     }
 
     pub(super) fn shut_down(&self, deadline: Nanos) {

@@ -105,7 +105,8 @@ impl Slots {
     pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
         self.iter().any(|slot| match slot.state {
             Progress::Pending(_) => includes_awaited,
-            Progress::Abandoned => true,
+            // The caller learns of a reply's failure.
+            Progress::Abandoned => slot.get_charge().is_some_and(|charge| !charge.is_reply),
             Progress::Complete(_) => false,
         })
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tframe_proto::{
-    Delivery, Engine, Event, Handler, Message, MessageId, MessageKind, MessageView, Nanos, Payload,
-    PeerEvent, PeerIdentity, SendError, SendOptions,
+    Delivery, Engine, Event, FailureReason, Handler, Message, MessageId, MessageKind, MessageView,
+    Nanos, Payload, PeerEvent, PeerIdentity, SendError, SendOptions,
 };
 
 use super::window::Window;
@@ -229,9 +229,12 @@ impl Reporter {
                 operation,
                 target,
                 tag,
-                timeout_ns,
+                deadline,
                 is_fail_fast,
             } => {
+                let Some(timeout_ns) = deadline.checked_sub(now) else {
+                    return self.report_expiry(now, engine, operation, tag);
+                };
                 self.submit_count += 1;
                 engine.set_fail_fast(is_fail_fast);
                 engine.set_accepts_delay(matches!(
@@ -297,6 +300,7 @@ impl Reporter {
                 self.release_message(id, 0);
                 engine.discard_reply(now, id);
             }
+            Command::Refuse(id) => engine.refuse_late_message(now, id),
             Command::Confirm(id) => engine.confirm(now, id),
             Command::SetSenderBlocked(id, is_blocked) => {
                 let index = id.get_sender_index();
@@ -323,6 +327,18 @@ impl Reporter {
     #[cold]
     fn report_notice(&mut self, notice: Notice) {
         self.completions.push(Completion::Notice(notice));
+    }
+
+    #[cold]
+    fn report_expiry(&mut self, now: Nanos, engine: &mut Engine, operation: Operation, tag: u64) {
+        if let Operation::Reply(request) = operation {
+            engine.report_failed_reply(now, request);
+        }
+        self.completions.push(Completion::Failed {
+            tag,
+            reason: FailureReason::Timeout,
+            delivery: Delivery::No,
+        });
     }
 
     #[cold]

@@ -93,8 +93,8 @@ pub(crate) enum Command {
         operation: Operation,
         target: Target,
         tag: u64,
-        /// Between processes it is the deadline.
-        timeout_ns: Nanos,
+        /// Not a timeout, which a pause of the engine would extend.
+        deadline: Nanos,
         is_fail_fast: bool,
     },
     /// The application has a message of `length` bytes.
@@ -121,6 +121,8 @@ pub(crate) enum Command {
     },
     /// Repeats a [`Notice::Fence`] of a previous engine.
     RestoreFence(Box<FencedPeer>),
+    /// Refuses a message that was dequeued without a receipt, and that the application will never see.
+    Refuse(MessageId),
 }
 
 /// What an engine reports to an application.

@@ -98,6 +98,48 @@ fn panic_of_a_borrowed_engine_closes_the_endpoint_and_spares_the_borrower() {
 }
 
 #[test]
+fn payload_may_own_the_last_handle_of_a_borrowed_engine() {
+    run_on_each_borrower(async || {
+        let (client, address) = connect_to_echo_server(&MemoryNetwork::new());
+        let own_address = client.get_info().address;
+        wait_until_borrowed(&client, address).await;
+        let owner = client.clone();
+        let payload = Bytes::from_owner(ObservedPayload(move || _ = owner.get_info()));
+        let calls = (
+            client.call(own_address, &payload),
+            client.call(own_address, b"open"),
+        );
+        drop((client, payload, calls.0));
+        assert!(calls.1.unwrap().await.is_err());
+    });
+}
+
+#[test]
+fn timeout_runs_while_a_send_waits_for_a_paused_engine() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
+    let engine_barrier = barrier.clone();
+    let payload = Bytes::from_owner(ObservedPayload(move || {
+        (0..2).for_each(|_| _ = engine_barrier.wait())
+    }));
+    let call = client.call(client.get_info().address, &payload).unwrap();
+    thread::spawn(|| drop((payload, call)));
+    barrier.wait();
+    let receipt = client
+        .with_timeout(Duration::from_millis(100))
+        .send(address, b"late")
+        .unwrap();
+    thread::sleep(Duration::from_millis(110));
+    barrier.wait();
+    assert!(server.recv_timeout(Duration::from_millis(200)).is_none());
+    assert_eq!(receipt.wait().unwrap_err().reason, FailureReason::Timeout);
+}
+
+#[test]
 fn endpoint_outlives_its_runtime_and_works_on_one_without_io() {
     let (client, address) = connect_to_echo_server(&MemoryNetwork::new());
     create_runtime().block_on(wait_until_borrowed(&client, address));

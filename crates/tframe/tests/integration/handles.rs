@@ -107,7 +107,6 @@ fn reply_that_outlived_its_lease_is_renewed_or_fails() {
     // The server's queries renewed its lease until it was disconnected.
     thread::sleep(LONGER_THAN_LEASE);
     assert_eq!(call.wait().unwrap_err().delivery, Delivery::Yes);
-    server.shut_down_blocking(Duration::ZERO);
 }
 
 #[test]

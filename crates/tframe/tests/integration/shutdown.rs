@@ -71,6 +71,26 @@ fn dropping_the_last_handle_delivers_sends_whose_receipts_were_dropped() {
     sender.join().unwrap();
 }
 
+#[test]
+fn drop_waits_neither_for_an_unread_reply_nor_for_a_peer_that_is_dropped_too() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let _call = client.call(address, b"request").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let start_time = std::time::Instant::now();
+    server.reply(&request, b"unread").unwrap();
+    server.send(request.get_peer(), b"unread").unwrap();
+    client.send(address, b"unread").unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| drop(client));
+        drop(server);
+    });
+    assert!(start_time.elapsed() < TIMEOUT / 3);
+}
+
 /// A long payload that panics in the engine that frees it.
 struct PanickingPayload(Vec<u8>);
 
@@ -101,7 +121,7 @@ fn engine_panic_gives_every_open_call_its_outcome() {
         assert!(
             servers
                 .iter()
-                .all(|server| server.recv_timeout(TIMEOUT).is_some())
+                .all(|server| block_on(server.recv_deferred()).is_some())
         );
         let payload = tframe::Bytes::from_owner(PanickingPayload(vec![0; 100_000]));
         client.send(addresses[0], &payload).unwrap();

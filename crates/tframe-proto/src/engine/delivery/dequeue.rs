@@ -107,7 +107,7 @@ impl Engine {
     }
 
     /// Tells a message's sender that it was not delivered, because it could not finish in time.
-    pub(crate) fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
+    pub fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
         self.counters.dropped_overload += 1;
         self.route_command(
             now,

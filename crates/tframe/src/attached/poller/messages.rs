@@ -82,7 +82,7 @@ impl AttachedPoller {
                 operation,
                 target,
                 tag,
-                timeout_ns: deadline,
+                deadline,
                 is_fail_fast,
             };
             connection.commands.push_with_payload(command, payload);
@@ -114,7 +114,7 @@ impl AttachedPoller {
                 operation,
                 target,
                 tag,
-                timeout_ns,
+                deadline,
                 is_fail_fast,
             } => {
                 self.is_fail_fast = is_fail_fast;
@@ -123,7 +123,10 @@ impl AttachedPoller {
                     operation,
                     target,
                     payload,
-                    SendOptions { tag, timeout_ns },
+                    SendOptions {
+                        tag,
+                        timeout_ns: deadline.saturating_sub(now),
+                    },
                 ) {
                     self.queue_failures(vec![Event::Failed {
                         tag,

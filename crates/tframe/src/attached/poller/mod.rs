@@ -35,6 +35,7 @@ const COMPLETION_BATCH_LENGTH: usize = 64;
 /// A poll after a longer gap reads all completions.
 const LATE_POLL_NS: Nanos = 500_000;
 const REATTACH_INTERVAL: Duration = Duration::from_millis(50);
+const PORT_RELEASE_ATTEMPTS: usize = 6;
 /// How long a bind waits for a daemon to appear.
 const RESTART_TIMEOUT_NS: Nanos = 3_000_000_000;
 /// How long after the deadline of a shutdown the daemon's answer is awaited.
@@ -151,7 +152,14 @@ impl AttachedPoller {
             // A paused daemon holds the ports of a predecessor.
             Err(tframe_io::Error::PortInUse(_)) => {
                 retry_during_restart(connect).map_err(convert_error)?;
-                reserve_ports()
+                // Its answer can precede their release.
+                (0..PORT_RELEASE_ATTEMPTS)
+                    .find_map(|_| {
+                        reserve_ports()
+                            .inspect_err(|_| std::thread::sleep(REATTACH_INTERVAL))
+                            .ok()
+                    })
+                    .map_or_else(reserve_ports, Ok)
             }
             result => result,
         }?;

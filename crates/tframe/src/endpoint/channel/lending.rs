@@ -18,6 +18,8 @@ use crate::read_clock;
 const STANDBY_INTERVAL_NS: Nanos = 16_000_000;
 /// A borrower whose turn has been due for this long is blocked.
 const STALL_TIMEOUT_NS: Nanos = 4_000_000;
+/// Work waits at most this long for a blocked borrower.
+pub(super) const MAX_TAKEOVER_NS: Nanos = 2 * (STANDBY_INTERVAL_NS + STALL_TIMEOUT_NS);
 /// A loan without commands for this long ends, so that the checks do.
 const IDLE_TIMEOUT_NS: Nanos = 200_000_000;
 
@@ -32,15 +34,17 @@ impl State {
 /// The application's side.
 impl Channel {
     /// Precedes a wait for anything but an outcome.
-    pub(in crate::endpoint) fn begin_wait(&self) {
-        self.record_waiter(&mut self.state.lock());
+    pub(in crate::endpoint) fn begin_wait(&self, is_receiving: bool) {
+        let mut state = self.state.lock();
+        self.record_waiter(&mut state);
+        state.is_waiter_receiving |= is_receiving;
     }
 
     /// Offers the caller as the next borrower. A waiter must not depend on another's thread.
     #[inline]
     pub(super) fn record_waiter(&self, state: &mut State) {
         if !state.waiter.as_ref().is_some_and(Borrower::is_polling) {
-            state.waiter = Borrower::find_current();
+            (state.waiter, state.is_waiter_receiving) = (Borrower::find_current(), false);
             self.recall_loan(state, true);
         }
     }
@@ -188,7 +192,14 @@ impl Channel {
 impl Channel {
     pub(in crate::endpoint) fn has_borrower(&self) -> bool {
         let state = self.state.lock();
-        state.waiter.is_some() && state.phase == Phase::Open
+        state.phase == Phase::Open
+            && match state.waiter {
+                // Between its waits, a thread would leave the other receivers without an engine.
+                Some(Borrower::Thread(_)) => {
+                    self.notifications.arrival.total_listeners() <= state.is_waiter_receiving.into()
+                }
+                ref waiter => waiter.is_some(),
+            }
     }
 
     /// Gives `engine` back if nothing can borrow it any longer.

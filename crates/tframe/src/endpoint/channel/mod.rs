@@ -62,6 +62,8 @@ struct State {
     loan: Option<Loan>,
     /// What polled the last future that had to wait.
     waiter: Option<Borrower>,
+    /// Whether that one has waited for a message.
+    is_waiter_receiving: bool,
     slots: Slots,
     inbox: Inbox,
     /// By sender index.
@@ -108,6 +110,7 @@ impl Channel {
             direct_completions: Completions::new(),
             loan: None,
             waiter: None,
+            is_waiter_receiving: false,
             slots: Slots::new(limits),
             inbox: Inbox::default(),
             senders: Vec::new(),
@@ -179,7 +182,7 @@ impl Channel {
     fn apply_and_unlock(
         &self,
         mut state: MutexGuard<'_, State>,
-        read_time: impl FnOnce() -> Nanos,
+        now: Nanos,
         (command, payload): (Command, Payload<'_>),
         work: Work,
     ) {
@@ -193,7 +196,6 @@ impl Channel {
             };
             return self.flush_and_unlock(state, urgency);
         };
-        let now = read_time();
         if loan.is_available() && commands.is_empty() {
             loan.apply_command(now, command, payload);
         } else {
@@ -393,15 +395,16 @@ impl Channel {
         let tag = state
             .slots
             .insert(target.clone(), charge, Progress::Pending(None));
+        let now = read_clock();
         let command = Command::Submit {
             operation,
             target,
             tag,
-            timeout_ns,
+            deadline: now + timeout_ns,
             is_fail_fast,
         };
         let payload = copy.as_ref().map_or(payload, Payload::Shared);
-        self.apply_and_unlock(state, read_clock, (command, payload), Work::Transmission);
+        self.apply_and_unlock(state, now, (command, payload), Work::Transmission);
         Ok(tag)
     }
 
@@ -435,7 +438,7 @@ impl Channel {
                 state.slots.remove(tag);
                 self.apply_and_unlock(
                     state,
-                    || now,
+                    now,
                     build_dequeue(id, &data, true),
                     Work::ReplyReceipt,
                 );
@@ -518,8 +521,14 @@ impl Channel {
         self.removed_count.store(removed_count, Ordering::Relaxed);
         match &message {
             Some(message) => {
+                if !message.is_request()
+                    && message.header.valid_until < now + lending::MAX_TAKEOVER_NS
+                {
+                    // The receipt must not wait for a borrower that blocks next.
+                    self.recall_loan(&mut state, true);
+                }
                 let dequeue = build_dequeue(message.header.id, &message.data, is_confirmed);
-                self.apply_and_unlock(state, || now, dequeue, Work::MessageReceipt);
+                self.apply_and_unlock(state, now, dequeue, Work::MessageReceipt);
             }
             None => self.flush_and_unlock(state, Urgency::Immediate),
         }

@@ -1,6 +1,7 @@
 //! A lent engine, as its channel holds it.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Waker;
@@ -102,6 +103,15 @@ pub(crate) struct Loan {
     pub(crate) single_transmission_count: usize,
 }
 
+thread_local! {
+    static IS_IN_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether the calling thread is running a borrowed engine.
+pub(crate) fn is_in_turn() -> bool {
+    IS_IN_TURN.get()
+}
+
 /// A turn in progress, which has the engine and needs no lock.
 pub(crate) struct Turn {
     engine: Box<BorrowedRunner>,
@@ -111,10 +121,13 @@ pub(crate) struct Turn {
 
 impl Turn {
     pub(crate) fn run_passes(&mut self, may_sleep: bool) -> std::thread::Result<Option<Nanos>> {
-        catch_unwind(AssertUnwindSafe(|| {
+        let was_in_turn = IS_IN_TURN.replace(true);
+        let result = catch_unwind(AssertUnwindSafe(|| {
             self.engine
                 .run_turn(self.due_at, self.is_readable, may_sleep)
-        }))
+        }));
+        IS_IN_TURN.set(was_in_turn);
+        result
     }
 }
 

@@ -10,5 +10,5 @@ mod policy;
 mod runtime;
 
 pub(super) use self::borrowed::BorrowedRunner;
-pub(super) use self::loan::{Borrower, Loan, Work};
+pub(super) use self::loan::{Borrower, Loan, Work, is_in_turn};
 pub(super) use self::policy::LendingSchedule;
