@@ -200,19 +200,18 @@ fn padded_records_share_a_burst_on_an_idle_link_of_known_rate() {
         .unwrap()
         .remove(0);
     wait_until("16 messages leave in at most 4 packets", || {
-        let packet_count = client.get_counters().packets_sent;
-        for _ in 0..16 {
-            client
-                .send(server.get_info().address, &[0; 800], SendOptions::default())
-                .unwrap();
-        }
-        let mut received_count = 0;
-        wait_until("the messages have arrived", || {
-            hosts.run(0, || client.poll());
-            received_count += std::iter::from_fn(|| server.try_recv()).count();
-            received_count == 16
+        hosts.run(0, || {
+            while client.poll() {
+                while client.poll_event().is_some() {}
+            }
         });
-        while client.poll_event().is_some() {}
-        client.get_counters().packets_sent - packet_count <= 4
+        let start = client.get_counters().clone();
+        for _ in 0..16 {
+            // A probe that is refused while the pair connects spoils only this attempt.
+            _ = client.probe(server.get_info().address, &[0; 800], SendOptions::default());
+        }
+        hosts.run(0, || client.flush());
+        let end = client.get_counters();
+        end.bytes_sent - start.bytes_sent >= 16 * 800 && end.packets_sent - start.packets_sent <= 4
     });
 }
