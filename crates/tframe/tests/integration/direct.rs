@@ -140,6 +140,23 @@ fn timeout_runs_while_a_send_waits_for_a_paused_engine() {
 }
 
 #[test]
+fn dequeues_just_before_a_recall_reopen_the_window() {
+    run_on_each_borrower(async || {
+        let network = MemoryNetwork::new();
+        let sender = bind_in_memory(&network, "192.0.2.3:7000", &Config::default());
+        let (client, address) = connect_to_echo_server(&network);
+        let _receipts = [(); 3].map(|()| sender.send(client.get_info().address, b"").unwrap());
+        wait_until("the initial window of two messages is full", || {
+            client.get_status().sum_counter("messages_delivered") == 2
+        });
+        wait_until_borrowed(&client, address).await;
+        assert!(client.try_recv().is_some() && client.try_recv().is_some());
+        thread::sleep(Duration::from_millis(100));
+        assert!(client.recv_timeout(TIMEOUT / 3).is_some());
+    });
+}
+
+#[test]
 fn endpoint_outlives_its_runtime_and_works_on_one_without_io() {
     let (client, address) = connect_to_echo_server(&MemoryNetwork::new());
     create_runtime().block_on(wait_until_borrowed(&client, address));

@@ -62,7 +62,10 @@ impl BorrowedRunner {
     }
 
     pub(crate) fn into_runner(mut self) -> Box<Runner> {
-        self.end_sleep(read_clock());
+        let now = read_clock();
+        self.end_sleep(now);
+        // No turn has followed the last commands.
+        self.runner.finish_commands(now);
         self.runner.adapter.reporter.completions.bypass = None;
         self.runner
     }
