@@ -47,9 +47,11 @@ impl<T> NumberTable<T> {
 
     #[inline(always)]
     pub fn prefetch_first(&self) {
-        if let Some(slot) = self.slots.get(self.get_index(self.window.start)) {
-            super::prefetch_value(slot);
-        }
+        let slot = self
+            .slots
+            .as_ptr()
+            .wrapping_add(self.get_index(self.window.start));
+        super::prefetch_value(slot);
     }
 
     /// Adds a value. Unless the table is empty, `number` follows that of the previous `push`.
@@ -98,6 +100,14 @@ impl<T> NumberTable<T> {
     /// Returns the lowest present number in `range`.
     #[inline(always)]
     pub fn find_first(&self, range: Range<u64>) -> Option<u64> {
+        if range.start == self.window.start && !range.is_empty() && !self.window.is_empty() {
+            return Some(range.start);
+        }
+        self.search_first(range)
+    }
+
+    #[inline(never)]
+    fn search_first(&self, range: Range<u64>) -> Option<u64> {
         if !self.old_entries.is_empty()
             && !range.is_empty()
             && let Some((&number, _)) = self.old_entries.range(range.clone()).next()
@@ -117,36 +127,44 @@ impl<T> NumberTable<T> {
         self.slots[self.get_index(number)].as_mut()
     }
 
-    /// Drops the value of `number` in place, if there is one.
-    #[inline(always)]
-    pub fn delete(&mut self, number: u64) {
-        self.remove_with(number, |slot| *slot = None);
-    }
-
     pub fn remove(&mut self, number: u64) -> Option<T> {
-        self.remove_with(number, Option::take)?
+        self.update_slot(number, Option::take)
     }
 
+    /// Calls `update` if `number` has a value, which `update` may remove.
     #[inline(always)]
-    fn remove_with<R>(
+    pub fn update_slot<R>(
         &mut self,
         number: u64,
-        clear_slot: impl FnOnce(&mut Option<T>) -> R,
+        update: impl FnOnce(&mut Option<T>) -> Option<R>,
     ) -> Option<R> {
         if !self.window.contains(&number) {
-            std::hint::cold_path();
-            let value = self.old_entries.remove(&number)?;
-            self.live_count -= 1;
-            return Some(clear_slot(&mut Some(value)));
+            return self.update_old_entry(number, update);
         }
         let slot = &mut self.slots[self.get_index(number)];
         slot.as_ref()?;
-        let result = clear_slot(slot);
-        self.live_count -= 1;
-        if number == self.window.start {
-            self.advance_window();
+        let result = update(slot);
+        if slot.is_none() {
+            self.live_count -= 1;
+            if number == self.window.start {
+                self.advance_window();
+            }
         }
-        Some(result)
+        result
+    }
+
+    #[inline(always)]
+    fn update_old_entry<R>(
+        &mut self,
+        number: u64,
+        update: impl FnOnce(&mut Option<T>) -> Option<R>,
+    ) -> Option<R> {
+        std::hint::cold_path();
+        let mut slot = Some(self.old_entries.remove(&number)?);
+        let result = update(&mut slot);
+        self.live_count -= usize::from(slot.is_none());
+        self.old_entries.extend(slot.map(|value| (number, value)));
+        result
     }
 
     /// Iterates in the order of the numbers.

@@ -11,14 +11,11 @@ pub fn prefetch_bytes(start: *const u8, length: usize) {
     }
 }
 
-/// Starts to load `value`.
+/// Starts to load `value`, which need not be valid.
 #[inline(always)]
-pub fn prefetch_value<T>(value: &T) {
+pub fn prefetch_value<T>(value: *const T) {
     // The value need not start on a cache line.
-    prefetch_bytes(
-        std::ptr::from_ref(value).cast(),
-        size_of::<T>() + CACHE_LINE_BYTES - 8,
-    );
+    prefetch_bytes(value.cast(), size_of::<T>() + CACHE_LINE_BYTES - 8);
 }
 
 /// Starts to load the first cache line of `slice[index]`. `index` may be out of bounds.

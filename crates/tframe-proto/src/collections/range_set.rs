@@ -30,11 +30,15 @@ impl RangeSet {
 
     #[inline(always)]
     pub fn contains(&self, value: u64) -> bool {
-        value < self.prefix_end || (!self.ranges.is_empty() && self.find_range(value).is_some())
+        if self.ranges.is_empty() {
+            return value < self.prefix_end;
+        }
+        std::hint::cold_path();
+        value < self.prefix_end || self.find_range(value).is_some()
     }
 
     /// Returns the range above the prefix that contains `value`.
-    #[inline]
+    #[inline(never)]
     pub fn find_range(&self, value: u64) -> Option<&Range<u64>> {
         self.ranges
             .get(self.ranges.partition_point(|range| range.end <= value))
@@ -58,16 +62,21 @@ impl RangeSet {
 
     #[inline(always)]
     pub fn insert(&mut self, range: Range<u64>) {
-        match self.ranges.last_mut() {
-            None if range.start <= self.prefix_end => {
-                self.prefix_end = self.prefix_end.max(range.end)
-            }
-            Some(last) if range.start == last.end => last.end = range.end,
-            _ => self.merge_range(range),
+        if self.ranges.is_empty() && range.start == self.prefix_end {
+            self.prefix_end = range.end;
+        } else if range.end > self.prefix_end {
+            std::hint::cold_path();
+            self.merge_range(range);
         }
     }
 
     fn merge_range(&mut self, mut range: Range<u64>) {
+        if let Some(last) = self.ranges.last_mut()
+            && range.start == last.end
+        {
+            last.end = range.end;
+            return;
+        }
         let first = self
             .ranges
             .partition_point(|present| present.end < range.start);

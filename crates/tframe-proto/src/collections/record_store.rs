@@ -29,6 +29,8 @@ pub struct RecordId {
     generation: NonZeroU32,
 }
 
+/// The fields fill one cache line.
+#[repr(align(64))]
 pub struct StoredRecord {
     pub bytes: Vec<u8>,
     /// Changes when the record is freed.
@@ -39,7 +41,8 @@ pub struct StoredRecord {
     pub is_open: bool,
     pub first_sent_at: Option<Nanos>,
     pub last_sent_at: Nanos,
-    pub acknowledged_at: Option<Nanos>,
+    /// `Nanos::MAX` until then.
+    pub acknowledged_at: Nanos,
 }
 
 impl StoredRecord {
@@ -52,7 +55,7 @@ impl StoredRecord {
             is_open: true,
             first_sent_at: None,
             last_sent_at: 0,
-            acknowledged_at: None,
+            acknowledged_at: Nanos::MAX,
         }
     }
 
@@ -112,6 +115,7 @@ impl RecordStore {
     #[inline(always)]
     pub fn allocate(&mut self, ack_policy: AckPolicy) -> RecordId {
         let index = self.free.pop().unwrap_or_else(|| {
+            std::hint::cold_path();
             let record = StoredRecord::new(Vec::new(), self.first_generation, ack_policy);
             self.records.push(record);
             self.records.len() as u32 - 1
@@ -121,17 +125,33 @@ impl RecordStore {
             super::prefetch_bytes(self.records[next as usize].bytes.as_ptr(), PREFETCH_BYTES);
         }
         let record = &mut self.records[index as usize];
-        let (mut bytes, generation) = (std::mem::take(&mut record.bytes), record.generation);
-        bytes.clear();
-        bytes.reserve(BUFFER_BYTES);
-        record::begin(&mut bytes);
-        *record = StoredRecord::new(bytes, generation, ack_policy);
-        RecordId { index, generation }
+        if record.bytes.capacity() < BUFFER_BYTES {
+            std::hint::cold_path();
+            record.bytes = Vec::with_capacity(BUFFER_BYTES);
+        }
+        record.bytes.clear();
+        record::begin(&mut record.bytes);
+        // Without a drop in between, the buffer is not moved.
+        let bytes = std::mem::take(&mut record.bytes);
+        std::mem::forget(std::mem::replace(
+            record,
+            StoredRecord::new(bytes, record.generation, ack_policy),
+        ));
+        RecordId {
+            index,
+            generation: record.generation,
+        }
     }
 
     #[inline(always)]
     pub fn release(&mut self, id: RecordId) {
+        self.release_after(id, |_| {});
+    }
+
+    #[inline(always)]
+    fn release_after(&mut self, id: RecordId, update: impl FnOnce(&mut StoredRecord)) {
         let record = &mut self[id];
+        update(record);
         record.reference_count -= 1;
         if record.reference_count == 0 {
             record.generation = NonZeroU32::new(id.generation.get().wrapping_add(GENERATION_STEP))
@@ -149,8 +169,7 @@ impl RecordStore {
     /// Releases the reference of a flow whose peer has acknowledged the record.
     #[inline(always)]
     pub fn release_acknowledged(&mut self, now: Nanos, id: RecordId) {
-        self[id].acknowledged_at = Some(now);
-        self.release(id);
+        self.release_after(id, |record| record.acknowledged_at = now);
     }
 
     /// Frees the buffers of records that have long been unused.

@@ -66,6 +66,7 @@ impl Balancer {
         let work = PACKET_WORK + bytes as u64;
         self.total_work += work;
         if self.peer_work.len() <= index as usize {
+            std::hint::cold_path();
             self.peer_work.resize(index as usize + 1, 0);
         }
         self.peer_work[index as usize] += work;

@@ -72,6 +72,7 @@ impl Receiver {
         self.received.insert(range.clone());
         self.request_ack(ack_deadline);
         if range.end != self.get_position() {
+            std::hint::cold_path();
             self.report_block(range.start);
             self.request_ack(sack_deadline);
         }
@@ -123,14 +124,21 @@ impl Receiver {
     pub fn take_ack_position(&mut self) -> u64 {
         let position = self.get_position();
         self.reported_position = position;
-        if !self.reports.is_empty() {
-            self.reports
-                .retain(|report| !matches!(*report, Report::Block(start) if start <= position));
+        if self.reports.is_empty() {
+            self.ack_deadline = Nanos::MAX;
+        } else {
+            self.remove_covered_reports(position);
         }
+        position
+    }
+
+    #[cold]
+    fn remove_covered_reports(&mut self, position: u64) {
+        self.reports
+            .retain(|report| !matches!(*report, Report::Block(start) if start <= position));
         if self.reports.is_empty() {
             self.ack_deadline = Nanos::MAX;
         }
-        position
     }
 
     /// Returns the blocks of one ACK: a duplicate (RFC 2883) or unreported blocks, then the highest

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use super::FlowKey;
-use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter, WriterSettings};
+use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use crate::driver::{Action, Class, Output, Packet, PacketPayload};
 use crate::wire::host_packet::build_packet;
 use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, SYN, TcpHeader, Timestamps};
@@ -79,12 +79,6 @@ impl Envelope {
         }
     }
 
-    /// Returns whether the headers are IPv4 and TCP with timestamps.
-    #[inline(always)]
-    pub(super) fn has_common_layout(&self, settings: &WriterSettings) -> bool {
-        self.key.remote_ip.is_ipv4() && settings.source_ip.is_ipv4() && self.timestamps.is_some()
-    }
-
     /// Sends one packet and returns its number of segments.
     #[inline(always)]
     pub(super) fn send(
@@ -134,16 +128,6 @@ impl Envelope {
             segment_size: is_burst.then_some(segment_size as u16),
         });
         segment_count
-    }
-
-    #[inline(never)]
-    pub(super) fn send_any_layout(
-        self,
-        payload: PacketPayload<'_>,
-        segment_size: usize,
-        writer: &mut PacketWriter<'_, impl Output>,
-    ) -> usize {
-        self.send(&[], payload, segment_size, writer)
     }
 
     pub fn send_empty(&self, options: &[u8], writer: &mut PacketWriter<'_, impl Output>) {

@@ -74,6 +74,8 @@ pub enum PathLoss {
     clippy::large_enum_variant,
     reason = "flows are the common case and are on the hot path"
 )]
+// An explicit tag is cheaper to test than a niche in a capacity.
+#[repr(u8)]
 pub enum Carrier {
     Flow(Flow),
     Stream(Stream),
@@ -378,6 +380,7 @@ impl Path {
     }
 
     /// Kept out of line, so that the code of the short-message path stays contiguous.
+    #[cold]
     #[inline(never)]
     fn send_queued_control(
         &mut self,
@@ -425,6 +428,7 @@ impl Path {
                 _ => flow.send_record_burst(now, ids, class, self.send_key, records, writer),
             },
             Carrier::Stream(stream) => {
+                std::hint::cold_path();
                 for &id in ids {
                     let record = &mut records[id];
                     stream.append_record(self.send_key, writer, |buffer| {

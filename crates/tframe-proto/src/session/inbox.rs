@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use super::outgoing::Confirmation;
 use crate::Nanos;
 use crate::collections::{RangeSet, StoredRecord};
@@ -42,7 +40,9 @@ pub struct Inbox {
     confirmed: RangeSet,
     /// The refusals that the sender has not resolved.
     refusals: BTreeMap<u64, Refusal>,
-    receipts: SmallVec<[Range<u64>; 2]>,
+    /// The newest unsent receipts. It is empty only if there are none.
+    last_receipt: Range<u64>,
+    earlier_receipts: Vec<Range<u64>>,
     receipt_deadline: Nanos,
     /// For a record that carries only these receipts.
     receipt_ack_policy: AckPolicy,
@@ -54,7 +54,8 @@ impl Default for Inbox {
             accepted: RangeSet::default(),
             confirmed: RangeSet::default(),
             refusals: BTreeMap::new(),
-            receipts: SmallVec::new(),
+            last_receipt: 0..0,
+            earlier_receipts: Vec::new(),
             receipt_deadline: Nanos::MAX,
             receipt_ack_policy: AckPolicy::Background,
         }
@@ -62,8 +63,9 @@ impl Default for Inbox {
 }
 
 impl Inbox {
+    #[inline(always)]
     pub fn has_receipts(&self) -> bool {
-        !self.receipts.is_empty()
+        self.last_receipt.start != self.last_receipt.end
     }
 
     #[inline]
@@ -110,11 +112,16 @@ impl Inbox {
 
     #[inline(always)]
     fn add_receipt(&mut self, numbers: Range<u64>, policy: AckPolicy, deadline: Nanos) {
-        let range_count = self.receipts.len();
-        match self.receipts.last_mut() {
-            Some(last) if last.end == numbers.start => last.end = numbers.end,
-            _ if range_count < MAX_RANGES => self.receipts.push(numbers),
-            _ => return,
+        if !self.has_receipts() {
+            self.last_receipt = numbers;
+        } else if self.last_receipt.end == numbers.start {
+            self.last_receipt.end = numbers.end;
+        } else if self.earlier_receipts.len() + 1 < MAX_RANGES {
+            std::hint::cold_path();
+            self.earlier_receipts
+                .push(std::mem::replace(&mut self.last_receipt, numbers));
+        } else {
+            return;
         }
         self.receipt_deadline = self.receipt_deadline.min(deadline);
         if policy < AckPolicy::Delayed {
@@ -126,30 +133,41 @@ impl Inbox {
     #[inline(always)]
     pub fn confirm_by_reply(&mut self, request: u64) {
         self.confirmed.insert(request..request + 1);
-        if let Some(last) = self.receipts.last_mut() {
+        if self.has_receipts() {
+            let last = &mut self.last_receipt;
             if last.end == request + 1 {
                 last.end -= 1;
             } else if last.start == request {
                 last.start += 1;
             }
             if last.start == last.end {
-                self.pop_receipt();
+                self.remove_last_receipt();
             }
         }
     }
 
     #[inline(always)]
     pub fn pop_receipt(&mut self) -> Option<Range<u64>> {
-        if self.receipts.len() <= 1 {
+        let numbers = self.has_receipts().then(|| self.last_receipt.clone())?;
+        self.remove_last_receipt();
+        Some(numbers)
+    }
+
+    #[inline(always)]
+    fn remove_last_receipt(&mut self) {
+        if let Some(numbers) = self.earlier_receipts.pop() {
+            std::hint::cold_path();
+            self.last_receipt = numbers;
+        } else {
+            self.last_receipt = 0..0;
             self.receipt_deadline = Nanos::MAX;
             self.receipt_ack_policy = AckPolicy::Background;
         }
-        self.receipts.pop()
     }
 
     #[inline(always)]
     pub fn append_receipts(&mut self, record: &mut StoredRecord, capacity: usize) {
-        while !self.receipts.is_empty()
+        while self.has_receipts()
             && record.has_room(MAX_CONTROL_BYTES, capacity)
             && let Some(numbers) = self.pop_receipt()
         {
@@ -161,10 +179,7 @@ impl Inbox {
     /// `has_more_messages`, their records can carry a few overdue receipts.
     #[inline(always)]
     pub fn get_due_policy(&self, now: Nanos, has_more_messages: bool) -> Option<AckPolicy> {
-        let has_many = self
-            .receipts
-            .last()
-            .is_some_and(|last| last.end - last.start >= MAX_DELAYED_RECEIPTS);
+        let has_many = self.last_receipt.end - self.last_receipt.start >= MAX_DELAYED_RECEIPTS;
         (has_many || (!has_more_messages && now >= self.receipt_deadline))
             .then_some(self.receipt_ack_policy)
     }

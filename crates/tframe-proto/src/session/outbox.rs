@@ -286,26 +286,35 @@ impl Outbox {
     ) -> Option<Confirmation> {
         let number = self.messages.find_first(numbers.clone())?;
         numbers.start = number + 1;
-        let message = self.messages.get_mut(number)?;
-        let confirmation = message.confirm(records);
-        if confirmation.is_call {
-            message.body = Body::Delivered;
-        } else {
-            self.messages.delete(number);
-        }
-        Some(confirmation)
+        self.messages.update_slot(
+            number,
+            #[inline(always)]
+            |slot| {
+                let message = slot.as_mut()?;
+                let confirmation = message.confirm(records);
+                if confirmation.is_call {
+                    message.body = Body::Delivered;
+                } else {
+                    *slot = None;
+                }
+                Some(confirmation)
+            },
+        )
     }
 
     /// Ends the call that a reply answers.
     #[inline(always)]
     pub fn take_call(&mut self, request: u64, records: &mut RecordStore) -> Option<Confirmation> {
-        let call = self
-            .messages
-            .get_mut(request)
-            .filter(|message| message.submission.is_call())?;
-        let confirmation = call.confirm(records);
-        self.messages.delete(request);
-        Some(confirmation)
+        self.messages.update_slot(
+            request,
+            #[inline(always)]
+            |slot| {
+                let call = slot.as_ref().filter(|call| call.submission.is_call())?;
+                let confirmation = call.confirm(records);
+                *slot = None;
+                Some(confirmation)
+            },
+        )
     }
 
     /// Removes a message that the peer will not confirm. The caller releases its body.

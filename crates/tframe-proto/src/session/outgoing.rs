@@ -73,7 +73,7 @@ pub enum ConfirmedBody {
     Short {
         first_sent_at: Option<Nanos>,
         last_sent_at: Nanos,
-        acknowledged_at: Option<Nanos>,
+        acknowledged_at: Nanos,
         length: u16,
     },
 }
@@ -112,6 +112,7 @@ impl Body {
         } = *self
         {
             if records[record].first_sent_at.is_none() {
+                std::hint::cold_path();
                 records[record].bytes[frame.start.into()..frame.end.into()].fill(0);
             }
             records.release(record);
@@ -179,23 +180,32 @@ impl Outgoing {
     #[inline(always)]
     pub fn confirm(&self, records: &mut RecordStore) -> Confirmation {
         let submission = &self.submission;
-        let body = match self.body {
-            Body::Delivered => ConfirmedBody::Repeated,
-            Body::Inline { length, .. } if usize::from(length) > SHORT_MESSAGE_BYTES => {
+        let body = if let Body::Inline { record, length, .. } = self.body {
+            let record = &records[record];
+            let body = if usize::from(length) > SHORT_MESSAGE_BYTES {
                 ConfirmedBody::Long
+            } else if submission.is_reply() {
+                ConfirmedBody::Unsampled
+            } else {
+                ConfirmedBody::Short {
+                    first_sent_at: record.first_sent_at,
+                    last_sent_at: record.last_sent_at,
+                    acknowledged_at: record.acknowledged_at,
+                    length,
+                }
+            };
+            self.body.release(records);
+            body
+        } else {
+            std::hint::cold_path();
+            match &self.body {
+                Body::Delivered => ConfirmedBody::Repeated,
+                Body::Withheld(data) if data.len() <= SHORT_MESSAGE_BYTES => {
+                    ConfirmedBody::Unsampled
+                }
+                _ => ConfirmedBody::Long,
             }
-            Body::Long(_) => ConfirmedBody::Long,
-            Body::Withheld(ref data) if data.len() > SHORT_MESSAGE_BYTES => ConfirmedBody::Long,
-            Body::Withheld(_) => ConfirmedBody::Unsampled,
-            Body::Inline { .. } if submission.is_reply() => ConfirmedBody::Unsampled,
-            Body::Inline { record, length, .. } => ConfirmedBody::Short {
-                first_sent_at: records[record].first_sent_at,
-                last_sent_at: records[record].last_sent_at,
-                acknowledged_at: records[record].acknowledged_at,
-                length,
-            },
         };
-        self.body.release(records);
         Confirmation {
             ticket: submission.ticket,
             is_call: submission.is_call(),

@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::inbox::Inbox;
+use super::lease::Lease;
 use super::long_message::MAX_UNSCHEDULED_BYTES;
 use super::outbox::BurstLimit;
 use super::outgoing::{Body, Confirmation, Failure, Outgoing, Submission};
 use super::state::Session;
 use crate::Nanos;
-use crate::collections::RecordStore;
+use crate::collections::{RecordStore, StoredRecord};
 use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
 use crate::path::{Class, PacketWriter, Path, PathLoss, Stream};
@@ -20,6 +22,19 @@ use crate::wire::record::AckPolicy;
 
 /// Streams send this much more without a grant than flows, because the kernel controls their congestion.
 const STREAM_UNSCHEDULED_FACTOR: usize = 16;
+
+/// Adds receipts and lease frames to a record that is being sent anyway.
+#[inline(always)]
+fn append_frames(
+    now: Nanos,
+    inbox: &mut Inbox,
+    lease: &mut Lease,
+    record: &mut StoredRecord,
+    capacity: usize,
+) {
+    inbox.append_receipts(record, capacity);
+    lease.append_frames(now, record, capacity);
+}
 
 impl Session {
     /// Returns why the session cannot take a submission, if it cannot.
@@ -154,14 +169,23 @@ impl Session {
         }
         let capacity = path.get_short_capacity();
         let (inbox, lease) = (&mut self.inbox, &mut self.lease);
-        let mut append_frames = |record: &mut _| {
-            inbox.append_receipts(record, capacity);
-            lease.append_frames(now, record, capacity);
-        };
-        path.send_control(now, records, writer, &mut append_frames);
-        let has_more_messages =
-            self.outbox
-                .send_records(now, limit, path, records, writer, &mut append_frames);
+
+        path.send_control(
+            now,
+            records,
+            writer,
+            #[inline(always)]
+            |record| append_frames(now, inbox, lease, record, capacity),
+        );
+        let has_more_messages = self.outbox.send_records(
+            now,
+            limit,
+            path,
+            records,
+            writer,
+            #[inline(always)]
+            |record| append_frames(now, inbox, lease, record, capacity),
+        );
         if let Some(policy) = inbox.get_due_policy(now, has_more_messages) {
             while let Some(numbers) = inbox.pop_receipt() {
                 path.push_control_with(Frame::Receipt(numbers), policy);
@@ -171,16 +195,17 @@ impl Session {
             });
         }
         path.flush(now, writer);
-        let has_control = path.has_control()
-            || path
-                .get_flow()
-                .is_some_and(|flow| flow.has_repairs(Class::Short));
-        has_more_messages || (has_control && !writer.has_capacity())
+        has_more_messages
+            || ((path.has_control()
+                || path
+                    .get_flow()
+                    .is_some_and(|flow| flow.has_repairs(Class::Short)))
+                && !writer.has_capacity())
     }
 
     /// Returns the priority and remaining bytes of the long data that can be sent now. Repairs
     /// come first.
-    #[inline]
+    #[inline(always)]
     pub fn find_long_data(&mut self) -> Option<(u64, usize)> {
         let path = self.path.as_ref()?;
         if path
@@ -227,8 +252,7 @@ impl Session {
             let capacity = path.get_short_capacity();
             path.push_control(Frame::Padding);
             path.send_control(now, records, writer, |record| {
-                self.inbox.append_receipts(record, capacity);
-                self.lease.append_frames(now, record, capacity);
+                append_frames(now, &mut self.inbox, &mut self.lease, record, capacity)
             });
         }
         message.send_burst(now, max_bytes, path, records, writer);

@@ -32,6 +32,7 @@ pub(super) fn write_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
+    #[cfg(any(test, feature = "fuzzing"))]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -45,11 +46,18 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub(super) fn read_integer(&mut self) -> Option<u64> {
-        Some(match self.0.first()? >> 6 {
-            0 => u8::from_be_bytes(self.read_array()?).into(),
-            1 => (u16::from_be_bytes(self.read_array()?) & 0x3fff).into(),
-            2 => (u32::from_be_bytes(self.read_array()?) & 0x3fff_ffff).into(),
-            _ => u64::from_be_bytes(self.read_array()?) & MAX_INTEGER,
+        // Comparisons take fewer instructions than the jump table of a `match`.
+        let first = *self.0.first()?;
+        Some(if first < 0x80 {
+            if first < 0x40 {
+                u8::from_be_bytes(self.read_array()?).into()
+            } else {
+                (u16::from_be_bytes(self.read_array()?) & 0x3fff).into()
+            }
+        } else if first < 0xc0 {
+            (u32::from_be_bytes(self.read_array()?) & 0x3fff_ffff).into()
+        } else {
+            u64::from_be_bytes(self.read_array()?) & MAX_INTEGER
         })
     }
 

@@ -18,13 +18,15 @@ pub const MAX_QUERY_LENGTH: u64 = 64;
 pub const MAX_CONTROL_BYTES: usize = 35;
 
 const PADDING: u8 = 0;
-const MESSAGE: u8 = 1;
+pub const MESSAGE: u8 = 1;
+pub const REQUEST: u8 = MESSAGE + 1;
+pub const REPLY: u8 = MESSAGE + 2;
 const ANNOUNCE: u8 = 5;
 const CHUNK: u8 = 9;
 const FINISH: u8 = 10;
 const GRANT: u8 = 11;
 const CANCEL: u8 = 12;
-const RECEIPT: u8 = 13;
+pub const RECEIPT: u8 = 13;
 const QUERY: u8 = 14;
 const MISSING: u8 = 15;
 const REFUSE: u8 = 16;
@@ -303,6 +305,12 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn read_frame(&mut self) -> Option<Frame<'a>> {
         let [frame_type] = self.read_array()?;
+        self.read_frame_fields(frame_type)
+    }
+
+    /// Like `read_frame`, after its `frame_type` has been read.
+    #[inline(always)]
+    pub fn read_frame_fields(&mut self, frame_type: u8) -> Option<Frame<'a>> {
         Some(match frame_type {
             PADDING => {
                 while let Some(rest) = self.0.strip_prefix(&[PADDING; 16]) {

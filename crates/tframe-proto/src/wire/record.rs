@@ -48,12 +48,10 @@ impl AckPolicy {
     }
 
     /// Returns the permitted delay, apart from the part that depends on the receiver's link.
+    #[inline(always)]
     pub fn get_fixed_delay(self) -> Nanos {
-        match self {
-            Self::Immediate | Self::Prompt => 0,
-            Self::Delayed => MILLISECOND,
-            Self::Background => 8 * MILLISECOND,
-        }
+        const DELAYS: &[Nanos; 4] = &[0, 0, MILLISECOND, 8 * MILLISECOND];
+        DELAYS[self as usize]
     }
 }
 

@@ -265,7 +265,6 @@ fn receive_input<P: Platform>(
     platform: &mut P,
     handler: &mut Option<impl Handler>,
 ) -> bool {
-    let mut read_clock = P::create_lease_clock();
     let mut has_input = platform.get_device().is_some_and(|device| {
         device.receive_batches(&mut |batch| {
             let batch = batch.map(|packet| {
@@ -275,7 +274,7 @@ fn receive_input<P: Platform>(
                     packet.arrived_at.unwrap_or(arrival_time),
                 )
             });
-            engine.handle_packets(now, batch, handler.as_mut(), &mut read_clock)
+            engine.handle_packets(now, batch, handler.as_mut(), P::create_lease_clock())
         }) > 0
     });
     platform.poll_streams(now);

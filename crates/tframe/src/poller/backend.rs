@@ -16,6 +16,7 @@ use crate::driver::{Platform, ThreadTimes};
 use crate::memory::MemoryDevice;
 
 /// What carries framed packets.
+#[repr(u8)]
 pub(crate) enum PacketDevice {
     /// The endpoint is TCP-only.
     Absent,

@@ -1,5 +1,7 @@
 //! Passing a subflow's records to its session, and turning the results into events.
 
+use std::mem::ManuallyDrop;
+
 use super::handler::{Handler, MessageView, Recipient};
 use super::subflow::Validity;
 use crate::Nanos;
@@ -10,7 +12,7 @@ use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
 
-use crate::wire::frame::{Frame, Role};
+use crate::wire::frame::{Frame, MESSAGE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
 
@@ -110,20 +112,67 @@ impl Engine {
         {
             self.counters.records_fast_path += u64::from(IS_FAST_PATH);
             self.counters.records_general_path += u64::from(!IS_FAST_PATH);
-            while !reader.is_empty() {
-                match reader.read_frame() {
-                    Some(Frame::Padding) => {}
-                    Some(Frame::Message { number, role, data }) => {
-                        self.handle_message(now, index, number, role, data, recipient)
-                    }
-                    Some(Frame::Receipt(numbers)) => {
-                        self.handle_receipt(now, index, numbers, recipient)
-                    }
-                    frame => self.handle_control_frame(now, index, frame, cursor.position)?,
-                }
+            while let Some(&frame_type) = reader.0.split_off_first() {
+                let rest = match frame_type {
+                    REPLY => self.handle_short_frame::<REPLY>(now, index, reader, recipient),
+                    REQUEST => self.handle_short_frame::<REQUEST>(now, index, reader, recipient),
+                    MESSAGE => self.handle_short_frame::<MESSAGE>(now, index, reader, recipient),
+                    RECEIPT => self.handle_short_frame::<RECEIPT>(now, index, reader, recipient),
+                    _ => Some(self.read_control_frame(
+                        now,
+                        index,
+                        frame_type,
+                        reader,
+                        cursor.position,
+                    )?),
+                };
+                let Some(rest) = rest else {
+                    return self.handle_control_frame(now, index, None, cursor.position);
+                };
+                reader = rest;
             }
         }
         Ok(())
+    }
+
+    /// Processes a message or a receipt, and returns the rest of its record unless the frame is invalid.
+    /// Each `FRAME_TYPE` is compiled separately, without the branches of the others.
+    #[inline(never)]
+    fn handle_short_frame<'a, const FRAME_TYPE: u8>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut reader: Reader<'a>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Option<Reader<'a>> {
+        // These frames own nothing, and dropping a frame is a call.
+        match *ManuallyDrop::new(reader.read_frame_fields(FRAME_TYPE)?) {
+            Frame::Message { number, role, data } => {
+                self.handle_message(now, index, number, role, data, recipient)
+            }
+            Frame::Receipt(ref numbers) => {
+                self.handle_receipt(now, index, numbers.clone(), recipient)
+            }
+            _ => return None,
+        }
+        Some(reader)
+    }
+
+    /// Processes any other frame, and returns the rest of its record.
+    #[inline(never)]
+    fn read_control_frame<'a>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        frame_type: u8,
+        mut reader: Reader<'a>,
+        position: u64,
+    ) -> Result<Reader<'a>, PathLoss> {
+        match reader.read_frame_fields(frame_type) {
+            Some(Frame::Padding) => {}
+            frame => self.handle_control_frame(now, index, frame, position)?,
+        }
+        Ok(reader)
     }
 
     #[inline(always)]
@@ -309,8 +358,9 @@ impl Engine {
                         .get(index)
                         .and_then(|subflow| subflow.identity.clone())
                 {
+                    std::hint::cold_path();
                     let first_sent_at = first_sent_at.unwrap_or(now);
-                    let acknowledged_at = acknowledged_at.unwrap_or(now);
+                    let acknowledged_at = acknowledged_at.min(now);
                     self.latencies.add_slow_message(SlowMessage {
                         peer,
                         length: length.into(),

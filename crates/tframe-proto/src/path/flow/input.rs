@@ -205,11 +205,13 @@ impl Flow {
         loop {
             let (range, bytes) = cursor.split_record()?;
             if self.receiver.has_received(range.start) {
+                std::hint::cold_path();
                 counters.dropped_duplicate_segment += 1;
                 self.receiver.add_duplicate(range);
                 continue;
             }
             let Some(record) = record::verify(bytes, key, range.start) else {
+                std::hint::cold_path();
                 counters.dropped_bad_record += 1;
                 self.has_received_bad_record = true;
                 return None;
@@ -240,6 +242,7 @@ impl Flow {
                 .find_gap(rest.clone())
                 .unwrap_or(rest.end..rest.end);
             if gap.start > rest.start {
+                std::hint::cold_path();
                 counters.dropped_duplicate_segment += 1;
                 self.receiver.add_duplicate(rest.start..gap.start);
                 rest.start = gap.start;

@@ -76,14 +76,43 @@ impl Flow {
         segment_size: usize,
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
-        let envelope = self.build_envelope(position, class, window);
-        // The first branch is compiled for constant header offsets.
-        let segment_count = if envelope.has_common_layout(&writer.settings) {
-            envelope.send(&[], payload, segment_size, writer)
-        } else {
-            envelope.send_any_layout(payload, segment_size, writer)
-        };
+        let segment_count =
+            self.build_envelope(position, class, window)
+                .send(&[], payload, segment_size, writer);
         self.identification = self.identification.wrapping_add(segment_count as u16);
+    }
+
+    #[inline(never)]
+    fn send_sealed_record(
+        &mut self,
+        position: u64,
+        class: Class,
+        bytes: &[u8],
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        let payload = PacketPayload::Records(bytes);
+        // The two calls are compiled separately, the first for constant header offsets.
+        if self.key.remote_ip.is_ipv4()
+            && writer.settings.source_ip.is_ipv4()
+            && self.timestamps.is_some()
+        {
+            return self.send_payload(
+                position,
+                class,
+                tag::RECORD_WINDOW,
+                payload,
+                usize::MAX,
+                writer,
+            );
+        }
+        self.send_payload(
+            position,
+            class,
+            tag::RECORD_WINDOW,
+            payload,
+            usize::MAX,
+            writer,
+        );
     }
 
     #[inline(always)]
@@ -134,14 +163,7 @@ impl Flow {
     ) {
         let position = self.sender.get_next_position();
         let bytes = self.seal_record(now, id, class, key, records);
-        self.send_payload(
-            position,
-            class,
-            tag::RECORD_WINDOW,
-            PacketPayload::Records(bytes),
-            bytes.len(),
-            writer,
-        );
+        self.send_sealed_record(position, class, bytes, writer);
     }
 
     /// Seals and sends records as one burst. All but the last are padded to the length of the longest.

@@ -245,6 +245,7 @@ impl Sender {
         if !sack_blocks.is_empty()
             || (has_advanced && self.acknowledged_position < self.recovery_end)
         {
+            std::hint::cold_path();
             self.handle_recovery_ack(now, position, sack_blocks, &mut release_record);
         } else if has_advanced {
             let mut last_transmission = None;

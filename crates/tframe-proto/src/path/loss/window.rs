@@ -42,6 +42,7 @@ impl LossWindow {
         if 2 * in_flight < self.bytes {
             return;
         }
+        std::hint::cold_path();
         let additive_growth = (length * segment_size).div_ceil(self.bytes);
         let growth = if self.is_slow_start {
             length
