@@ -24,6 +24,8 @@ const SEND_BATCH: usize = 64;
 const VERIFY_BYTES: usize = 16 << 10;
 /// Longest sleep, which bounds the time until a command is seen.
 const MAX_SLEEP: Duration = Duration::from_millis(50);
+/// Iterations of a polling loop between two reads of its commands, each of which has a memory fence.
+const COMMAND_INTERVAL: usize = 256;
 /// One in this many messages is a sample of the send lateness.
 const LATENESS_SAMPLE_INTERVAL: u64 = 8;
 /// A peer with several subflows has several owners, which the transport names in turn. This many
@@ -159,7 +161,10 @@ impl LoadLoop {
         };
         respond(LoopResponse::Progress(self.get_progress()))?;
         loop {
-            self.run_iteration()?;
+            let is_polling = self.busy_poll && self.origin_ns.is_some();
+            for _ in 0..if is_polling { COMMAND_INTERVAL } else { 1 } {
+                self.run_iteration()?;
+            }
             match commands.try_recv() {
                 Err(_) => continue,
                 Ok(Command::Connect) => self.connect_peers()?,

@@ -19,6 +19,8 @@ use crate::transport::TransportStats;
 /// The emulator is the bottleneck if its delay beyond the machine noise exceeds this share of the
 /// short latency, at the median or the 99th percentile.
 const MAX_DELAY_SHARE: f64 = 0.5;
+/// The median lateness of an emulator that keeps up with its virtio NICs.
+const MAX_VHOST_LATENESS_US: f64 = 2.0;
 
 /// A thread that polls on a core of its own is not this late at the 99th percentile.
 const MAX_POLLING_NOISE_US: f64 = 1000.0;
@@ -112,6 +114,8 @@ pub struct BenchReport {
     pub machine_noise_us: Quantiles,
     /// Time from a message's scheduled time until its host sent it. It is part of the latency.
     pub send_lateness_us: Quantiles,
+    /// The share of the received records that took the fast path.
+    pub fast_path_share: f64,
     /// The emulator's own figures.
     pub emulator: EmulatorSummary,
     /// The competing traffic, with `--tcp-share`.
@@ -142,6 +146,8 @@ fn sum_results(
             stats.fallback_sessions += core.fallback_sessions;
             stats.bytes_sent += core.bytes_sent;
             stats.bytes_retransmitted += core.bytes_retransmitted;
+            stats.records_fast_path += core.records_fast_path;
+            stats.records_received += core.records_received;
         }
         let counts = &result.core_message_counts;
         let mean = counts.iter().sum::<u64>().max(1) as f64 / counts.len() as f64;
@@ -214,7 +220,10 @@ pub(super) fn create_report(
             .map(|(&reason, count)| (reason, count.packets)))
         .collect(),
     };
-    emulator.is_bottleneck = is_bottleneck(&emulator, noise.into(), &main.measurements);
+    // Elsewhere, lateness includes the work of the hosts' kernels or a thread's wake-up.
+    let is_late = bench.layout.attachment == Attachment::Vhost
+        && emulator.lateness_us.p50 > MAX_VHOST_LATENESS_US;
+    emulator.is_bottleneck = is_late || is_bottleneck(&emulator, noise.into(), &main.measurements);
     let traffic = &bench.traffic[0];
     let divide = |dividend: u64, divisor: u64| dividend as f64 / divisor.max(1) as f64;
     Ok(BenchReport {
@@ -240,6 +249,7 @@ pub(super) fn create_report(
         endpoints_per_host: traffic.endpoint_count,
         hosts_busy_poll: traffic.busy_poll,
         machine_noise_us: noise.into(),
+        fast_path_share: divide(main.stats.records_fast_path, main.stats.records_received),
         send_lateness_us: (&main.send_lateness).into(),
         emulator,
         bulk_tcp,

@@ -216,6 +216,8 @@ impl Transport for FramedTransport {
             packets_sent: get_count("segments_sent"),
             bytes_sent: get_count("bytes_sent"),
             bytes_retransmitted: get_count("bytes_retransmitted"),
+            records_fast_path: get_count("records_fast_path"),
+            records_received: get_count("records_fast_path") + get_count("records_general_path"),
         }
     }
 }

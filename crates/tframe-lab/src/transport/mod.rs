@@ -167,6 +167,10 @@ pub struct TransportStats {
     pub bytes_sent: u64,
     /// Transport payload bytes retransmitted.
     pub bytes_retransmitted: u64,
+    /// Records that tframe has received.
+    pub records_received: u64,
+    /// Those among them that took the fast path.
+    pub records_fast_path: u64,
 }
 
 /// An application that receives by callback.
