@@ -27,8 +27,9 @@ RAX, RSI, RDI, RIP, RSP = 10, 13, 14, 16, 19  # Indexes in user_regs_struct.
 INSTRUCTIONS_PER_NS = 7
 WARM_UP_NS = 1_200_000_000
 START_TIMEOUT_S = 30
-ATTEMPT_COUNT = 3
+ATTEMPT_COUNT = 6
 SAMPLE_PACKETS = 96
+MIN_SAMPLE_PACKETS = 32
 SAMPLE_EMPTY_PASSES = 9
 RATE_OPTIONS = {
     "caller": [],
@@ -75,7 +76,7 @@ def list_mappings(thread_id: int) -> list[tuple[range, str]]:
     return [(range(int(start, 16), int(end, 16)), name) for start, end, name in rows]
 
 
-def step_passes(thread_id: int, poll_address: int, vdso: range) -> Iterator[Pass]:
+def step_passes(thread_id: int, peers_id: int, poll_address: int, vdso: range) -> Iterator[Pass]:
     registers = (ctypes.c_ulong * 27)()
 
     def wait_for_stop(request: int) -> None:
@@ -89,6 +90,9 @@ def step_passes(thread_id: int, poll_address: int, vdso: range) -> Iterator[Pass
         time.sleep(0.1)
         wait_for_stop(PTRACE_INTERRUPT)
     start_times = [time.clock_gettime_ns(clock) for clock in range(time.CLOCK_BOOTTIME + 1)]
+    # The peers send what is due, but no retransmission.
+    time.sleep(0.0005)
+    os.kill(peers_id, signal.SIGSTOP)
     # Steps are several times faster if tracer and thread share a CPU.
     os.sched_setaffinity(0, os.sched_getaffinity(thread_id))
     current, step_count, poll_stack, clock_call = Pass(), 0, 0, None
@@ -118,10 +122,11 @@ def sample_passes(passes: Iterator[Pass], is_empty: bool) -> tuple[list[int], in
         samples = sorted((next(empty_passes) for _ in range(SAMPLE_EMPTY_PASSES)), key=len)
         return samples[SAMPLE_EMPTY_PASSES // 2], 1
     total = Pass()
-    while total.packet_count < SAMPLE_PACKETS:
-        if (each := next(passes)).packet_count > 0:
-            total.packet_count += each.packet_count
-            total.addresses += each.addresses
+    while total.packet_count < SAMPLE_PACKETS and (each := next(passes)).packet_count > 0:
+        total.packet_count += each.packet_count
+        total.addresses += each.addresses
+    if total.packet_count < MIN_SAMPLE_PACKETS:
+        return [], 1
     return total.addresses, total.packet_count
 
 
@@ -145,7 +150,7 @@ def trace_rate(binary: Path, subject: str, poll_offset: int) -> dict[str, float]
         program = str(binary.resolve())
         base = next(addresses.start for addresses, name in mappings if name == program)
         vdso = next(addresses for addresses, name in mappings if name == "[vdso]")
-        passes = step_passes(thread_id, base + poll_offset, vdso)
+        passes = step_passes(thread_id, get_child(get_child(rate.pid)), base + poll_offset, vdso)
         addresses, divisor = sample_passes(passes, subject == "empty-pass")
     finally:
         with contextlib.suppress(OSError):
@@ -171,9 +176,9 @@ def count_instructions(binary: Path, subject: str) -> dict[str, float]:
     for _ in range(ATTEMPT_COUNT):
         counts = trace_rate(binary, subject, poll_offset)
         # After a preemption the host reads all its input before it sends, and the count is too low.
-        if subject == "empty-pass" or counts.get(hex(transmit_offset), 0) >= counts[hex(poll_offset)]:
+        if subject == "empty-pass" or counts.get(hex(transmit_offset), 0) >= counts.get(hex(poll_offset), 1):
             return counts
-    raise RuntimeError(f"the host was preempted in each of {ATTEMPT_COUNT} attempts; use idle CPUs")
+    raise RuntimeError(f"none of {ATTEMPT_COUNT} samples of {subject} was complete; use idle CPUs")
 
 
 def print_profile(binary: Path, counts: dict[str, float]) -> None:

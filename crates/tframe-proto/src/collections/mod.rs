@@ -16,7 +16,7 @@ pub use ipv4_map::{Ipv4Key, Ipv4Map};
 pub use list_pool::{List, ListPool};
 pub use message_buffer::BufferPool;
 pub use number_table::NumberTable;
-pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_value};
+pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_range, prefetch_value};
 pub use queue::Queue;
 pub use range_set::RangeSet;
 pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};

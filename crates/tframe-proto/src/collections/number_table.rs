@@ -229,7 +229,7 @@ mod tests {
         table.push(0, || 0);
         for number in 1..10_000 {
             table.push(number, || number);
-            table.delete(number);
+            table.remove(number);
         }
         assert_eq!(table.slots.len(), 2 * MAX_SPARSE_SLOTS);
         assert_eq!(table.find_first(0..10_000), Some(0));

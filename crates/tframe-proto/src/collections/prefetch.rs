@@ -23,3 +23,13 @@ pub fn prefetch_value<T>(value: *const T) {
 pub fn prefetch_element<T>(slice: &[T], index: usize) {
     prefetch_bytes(slice.as_ptr().wrapping_add(index).cast(), 1);
 }
+
+/// Like `prefetch_bytes`, for a `length` that is not a constant. It rounds that up to four cache lines.
+#[inline(always)]
+pub fn prefetch_range(start: *const u8, length: usize) {
+    let mut offset = 0;
+    while offset < length {
+        prefetch_bytes(start.wrapping_add(offset), 4 * CACHE_LINE_BYTES);
+        offset += 4 * CACHE_LINE_BYTES;
+    }
+}

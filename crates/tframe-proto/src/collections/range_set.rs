@@ -46,10 +46,17 @@ impl RangeSet {
     }
 
     /// Returns the first run of absent values in `range`.
-    #[inline]
+    #[inline(always)]
     pub fn find_gap(&self, range: Range<u64>) -> Option<Range<u64>> {
-        let mut start = range.start.max(self.prefix_end);
-        let mut end = range.end;
+        let start = range.start.max(self.prefix_end);
+        if self.ranges.is_empty() {
+            return (start < range.end).then_some(start..range.end);
+        }
+        self.search_gap(start, range.end)
+    }
+
+    #[inline(never)]
+    fn search_gap(&self, mut start: u64, mut end: u64) -> Option<Range<u64>> {
         for present in &self.ranges[self.ranges.partition_point(|present| present.end <= start)..] {
             if present.start > start {
                 end = end.min(present.start);

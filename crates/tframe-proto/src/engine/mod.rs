@@ -142,6 +142,17 @@ impl Engine {
         self.flush_handoffs();
     }
 
+    /// Replaces `handle_timers` if nothing has happened since its last call, and `get_next_deadline` is
+    /// after `now`.
+    #[inline]
+    pub fn record_idle_pass(&mut self, now: Nanos) {
+        self.polled_at = now;
+        if self.group.get_engine_count() > 1 {
+            self.balance_load(now);
+            self.flush_handoffs();
+        }
+    }
+
     fn handle_peer_timers(&mut self, now: Nanos, input_delay_ns: Nanos, index: u32) {
         let Some(peer) = self.data.subflows.get_mut(index) else {
             return;
@@ -186,12 +197,20 @@ impl Engine {
     }
 
     /// Returns the next socket operation.
+    #[inline]
     pub fn poll_action(&mut self) -> Option<Action> {
         self.control.actions.pop_front()
     }
 
+    /// Returns whether `poll_action` has a result.
+    #[inline(always)]
+    pub fn has_actions(&self) -> bool {
+        !self.control.actions.is_empty()
+    }
+
     /// Returns when the driver must run the engine again if nothing arrives. A time that has
     /// passed means that work is pending.
+    #[inline(always)]
     pub fn get_next_deadline(&self) -> Nanos {
         if self.group.has_handoffs() {
             return 0;

@@ -6,7 +6,7 @@ use super::backlog::QueueTimes;
 use super::budget::{CallOrder, Reservation};
 use crate::Nanos;
 use crate::collections::RangeSet;
-use crate::collections::prefetch_bytes;
+use crate::collections::prefetch_range;
 use crate::congestion::compute_priority;
 use crate::wire::checksum::Digest;
 use crate::wire::frame::Role;
@@ -170,7 +170,7 @@ impl Incoming {
         }
         if offset >= self.buffer.len() {
             // The hardware does not prefetch across the gaps between the copies of single segments.
-            prefetch_bytes(
+            prefetch_range(
                 self.buffer
                     .as_ptr()
                     .wrapping_add(offset + PREFETCH_DISTANCE_BYTES),

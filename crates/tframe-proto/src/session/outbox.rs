@@ -295,7 +295,7 @@ impl Outbox {
                 if confirmation.is_call {
                     message.body = Body::Delivered;
                 } else {
-                    *slot = None;
+                    Outgoing::clear_slot(slot);
                 }
                 Some(confirmation)
             },
@@ -311,7 +311,7 @@ impl Outbox {
             |slot| {
                 let call = slot.as_ref().filter(|call| call.submission.is_call())?;
                 let confirmation = call.confirm(records);
-                *slot = None;
+                Outgoing::clear_slot(slot);
                 Some(confirmation)
             },
         )

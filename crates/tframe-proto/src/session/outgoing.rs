@@ -147,6 +147,20 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    /// Empties `slot`, without the call that drops a body unless that owns memory.
+    #[inline(always)]
+    pub(super) fn clear_slot(slot: &mut Option<Self>) {
+        if let Some(Self {
+            body: Body::Inline { .. },
+            ..
+        }) = slot
+        {
+            std::mem::forget(slot.take());
+        } else {
+            *slot = None;
+        }
+    }
+
     /// Returns when the current body was sent completely.
     pub fn get_sent_time(&self, records: &RecordStore) -> Option<Nanos> {
         match &self.body {

@@ -68,6 +68,8 @@ pub struct Driver {
     /// Whether there has been work since `pass_time`.
     is_busy: bool,
     busy_ns: Nanos,
+    /// Whether the engine has had work in the last pass, or output since.
+    has_engine_changed: bool,
 }
 
 impl Driver {
@@ -84,6 +86,7 @@ impl Driver {
             message_count: 0,
             is_busy: false,
             busy_ns: 0,
+            has_engine_changed: true,
         }
     }
 
@@ -129,6 +132,7 @@ impl Driver {
         }
         // A packet without a timestamp has arrived since the previous pass or wake-up.
         let arrival_time = self.pass_time.midpoint(now);
+
         self.end_work(now);
         let previous_packet_count = engine.get_counters().packets_received;
         engine.set_busy_time(self.busy_ns);
@@ -169,8 +173,13 @@ impl Driver {
             self.input_time = now;
         }
         let is_due = engine.get_next_deadline() <= now;
-        engine.handle_timers(now);
+        if self.has_engine_changed || has_input || is_due {
+            engine.handle_timers(now);
+        } else {
+            engine.record_idle_pass(now);
+        }
         self.is_busy = run_actions(now, engine, platform) || has_input || is_due;
+        self.has_engine_changed = self.is_busy;
         self.is_busy
     }
 
@@ -204,6 +213,10 @@ impl Driver {
 
     /// Transmits without waiting for the next pass.
     pub fn flush_output(&mut self, engine: &mut Engine, platform: &mut impl Platform) {
+        if !engine.has_output() && !engine.has_actions() {
+            self.is_answering_backlog = false;
+            return platform.get_device().map_or((), Device::flush);
+        }
         let now = platform.read_clock();
         self.is_busy |= self.transmit_output(now, engine, platform);
         run_actions(now, engine, platform);
@@ -227,6 +240,7 @@ impl Driver {
             packet_budget,
             has_written: false,
         };
+        self.has_engine_changed |= engine.has_output();
         engine.transmit(now, &mut output);
         self.is_answering_backlog = output.packet_budget == 0;
         if let Some(device) = output.platform.get_device() {
@@ -289,11 +303,18 @@ fn receive_input<P: Platform>(
 }
 
 /// Carries out the engine's actions, and returns whether there were any.
-#[inline]
+#[inline(always)]
 fn run_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) -> bool {
-    let mut has_run = false;
+    let has_actions = engine.has_actions();
+    if has_actions {
+        run_queued_actions(now, engine, platform);
+    }
+    has_actions
+}
+
+#[inline(never)]
+fn run_queued_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) {
     while let Some(action) = engine.poll_action() {
-        has_run = true;
         match (action, platform.get_device()) {
             (
                 Action::Steer {
@@ -307,7 +328,6 @@ fn run_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platform) ->
             (action, _) => platform.run_stream_action(now, engine, action),
         }
     }
-    has_run
 }
 
 struct PlatformOutput<'a, P> {

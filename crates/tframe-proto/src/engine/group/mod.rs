@@ -145,6 +145,7 @@ impl Group {
         })
     }
 
+    #[inline(always)]
     pub fn get_engine_count(&self) -> usize {
         self.unsent.len()
     }
@@ -295,7 +296,7 @@ impl Group {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn has_handoffs(&self) -> bool {
         self.has_unsent || self.shared.queues[self.index].has_handoffs.load(SeqCst)
     }
