@@ -36,6 +36,35 @@ impl<T: Copy> Queue<T> {
     }
 
     #[inline(always)]
+    pub fn back_mut(&mut self) -> Option<&mut T> {
+        self.values.last_mut()
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.values.len() - self.start
+    }
+
+    #[inline(always)]
+    pub fn prefetch_front(&self) {
+        super::prefetch_element(&self.values, self.start);
+    }
+
+    /// Takes amortized constant time if the front is removed next.
+    #[cold]
+    pub fn move_back_to_front(&mut self) {
+        let Some(value) = self.values.pop() else {
+            return;
+        };
+        if self.start == 0 {
+            self.values.insert(0, value);
+        } else {
+            self.start -= 1;
+            self.values[self.start] = value;
+        }
+    }
+
+    #[inline(always)]
     pub fn push_back(&mut self, value: T) {
         // The loop lets the compiler omit the second test of the capacity.
         while self.values.len() == self.values.capacity() {
@@ -124,21 +153,22 @@ mod tests {
     use super::*;
 
     proptest::proptest! {
-        #[test]
-        fn queue_equals_a_deque(operations in proptest::collection::vec((0..8, 0usize..99), 0..300)) {
-            let (mut queue, mut expected) = (Queue::default(), VecDeque::new());
-            for (operation, value) in operations {
-                let index = value % (expected.len() + 1);
-                match operation {
-                    0..3 => _ = (queue.push_back(value), expected.push_back(value)),
-                    3..5 => assert_eq!(queue.pop_front(), expected.pop_front()),
-                    5 => _ = (queue.insert(index, value), expected.insert(index, value)),
-                    6 => assert_eq!(queue.remove(index), expected.remove(index)),
-                    _ => _ = (queue.retain(|&each| each != value), expected.retain(|&each| each != value)),
+            #[test]
+            fn queue_equals_a_deque(operations in proptest::collection::vec((0..9, 0usize..99), 0..300)) {
+                let (mut queue, mut expected) = (Queue::default(), VecDeque::new());
+                for (operation, value) in operations {
+                    let index = value % (expected.len() + 1);
+                    match operation {
+                        0..3 => _ = (queue.push_back(value), expected.push_back(value)),
+                        3..5 => assert_eq!(queue.pop_front(), expected.pop_front()),
+                        5 => _ = (queue.insert(index, value), expected.insert(index, value)),
+                        7 => _ = (queue.move_back_to_front(), expected.rotate_right(expected.len().min(1))),
+    6 => assert_eq!(queue.remove(index), expected.remove(index)),
+                        _ => _ = (queue.retain(|&each| each != value), expected.retain(|&each| each != value)),
+                    }
+                    assert_eq!(expected, &queue[..]);
+                    assert_eq!((queue.back(), queue.is_empty()), (expected.back(), expected.is_empty()));
                 }
-                assert_eq!(expected, &queue[..]);
-                assert_eq!((queue.back(), queue.is_empty()), (expected.back(), expected.is_empty()));
             }
         }
-    }
 }

@@ -1,6 +1,5 @@
 //! Sent messages that have no outcome yet, and the packing of short ones into records.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::backlog::{Backlog, Choice, QueueTimes};
@@ -9,7 +8,7 @@ use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use super::send_gap::{GapVerdict, SendGap};
 use crate::Nanos;
-use crate::collections::{NumberTable, RecordId, RecordStore, StoredRecord, prefetch_bytes};
+use crate::collections::{NumberTable, Queue, RecordId, RecordStore, StoredRecord};
 use crate::driver::Output;
 use crate::event::{Delivery, Payload};
 use crate::path::{Class, Flow, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
@@ -32,7 +31,7 @@ pub struct Outbox {
     messages: NumberTable<Outgoing>,
     next_number: u64,
     /// Records of messages that wait for transmission. They do not depend on the path.
-    unsent: VecDeque<(RecordId, QueueTimes)>,
+    unsent: Queue<(RecordId, QueueTimes)>,
     backlog: Backlog,
     send_gap: Option<Box<SendGap>>,
     /// New short messages and calls are refused before this time.
@@ -53,7 +52,7 @@ impl Default for Outbox {
         Self {
             messages: NumberTable::default(),
             next_number: 0,
-            unsent: VecDeque::new(),
+            unsent: Queue::default(),
             backlog: Backlog::default(),
             send_gap: None,
             throttled_until: 0,
@@ -88,7 +87,7 @@ impl Outbox {
     #[inline(always)]
     pub fn prefetch_first(&self) {
         self.messages.prefetch_first();
-        prefetch_bytes(self.unsent.as_slices().0.as_ptr().cast(), 1);
+        self.unsent.prefetch_front();
     }
 
     #[inline(always)]
@@ -423,9 +422,9 @@ impl Outbox {
             self.extend_throttle(now, duration);
         }
         if is_newest_first {
-            self.unsent.rotate_right(1);
+            self.unsent.move_back_to_front();
         }
-        let first = self.unsent[0].0;
+        let first = self.unsent.front().expect("a record is unsent").0;
         append_frames(&mut records[first]);
         if self.count_coverable_numbers() > 0
             && records[first].has_room(MAX_CONTROL_BYTES, self.record_capacity)
@@ -451,25 +450,12 @@ impl Outbox {
         }
         self.backlog.record_service(count as u64);
         if count == 1 {
-            self.unsent.pop_front();
-            if self.unsent.is_empty() {
-                // Rewinds the ring buffer, so that the next entry reuses this one's cache line.
-                self.unsent.clear();
-            }
             path.send_records(now, &[first], Class::Short, records, writer);
         } else {
-            path.send_records(
-                now,
-                &self
-                    .unsent
-                    .drain(..count)
-                    .map(|(id, _)| id)
-                    .collect::<RecordBatch>(),
-                Class::Short,
-                records,
-                writer,
-            );
+            let ids: RecordBatch = self.unsent[..count].iter().map(|&(id, _)| id).collect();
+            path.send_records(now, &ids, Class::Short, records, writer);
         }
+        self.unsent.remove_front(count);
         !self.unsent.is_empty()
     }
 
