@@ -18,7 +18,9 @@ mod takeover;
 
 pub use binding::Binding;
 pub use closing::ClosingPath;
-pub use dialer::{DialPlan, DialPurpose, DialResult, Dialer, MessageFailure, add_jitter};
+pub use dialer::{
+    DialPlan, DialPurpose, DialResult, Dialer, MessageFailure, PortMarkTable, add_jitter,
+};
 pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};
 pub use incarnation::is_default_name;

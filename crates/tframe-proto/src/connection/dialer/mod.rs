@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use self::availability::Availability;
 pub use self::availability::MessageFailure;
+pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
 use super::failure::DialFailure;
 use super::fallback::FallbackPolicy;
@@ -287,6 +288,11 @@ impl Dialer {
     /// Schedules an attempt to replace a stream with a flow.
     pub fn schedule_probe(&mut self, now: Nanos, random: &mut fastrand::Rng) {
         self.schedule_dial(now + add_jitter(random, self.fallback.get_probe_interval()));
+    }
+
+    /// Shares what is known of the dial ports with the other subflows to `address`.
+    pub fn share_port_marks(&mut self, address: SocketAddr, table: &mut PortMarkTable) {
+        self.ports.set_marks(table.get_marks(address));
     }
 
     /// Plans a dial. `is_free` says which dial ports have no connection to the address.

@@ -4,8 +4,13 @@
 //! keep the entry of an unanswered SYN, refresh it at each retry, and drop the later answers. So an
 //! outage is waited out on ephemeral ports, and a dial port that got no answer is left unused.
 
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use rustc_hash::FxHashMap;
+
 use crate::Nanos;
-use crate::timeouts::{FRESH_PORT_INTERVAL_NS, HALF_OPEN_ENTRY_NS};
+use crate::timeouts::{FRESH_PORT_INTERVAL_NS, HALF_OPEN_ENTRY_NS, MAX_FIRST_CONNECT_TIMEOUT_NS};
 
 /// Dial ports to try once the peer is known to be reachable, before settling for a stream.
 const MAX_UNANSWERED_PORTS: u8 = 3;
@@ -13,15 +18,50 @@ const MAX_UNANSWERED_PORTS: u8 = 3;
 /// Bounds the firewall entries that the dials to a paused peer take.
 const STALL_PORT_COUNT: usize = 4;
 
+/// What the subflows to one address know of its firewall entries.
+#[derive(Default)]
+pub struct PortMarks {
+    /// The dial ports that may have a half-open entry, and until when, oldest first.
+    unanswered_ports: Vec<(u16, Nanos)>,
+    /// When the newest of `unanswered_ports` last changed.
+    marked_at: Nanos,
+    /// The ports of the dials in progress, and when each has an answer or a mark at the latest.
+    pending_ports: Vec<(u16, Nanos)>,
+}
+
+pub type SharedPortMarks = Arc<Mutex<PortMarks>>;
+
+fn lock_marks(marks: &SharedPortMarks) -> MutexGuard<'_, PortMarks> {
+    marks.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The marks of each address that a subflow dials.
+#[derive(Default)]
+pub struct PortMarkTable {
+    marks: FxHashMap<SocketAddr, Weak<Mutex<PortMarks>>>,
+    /// Unused entries are removed above this length.
+    max_length: usize,
+}
+
+impl PortMarkTable {
+    pub fn get_marks(&mut self, address: SocketAddr) -> SharedPortMarks {
+        if self.marks.len() > self.max_length {
+            self.marks.retain(|_, marks| marks.strong_count() > 0);
+            self.max_length = 2 * self.marks.len();
+        }
+        let entry = self.marks.entry(address).or_default();
+        let marks = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&marks);
+        marks
+    }
+}
+
 pub struct PortSelector {
     index: usize,
     selected_port: Option<u16>,
     /// The index before the first stalled handshake of a series.
     stall_start: Option<usize>,
-    /// The dial ports that may have a half-open entry, and until when, oldest first.
-    unanswered_ports: Vec<(u16, Nanos)>,
-    /// When the newest of `unanswered_ports` last changed.
-    marked_at: Nanos,
+    marks: SharedPortMarks,
     /// Dial ports in a row that got no answer.
     unanswered_count: u8,
     /// Whether the last dial from an ephemeral port was answered.
@@ -34,11 +74,14 @@ impl PortSelector {
             index,
             selected_port: None,
             stall_start: None,
-            unanswered_ports: Vec::new(),
-            marked_at: 0,
+            marks: SharedPortMarks::default(),
             unanswered_count: 0,
             is_reachable: false,
         }
+    }
+
+    pub fn set_marks(&mut self, marks: SharedPortMarks) {
+        self.marks = marks;
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -53,12 +96,16 @@ impl PortSelector {
         dial_ports: &[u16],
         is_free: impl Fn(u16) -> bool,
     ) -> Option<u16> {
-        self.unanswered_ports.retain(|&(_, until)| now < until);
-        let unanswered_ports = self.unanswered_ports.iter().map(|&(port, _)| port);
+        let mut marks = lock_marks(&self.marks);
+        marks
+            .pending_ports
+            .retain(|&(port, until)| now < until && !is_free(port));
+        marks.unanswered_ports.retain(|&(_, until)| now < until);
+        let unanswered_ports = marks.unanswered_ports.iter().map(|&(port, _)| port);
         let limit = if self.is_reachable {
             MAX_UNANSWERED_PORTS
         } else {
-            u8::from(2 * unanswered_ports.len() < dial_ports.len())
+            u8::from(2 * (unanswered_ports.len() + marks.pending_ports.len()) < dial_ports.len())
         };
         let next = (self.index..self.index + dial_ports.len())
             .map(|index| (index, dial_ports[index % dial_ports.len()]))
@@ -75,7 +122,7 @@ impl PortSelector {
         // Lasting loss would otherwise use up the ports faster than their entries expire.
         let is_rationed = is_probe
             && 2 * unanswered_ports.len() >= dial_ports.len()
-            && now < self.marked_at + FRESH_PORT_INTERVAL_NS;
+            && now < marks.marked_at + FRESH_PORT_INTERVAL_NS;
         let newest = unanswered_ports
             .clone()
             .next_back()
@@ -84,6 +131,10 @@ impl PortSelector {
             .or(next.map(|(_, port)| port))
             .or(oldest)
             .filter(|_| self.unanswered_count < limit);
+        marks.pending_ports.extend(
+            self.selected_port
+                .zip(Some(now + MAX_FIRST_CONNECT_TIMEOUT_NS)),
+        );
         self.selected_port
     }
 
@@ -107,15 +158,18 @@ impl PortSelector {
             self.is_reachable = false;
             return;
         };
-        if self
+        let mut marks = lock_marks(&self.marks);
+        if marks
             .unanswered_ports
             .last()
             .is_none_or(|&(other, _)| other != port)
         {
-            self.marked_at = now;
+            marks.marked_at = now;
         }
-        self.unanswered_ports.retain(|&(other, _)| other != port);
-        self.unanswered_ports.push((port, now + HALF_OPEN_ENTRY_NS));
+        marks.unanswered_ports.retain(|&(other, _)| other != port);
+        marks
+            .unanswered_ports
+            .push((port, now + HALF_OPEN_ENTRY_NS));
         self.unanswered_count += 1;
     }
 
@@ -127,7 +181,36 @@ impl PortSelector {
 
     /// Ends a series of dials.
     pub fn finish_series(&mut self) {
+        lock_marks(&self.marks)
+            .pending_ports
+            .retain(|&(port, _)| Some(port) != self.selected_port);
         self.stall_start = None;
         (self.unanswered_count, self.is_reachable) = (0, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subflows_that_dial_during_an_outage_leave_half_of_the_ports_unused() {
+        let (mut table, dial_ports) = (PortMarkTable::default(), Vec::from_iter(1..=8));
+        let mut selectors = Vec::from_iter((0..8).map(PortSelector::new));
+        let mut used_ports = std::collections::BTreeSet::new();
+        for now in (0..5).map(|round| round * crate::SECOND) {
+            let mut open_ports = Vec::new();
+            for selector in &mut selectors {
+                selector.set_marks(table.get_marks(([192, 0, 2, 1], 7000).into()));
+                let port = selector
+                    .select_port(now, false, &dial_ports, |port| !open_ports.contains(&port));
+                open_ports.extend(port);
+            }
+            selectors
+                .iter_mut()
+                .for_each(|selector| selector.handle_unanswered(now));
+            used_ports.extend(open_ports);
+        }
+        assert_eq!(used_ports.len(), 4);
     }
 }

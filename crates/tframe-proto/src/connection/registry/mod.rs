@@ -231,16 +231,25 @@ impl Registry {
         }
     }
 
-    /// Returns the subflows of the peers that were forced to TCP by the address that `id` now holds.
+    /// Ends the forcing of the peer of `id`, and of the peers that were forced to TCP by the address
+    /// that `id` now holds. Returns their subflows.
     pub fn take_forced_subflows(&mut self, id: SubflowId) -> Vec<SubflowId> {
         let address = self.get_address(id);
+        let key = self.get_entry(id).and_then(|entry| entry.key);
         let mut subflows = Vec::new();
+        if let Some(peer) = key.and_then(|key| self.peers.get(key.peer)) {
+            subflows.extend(&peer.subflows);
+        }
         for peer in self.peers.iter_mut() {
             if address.is_some_and(|address| peer.forced_addresses.contains(&address)) {
                 peer.forced_addresses.clear();
                 peer.is_forced_tcp = false;
                 subflows.extend(&peer.subflows);
             }
+        }
+        // A subflow's own flag would apply again once its peer has restarted.
+        for &other in &subflows {
+            self.set_forced_tcp(other, false);
         }
         subflows
     }

@@ -532,3 +532,16 @@ fn delayed_bind_is_rejected_after_a_later_connection_has_ended() {
     client.registry.end_connection(dial.subflow);
     assert_eq!(client.connect(now, &mut server), Ok([dial.subflow, id]));
 }
+
+#[test]
+fn end_of_forced_tcp_clears_every_subflow_of_the_peer() {
+    let (mut client, mut server) = create_pair();
+    let [first, second] = [server.address, get_address(9)]
+        .map(|address| client.connect_at(NOW, address, &mut server).unwrap()[0]);
+    let registry = &mut client.registry;
+    registry.set_forced_tcp(first, true);
+    registry.set_forced_tcp(second, false);
+    registry.take_forced_subflows(second);
+    registry.clear_key(first);
+    assert!(!registry.is_forced_tcp(first));
+}

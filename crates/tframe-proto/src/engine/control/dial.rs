@@ -129,7 +129,8 @@ impl Engine {
             return None;
         }
         let dialer = &mut self.data.subflows.find(id)?.dialer;
-        let directory = self.group.lock_directory();
+        let mut directory = self.group.lock_directory();
+        dialer.share_port_marks(address, &mut directory.port_marks);
         let mut plan = dialer.plan_dial(now, is_probe, &self.config.dial_ports, |port| {
             let key = FlowKey::new(address, port);
             !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::connection::Registry;
+use crate::connection::{PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
@@ -21,6 +21,7 @@ pub struct Directory {
     /// Bound paths and dials, which is what the flow budget limits.
     pub path_count: usize,
     pub fallback_count: usize,
+    pub port_marks: PortMarkTable,
     last_stream: u64,
     probes_blocked_until: Nanos,
     /// The only peer that may probe before `probes_blocked_until`.
@@ -36,6 +37,7 @@ impl Directory {
             streams: FxHashMap::default(),
             path_count: 0,
             fallback_count: 0,
+            port_marks: PortMarkTable::default(),
             last_stream: 0,
             probes_blocked_until: 0,
             probing_peer: None,

@@ -312,6 +312,14 @@ impl Sender {
             self.timer.lower_deadline(first_due_at);
             return TimerOutcome::NoTimeout;
         }
+        // LRO can merge a record with the tagged segment behind it, at every repetition of both.
+        if self.timer.get_timeout_count() >= 2
+            && self
+                .get_first_span()
+                .is_some_and(|span| span.class == Class::Short)
+        {
+            due_times[Class::Long as usize] = Nanos::MAX;
+        }
         for class in [Class::Short, Class::Long] {
             if now >= due_times[class as usize]
                 && let Some((index, cause)) = self.select_probe(now, class)

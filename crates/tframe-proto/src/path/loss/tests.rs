@@ -435,3 +435,17 @@ fn short_bytes_in_flight_follow_the_drain_rate() {
         10
     );
 }
+
+#[test]
+fn repeated_probes_of_a_record_leave_without_the_tagged_segment_behind_it() {
+    let mut late_classes = Vec::new();
+    let mut pair = FlowPair::new(RTT_NS, true);
+    let start = pair.now;
+    transfer_segments(&mut pair, [1, 1], |now, class| {
+        let is_dropped = now < start + STALL_NS / 2;
+        late_classes.extend((is_dropped && now > start + STALL_NS / 8).then_some(class));
+        (!is_dropped).then_some(RTT_NS)
+    });
+    late_classes.dedup();
+    assert_eq!(late_classes, [Short]);
+}

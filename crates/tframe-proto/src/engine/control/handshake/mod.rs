@@ -216,7 +216,8 @@ impl Engine {
                 }
                 // The kernel would retransmit to a silent peer for minutes, and keep the dial port.
                 let is_orderly = closing.get_path().get_flow().is_none()
-                    && (loss != PathLoss::Stalled || closing.is_shutdown());
+                    && (!matches!(loss, PathLoss::Stalled | PathLoss::Revoked)
+                        || closing.is_shutdown());
                 self.close_path(
                     closing.into_path(),
                     if is_orderly { PathLoss::Finished } else { loss },
