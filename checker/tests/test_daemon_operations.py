@@ -15,6 +15,7 @@ from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, Reattach
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.network import PORT, Host
+from tframe_checker.record import CONFIRMED_FRAMED
 
 METRICS_PORT = 9400
 METRICS_CONFIG = f'metrics_address = "127.0.0.1:{METRICS_PORT}"'
@@ -181,3 +182,27 @@ def test_daemon_exports_the_metrics_of_the_library(lab: Lab) -> None:
 def test_version_names_the_wire_and_the_interface(lab: Lab) -> None:
     output = subprocess.check_output([lab.cluster.binary, "--version"], text=True)
     assert re.fullmatch(rf"tframe \S+ \(wire protocol \d+, daemon interface {INTERFACE_VERSION}\)\n", output)
+
+
+def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
+    network = lab.create_network()
+    daemon, pair = start_attached_pair(lab, network)
+    lab.wait_for_path(pair, lab.select_path(network, "fallback"), 10)
+    prefix, log = re.escape(f"endpoint{{address={pair.client.address}}}:"), daemon.log_path.read_text()
+    assert re.search(rf'INFO {prefix} Connected\(Framed\) peer="server"', log), log
+    assert re.search(rf'WARN {prefix} Fallback peer="server".* cause=".+"', log), log
+
+
+@pytest.mark.parametrize("mode", ["embedded", "attached"])
+def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> None:
+    cluster, network = lab.cluster, lab.create_network()
+    config = INTERFACES[1]
+    if mode == "attached":
+        config += f'\ndaemon = "{Daemon(lab, network.hosts[0]).socket_path}"'
+    server = cluster.start_process("server", network.hosts[1], config=INTERFACES[1])
+    client = cluster.start_process(
+        "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
+    )
+    outcome = cluster.send_and_wait(client, by_address(server))
+    assert mode == "embedded" or outcome == CONFIRMED_FRAMED
+    cluster.check_promises()

@@ -246,7 +246,8 @@ impl Server {
         let (ports, device) =
             open_device().inspect_err(|error| attached::refuse_request(&socket, error))?;
         drop(devices);
-        let endpoint = HostedEndpoint::start(socket, settings, &self.config, ports, device)?;
+        let endpoint = tracing::error_span!("endpoint", address = %ports.get_address())
+            .in_scope(|| HostedEndpoint::start(socket, settings, &self.config, ports, device))?;
         self.attach_count.fetch_add(1, Ordering::Relaxed);
         worker.post_task(Task::AddClient(Box::new(Client {
             endpoint,

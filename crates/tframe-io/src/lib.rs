@@ -48,7 +48,8 @@ pub use sys::{
 };
 pub use tcp::{defer_port_selection, get_tcp_byte_counts};
 pub use thread::{
-    drop_capabilities, enter_namespace, list_allowed_cpus, pin_thread, release_free_memory,
+    confine_helper_threads, drop_capabilities, enter_namespace, list_allowed_cpus, pin_thread,
+    release_free_memory,
 };
 pub use tun::{TunLayer, TunPacket, TunQueue};
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::thread::{self, CapabilitySet, CapabilitySets, CpuSet, LinkNameSpaceType};
 
@@ -29,6 +30,21 @@ pub fn list_allowed_cpus() -> Result<Vec<usize>, Error> {
     Ok((0..CpuSet::MAX_CPU)
         .filter(|&cpu| cpus.is_set(cpu))
         .collect())
+}
+
+static CONFINES_HELPERS: AtomicBool = AtomicBool::new(false);
+
+/// Makes the threads that devices start from now on drop their capabilities. By default they keep
+/// them, because glibc aborts if `setuid` fails on only some threads.
+pub fn confine_helper_threads() {
+    CONFINES_HELPERS.store(true, Ordering::Relaxed);
+}
+
+/// Called by a thread that needs no capability.
+pub(crate) fn apply_confinement() {
+    if CONFINES_HELPERS.load(Ordering::Relaxed) {
+        let _ = drop_capabilities();
+    }
 }
 
 /// Drops all capabilities of the calling thread and of the threads that it starts later.

@@ -283,6 +283,9 @@ fn attach_to_host(
     if config.tcp_only {
         return Ok(tcp_only);
     }
+    if config.drop_capabilities {
+        tframe_io::confine_helper_threads();
+    }
     let (devices, info) = open_devices(&ports)?;
     Ok(tcp_only.add_devices(devices, info, config))
 }

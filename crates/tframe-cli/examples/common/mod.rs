@@ -107,7 +107,16 @@ pub fn read_monotonic_seconds() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
+/// First becomes the user that `TFRAME_USER_ID` states, if it is set.
+#[allow(unsafe_code)]
 pub fn print_ready() {
+    if let Ok(user_id) = std::env::var("TFRAME_USER_ID") {
+        // SAFETY: The call has no precondition.
+        assert_eq!(
+            unsafe { libc::setuid(user_id.parse().expect("it is a number")) },
+            0
+        );
+    }
     print_line(json!({"event": "ready"}));
 }
 

@@ -220,8 +220,7 @@ fn forward_frames(tap: &TunQueue, queues: &Queues) {
         from_kernel,
         is_stopping,
     } = queues;
-    // An open interface needs no capability, and the application cannot drop this thread's.
-    let _ = crate::drop_capabilities();
+    crate::thread::apply_confinement();
     let mut buffer = vec![0; ETHERNET_HEADER_BYTES + MAX_PACKET_BYTES];
     loop {
         for (frame, is_verified) in std::iter::from_fn(|| to_kernel.frames.pop()).take(BATCH_FRAMES)

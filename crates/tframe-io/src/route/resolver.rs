@@ -96,8 +96,7 @@ pub(super) fn lock_resolver(resolver: &Mutex<Resolver>) -> MutexGuard<'_, Resolv
 }
 
 fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd) {
-    // Reading the tables needs no capability, and the application cannot drop this thread's.
-    let _ = crate::drop_capabilities();
+    crate::thread::apply_confinement();
     let signals = lock_resolver(shared).signals.clone();
     while !signals.is_closed.load(Ordering::Acquire) {
         let mut resolver = lock_resolver(shared);

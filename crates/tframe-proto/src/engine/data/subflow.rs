@@ -215,6 +215,7 @@ impl Subflow {
             .clone()
             .filter(|_| self.extra.is_none() || event == PeerEvent::Superseded)
         {
+            self.trace_event(&identity, event, &events.span);
             events.push_outcome(
                 Event::Peer {
                     peer: self.peer,
@@ -223,6 +224,21 @@ impl Subflow {
                 },
                 None,
             );
+        }
+    }
+
+    #[cold]
+    fn trace_event(&self, identity: &PeerIdentity, event: PeerEvent, span: &tracing::Span) {
+        let (peer, cause) = (&identity.name, self.dialer.fallback.get_degradation());
+        let path = self.session.get_path();
+        let address = (path.map(|path| path.get_key().get_remote()))
+            .or(self.dialer.address)
+            .map(tracing::field::display);
+        match event {
+            PeerEvent::Fallback | PeerEvent::Superseded => {
+                tracing::warn!(target: "tframe", parent: span, peer, address, cause, "{event:?}")
+            }
+            _ => tracing::info!(target: "tframe", parent: span, peer, address, cause, "{event:?}"),
         }
     }
 

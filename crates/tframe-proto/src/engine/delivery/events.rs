@@ -26,6 +26,8 @@ pub struct EventQueues {
     /// One-way messages, requests and cancellations.
     inbound: FairQueue<Event>,
     is_delivery_paused: bool,
+    /// The span in which the endpoint was created, and so the parent of its peer events.
+    pub span: tracing::Span,
 }
 
 fn get_event_length(event: &Event) -> usize {
@@ -44,6 +46,7 @@ impl EventQueues {
             remote_outcomes: Vec::new(),
             inbound: FairQueue::default(),
             is_delivery_paused: false,
+            span: tracing::Span::current(),
         }
     }
 
