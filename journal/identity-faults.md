@@ -62,7 +62,16 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 
 A wrong guess: seed 8267 forces TCP and ends that 33 µs later, so two commands that overtake each other looked like the cause. That race is closed, but the cause was the dial ports.
 
-Each change of timing draws new rare cases. In open seed 95280, two starts 13 ms apart are probably within the error of their measurements, and the tie goes against the true successor. In 189946, several subflows leave half-open entries that the others do not know of, and rationing keeps a probe on one such port for 10 s. Marks of unanswered ports should belong to the address instead of the subflow.
+Each change of timing draws new rare cases. In open seed 95280, two starts 13 ms apart are probably within the error of their measurements, and the tie goes against the true successor.
+
+With operations in the mix, 9 of 200,000 seeds failed, five of them by leaving a session on kernel TCP:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 129054, 189166, and 189946 without the mix | Each subflow spared half of the dial ports during an outage, but each a different half | The marks belong to the address, and count dials in progress. With only extra subflows, half-open entries, blocking and a lost handshake packet, 4 of 8,000 seeds failed before and none after |
+| 18868 | A policy change ended eight closing streams with FIN behind a flushed firewall, and the kernel kept their dial ports for minutes | A revoked stream is reset |
+| 54709 | Forcing began on one subflow and ended through another. The first one's flag applied again when the peer restarted | The end clears all of the peer's subflows |
+| 44735 | Each timeout repeated a record and the tagged segment behind it, which LRO merged every time | From the third timeout the record goes alone |
 
 The simulator missed a duplicate delivery on a retired extra subflow, which the outside checker found.
 

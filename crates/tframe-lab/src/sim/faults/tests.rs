@@ -18,12 +18,18 @@ fn seeded_schedules_keep_every_promise() {
     // 134290: TCP is forced for a peer that has two addresses.
     // 136890: a backend in a container advertises the load balancer, and connects directly.
     // 181590: minutes of loss behind a firewall that keeps half-open entries.
+    // 189946: several subflows leave half-open entries on every dial port.
     let unmixed_seeds = (0..300).chain([
-        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890, 181_590,
+        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
+        181_590, 189_946,
     ]);
+    // 18868: a policy change meets closing streams behind a firewall that has forgotten them.
+    // 44735: LRO merges the probes of a record and of the tagged segment behind it.
+    // 54709: forced TCP ends through another subflow, and the peer restarts.
+    let mixed_seeds = (300..500).chain([18_868, 44_735, 54_709]);
     let runs = unmixed_seeds
         .map(|seed| (seed, true))
-        .chain((300..500).map(|seed| (seed, false)));
+        .chain(mixed_seeds.map(|seed| (seed, false)));
     for (seed, no_operation_mix) in runs {
         let result = run_seed(
             seed,
