@@ -171,6 +171,13 @@ def build_mutant(mutation: Mutation, directory: Path) -> Path:
     return Path(shutil.move(TARGET_DIRECTORY / "debug/tframe", directory))
 
 
+@pytest.mark.full
+def test_every_mutation_applies_to_the_source() -> None:
+    source = "".join(path.read_text() for path in (REPOSITORY / "crates/tframe-proto/src").rglob("*.rs"))
+    patterns = [mutation.pattern for mutation in (*MUTATIONS.values(), SHARED_RECORD_MUTATION)]
+    assert [pattern for pattern in patterns if not re.search(pattern, source)] == []
+
+
 def install_mutant(lab: Lab, mutation: Mutation) -> None:
     TARGET_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with (TARGET_DIRECTORY / "mutation.lock").open("w") as lock:
