@@ -6,6 +6,7 @@ import socket
 import struct
 import subprocess
 from contextlib import suppress
+from functools import partial
 
 import pytest
 from test_daemon import INTERFACES, open_listener, select_device, start_attached_pair
@@ -206,3 +207,10 @@ def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> Non
     outcome = cluster.send_and_wait(client, by_address(server))
     assert mode == "embedded" or outcome == CONFIRMED_FRAMED
     cluster.check_promises()
+
+
+def test_latency_histogram_has_the_replies_of_a_server(lab: Lab) -> None:
+    daemon, pair = start_attached_pair(lab, lab.create_network(), METRICS_CONFIG, INTERFACES[1])
+    sample = r'tframe_latency_seconds_count{.*size="reply"} 1\n'
+    fetch_metrics = partial(daemon.host.namespace.fetch_page, METRICS_PORT, "/metrics")
+    lab.cluster.wait_until(lambda: re.search(sample, fetch_metrics()), 5, "sample of the reply")

@@ -193,6 +193,8 @@ pub struct Status {
     pub short_latency: LatencyHistogram,
     /// Send-to-receipt latency of long messages.
     pub long_latency: LatencyHistogram,
+    /// Send-to-receipt latency of short replies, whose receipt may wait for other traffic.
+    pub reply_latency: LatencyHistogram,
     /// Peers owned by this engine.
     pub peer_count: usize,
     /// Peers on a framed flow.
@@ -224,6 +226,7 @@ const MAX_SLOW_MESSAGES: usize = 64;
 pub(crate) struct LatencyRecorder {
     pub short: LatencyHistogram,
     pub long: LatencyHistogram,
+    pub reply: LatencyHistogram,
     pub slow_messages: std::collections::VecDeque<SlowMessage>,
 }
 

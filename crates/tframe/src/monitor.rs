@@ -64,6 +64,7 @@ impl Snapshot {
                 counters: counters.map(|(name, value)| (name.into(), value)).collect(),
                 short_latency: (&status.short_latency).into(),
                 long_latency: (&status.long_latency).into(),
+                reply_latency: (&status.reply_latency).into(),
                 peer_count: status.peer_count,
                 framed_sessions: status.framed_sessions,
                 fallback_sessions: status.fallback_sessions,

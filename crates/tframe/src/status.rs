@@ -57,6 +57,9 @@ pub struct EngineStatus {
     pub short_latency: Histogram,
     /// Send-to-receipt latency of long messages.
     pub long_latency: Histogram,
+    /// Send-to-receipt latency of short replies, whose receipt may wait for other traffic.
+    #[serde(default)]
+    pub reply_latency: Histogram,
     /// Peers owned by this engine.
     pub peer_count: usize,
     /// Peers on a framed flow.

@@ -277,6 +277,7 @@ fn format_latency(status: &EndpointStatus) -> String {
     let rows = [
         format_row("short", |engine| &engine.short_latency),
         format_row("long", |engine| &engine.long_latency),
+        format_row("reply", |engine| &engine.reply_latency),
     ];
     format_table(["SEND TO RECEIPT", "MESSAGES", "P50", "P99", "P99.9"], rows)
 }

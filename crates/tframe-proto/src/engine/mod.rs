@@ -246,6 +246,7 @@ impl Engine {
             counters: self.counters.clone(),
             short_latency: self.latencies.short.clone(),
             long_latency: self.latencies.long.clone(),
+            reply_latency: self.latencies.reply.clone(),
             peer_count: self.data.subflows.iter().count(),
             framed_sessions: count_sessions(PathKind::Framed),
             fallback_sessions: count_sessions(PathKind::Tcp),

@@ -69,6 +69,8 @@ pub enum ConfirmedBody {
     Long,
     /// A short message whose receipt gives no latency sample.
     Unsampled,
+    /// A short reply, whose receipt is delayed on purpose.
+    Reply,
     /// The times are those of its record, which may be freed by now.
     Short {
         first_sent_at: Option<Nanos>,
@@ -199,7 +201,7 @@ impl Outgoing {
             let body = if usize::from(length) > SHORT_MESSAGE_BYTES {
                 ConfirmedBody::Long
             } else if submission.is_reply() {
-                ConfirmedBody::Unsampled
+                ConfirmedBody::Reply
             } else {
                 ConfirmedBody::Short {
                     first_sent_at: record.first_sent_at,

@@ -121,6 +121,7 @@ fn write_endpoints<'a>(
         for (size, histogram) in [
             ("short", &engine.short_latency),
             ("long", &engine.long_latency),
+            ("reply", &engine.reply_latency),
         ] {
             write_histogram(text, &format!(r#"{labels},size="{size}""#), histogram)?;
         }

@@ -341,7 +341,7 @@ impl Engine {
         match confirmation.body {
             ConfirmedBody::Repeated => return,
             ConfirmedBody::Long => self.latencies.long.add_sample(latency),
-            // The receipt of a reply is delayed on purpose.
+            ConfirmedBody::Reply => self.latencies.reply.add_sample(latency),
             ConfirmedBody::Unsampled => {}
             ConfirmedBody::Short {
                 first_sent_at,
