@@ -52,6 +52,10 @@ def test_descriptor_that_blocks_when_closed_delays_no_other_client(lab: Lab) -> 
     lab.cluster.check_promises()
 
 
+def has_client(daemon: Daemon) -> bool:
+    return "client attached" in daemon.log_path.read_text()
+
+
 @pytest.mark.parametrize("device", ["packet", "dpdk"])
 def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: str) -> None:
     cluster, network = lab.cluster, lab.create_network(3)
@@ -65,11 +69,13 @@ def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: s
     cluster.wait_for_ready(*nodes)
     for node in nodes:
         peers = [by_address(peer) for peer in nodes if peer is not node]
-        cluster.add_load(Load(node, peers, 3000 if lab.is_full else 800, mix_lengths(0.003)))
+        # The timeout must outlast a restart, and opening a device can take seconds on a loaded kernel.
+        cluster.add_load(Load(node, peers, 3000 if lab.is_full else 800, mix_lengths(0.003), (30_000,)))
     for daemon in daemons * (5 if lab.is_full else 1):
         cluster.run_for(1.5)
         daemon.drain()
         daemon.start()
+        cluster.wait_until(partial(has_client, daemon), 30, "attach")
     cluster.run_for(1.5)
     cluster.check_promises(allow_failures=True)
     lab.figures.update(messages=cluster.summarize())
@@ -210,7 +216,7 @@ def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> Non
 
 
 def test_latency_histogram_has_the_replies_of_a_server(lab: Lab) -> None:
-    daemon, pair = start_attached_pair(lab, lab.create_network(), METRICS_CONFIG, INTERFACES[1])
+    daemon, _ = start_attached_pair(lab, lab.create_network(), METRICS_CONFIG, INTERFACES[1])
     sample = r'tframe_latency_seconds_count{.*size="reply"} 1\n'
     fetch_metrics = partial(daemon.host.namespace.fetch_page, METRICS_PORT, "/metrics")
     lab.cluster.wait_until(lambda: re.search(sample, fetch_metrics()), 5, "sample of the reply")

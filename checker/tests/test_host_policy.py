@@ -107,9 +107,10 @@ def test_new_ipsec_policy_ends_the_flow(lab: Lab, policy: str) -> None:
     assert policy.endswith("_in") or network.get_hit_count("clear_text") == 0
 
 
-@pytest.mark.parametrize("cause", ["lost_flow", "command"])
+@pytest.mark.parametrize("cause", ["lost_flow", "command", "lost_flow_with_nonlocal_bind"])
 def test_new_firewall_rule_applies_when_the_pair_reconnects(lab: Lab, cause: str) -> None:
     network, cluster = lab.create_network(), lab.cluster
+    network.hosts[1].namespace.set_sysctl("net.ipv4.ip_nonlocal_bind", int(cause.endswith("nonlocal_bind")))
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
     set_firewall_rule("input", f"ip saddr {CLIENT} drop", pair.server.host, True)

@@ -57,7 +57,7 @@ class Namespace:
                 shlex.split(command), input=standard_input, capture_output=True, text=True, check=False
             )
         if result.returncode not in statuses:
-            raise RuntimeError(f"{command!r} exited with {result.returncode}: {result.stderr}")
+            raise RuntimeError(f"{command!r} exited with {result.returncode}: {result.stderr}{result.stdout}")
         return result.stdout
 
     def run_ip(self, *commands: str) -> None:

@@ -95,6 +95,9 @@ pub fn close_stream(stream: TcpStream, mode: CloseMode) {
         let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
         // Unlike closing, this also takes effect while a forked child holds the descriptor.
         let _ = rustix::net::connect_unspec(&stream);
+    } else {
+        // An attached process may have set a timeout, for which closing would block.
+        let _ = SockRef::from(&stream).set_linger(None);
     }
 }
 
@@ -105,9 +108,16 @@ pub fn close_stream(stream: TcpStream, mode: CloseMode) {
 fn divert_output(stream: &TcpStream) -> io::Result<()> {
     let peer_ip = stream.peer_addr()?.ip();
     // The loopback interface reaches a peer on this host, and IPv6 routes nothing else to it.
+    // `ip_nonlocal_bind` lets any address be bound, but only a local one be a source. No packet is sent.
     let is_remote_ipv4 = peer_ip.is_ipv4()
         && UdpSocket::bind((peer_ip, 0))
-            .is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable);
+            .and_then(|socket| socket.connect((peer_ip, 1)))
+            .is_err_and(|error| {
+                matches!(
+                    error.kind(),
+                    io::ErrorKind::AddrNotAvailable | io::ErrorKind::NetworkUnreachable
+                )
+            });
     let index = if is_remote_ipv4 {
         LOOPBACK_INDEX
     } else {

@@ -111,11 +111,10 @@ pub fn read_monotonic_seconds() -> f64 {
 #[allow(unsafe_code)]
 pub fn print_ready() {
     if let Ok(user_id) = std::env::var("TFRAME_USER_ID") {
+        let user_id = user_id.parse().expect("it is a number");
         // SAFETY: The call has no precondition.
-        assert_eq!(
-            unsafe { libc::setuid(user_id.parse().expect("it is a number")) },
-            0
-        );
+        let status = unsafe { libc::setuid(user_id) };
+        assert_eq!(status, 0);
     }
     print_line(json!({"event": "ready"}));
 }

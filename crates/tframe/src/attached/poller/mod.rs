@@ -149,9 +149,9 @@ impl AttachedPoller {
             Ports::reserve_for_daemon(address, if config.tcp_only { 0 } else { DIAL_PORT_COUNT })
         };
         let ports = match reserve_ports() {
-            // A paused daemon holds the ports of a predecessor.
+            // A daemon that is paused or is opening a device holds a predecessor's ports, and gives no status.
             Err(tframe_io::Error::PortInUse(_)) => {
-                retry_during_restart(connect).map_err(convert_error)?;
+                retry_during_restart(|| crate::DaemonStatus::fetch(path)).map_err(convert_error)?;
                 // Its answer can precede their release.
                 (0..PORT_RELEASE_ATTEMPTS)
                     .find_map(|_| {
