@@ -21,6 +21,7 @@ const PADDING: u8 = 0;
 pub const MESSAGE: u8 = 1;
 pub const REQUEST: u8 = MESSAGE + 1;
 pub const REPLY: u8 = MESSAGE + 2;
+pub const PROBE: u8 = MESSAGE + 3;
 const ANNOUNCE: u8 = 5;
 const CHUNK: u8 = 9;
 const FINISH: u8 = 10;

@@ -12,7 +12,7 @@ use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
 
-use crate::wire::frame::{Frame, MESSAGE, RECEIPT, REPLY, REQUEST, Reader, Role};
+use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
 
@@ -117,6 +117,7 @@ impl Engine {
                     REPLY => self.handle_short_frame::<REPLY>(now, index, reader, recipient),
                     REQUEST => self.handle_short_frame::<REQUEST>(now, index, reader, recipient),
                     MESSAGE => self.handle_short_frame::<MESSAGE>(now, index, reader, recipient),
+                    PROBE => self.handle_short_frame::<PROBE>(now, index, reader, recipient),
                     RECEIPT => self.handle_short_frame::<RECEIPT>(now, index, reader, recipient),
                     _ => Some(self.read_control_frame(
                         now,

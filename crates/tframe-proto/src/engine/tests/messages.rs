@@ -206,3 +206,19 @@ fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
     assert_eq!(pair.events[0].iter().filter(is_timeout).count(), 3);
     assert_eq!(pair.list_payloads(1).len(), 450);
 }
+
+#[test]
+fn probe_is_confirmed_and_not_delivered() {
+    let mut pair = Pair::new();
+    pair.engines[0]
+        .probe(
+            pair.now,
+            super::get_address(1).into(),
+            b"probe".into(),
+            Default::default(),
+        )
+        .unwrap();
+    pair.run(crate::SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+    assert!(pair.list_payloads(1).is_empty());
+}
