@@ -26,17 +26,20 @@ receive_long_bytes = 8388608
 """
 
 
-def check_refusals(lab: Lab) -> None:
-    """Checks that sends were refused, and without waiting in a queue."""
+def check_refusals(lab: Lab, shed_count: int = 0) -> None:
+    """Checks that sends were refused, and without waiting in a queue.
+
+    The `shed_count` accepted messages that a receiver refused near their timeouts have the same outcome.
+    """
     record = lab.cluster.record
-    # A message that was accepted has the same outcome when it is shed in the last eighth of its timeout.
-    refused = [
-        index
-        for index in range(len(record))
-        if record.outcomes[index] == REFUSED
-        and record.outcome_times[index] - record.submit_times[index]
-        < 7 / 8 * record.timeouts_ms[index] / 1000
-    ]
+    refused = [index for index in range(len(record)) if record.outcomes[index] == REFUSED]
+    refused.sort(key=lambda index: record.outcome_times[index] - record.submit_times[index])
+    for _ in range(shed_count):
+        index = refused.pop()
+        assert (
+            record.outcome_times[index] - record.submit_times[index]
+            > record.timeouts_ms[index] / 1000 * 7 / 8
+        )
     delays = [record.outcome_times[index] - record.submit_times[index] for index in refused]
     assert delays, f"no send was refused: {lab.cluster.summarize()}"
     lab.figures.update(refused=len(delays), refusal_p50_ms=1000 * get_percentile(delays, 0.5))
@@ -126,17 +129,24 @@ def test_failed_peer_fills_only_its_own_budget(lab: Lab, path: str, fault: str) 
     cluster.run_for(duration_s)
     for monitor in monitors.values():
         monitor.stop()
+    shed_count = 0
     if fault == "stops_reading":
         cluster.stop_loads()
         failed.resume_reading()
         cluster.wait_until(
             lambda: cluster.send_and_wait(sender, by_address(failed)).event == "confirmed", 10, "recovery"
         )
+        cluster.wait_until(
+            lambda: cluster.record.outcome_counts.total() == len(cluster.record), 10, "outcomes"
+        )
+        shed_count = cluster.run_pipe_command(sender, command="status")["engine"]["counters"][
+            "failed_backpressure"
+        ]
     cluster.check_promises(allow_failures=True)
     lab.figures["messages"] = cluster.summarize()
     for load in healthy_loads:
         cluster.check_confirmed(load.indices)
-    check_refusals(lab)
+    check_refusals(lab, shed_count)
     check_flat_memory(lab, monitors)
 
 

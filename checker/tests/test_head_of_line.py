@@ -31,11 +31,9 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second
         network.set_rules("one_flow", f"{SYN_ONLY} drop")
     assert cluster.send_and_wait(pair.client, pair.to_server, 100_000).event == "confirmed"
     load = cluster.add_load(Load(pair.client, [pair.to_server], 1000))
-    # The sender learns of a queueing firewall from the first hole.
-    warm_up_count = int(bool(filters) and allows_second_flow)
     hole_starts, outcomes = [], set()
     # On a busy machine a hole can outlast the stall timer, after which the sender uses no tags.
-    for _ in range(warm_up_count + (10 if lab.is_full else 1)):
+    for _ in range(10 if lab.is_full else 1):
         hole.is_enabled.value = True
         index = cluster.send(pair.client, pair.to_server, MAX_BYTES, 40 if ending == "timeout" else 10_000)
         cluster.wait_until(lambda: not hole.is_enabled.value, 5, "tagged segment")
@@ -47,12 +45,11 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second
     assert cluster.send_and_wait(pair.client, pair.to_server, MAX_BYTES).event == "confirmed"
     cluster.check_promises(allow_failures=True)
     cluster.check_confirmed(load.indices)
-    # The receiver may refuse a message that cannot finish just before it times out.
-    assert outcomes <= ({"timeout", "backpressure"} if ending == "timeout" else {ending})
+    assert outcomes == {ending}
 
     latencies = [
         latency
-        for start in hole_starts[warm_up_count:]
+        for start in hole_starts
         for latency in get_latencies(
             cluster.record, select_sent_between(cluster.record, load.indices, start, start + HOLE_S / 2)
         )

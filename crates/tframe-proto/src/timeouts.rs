@@ -147,10 +147,10 @@ const _: () = assert!(4 * MAX_QUERY_INTERVAL_NS < RESERVATION_TIMEOUT_NS);
 pub const STANDING_QUEUE_NS: Nanos = 10 * MILLISECOND;
 /// New short messages are refused while a growing queue holds more than this much work.
 pub const MAX_QUEUE_DELAY_NS: Nanos = 50 * MILLISECOND;
-/// That starts once the queue has been served for this long.
-pub const MIN_OVERLOAD_NS: Nanos = 80 * MILLISECOND;
+/// That starts once the queue has grown for this long, and resumes at once within as long.
+pub const MIN_OVERLOAD_NS: Nanos = 400 * MILLISECOND;
 /// The backlog of a pause or a start-up refuses nothing for this long.
-pub const PAUSE_GRACE_NS: Nanos = SECOND / 2;
+pub const PAUSE_GRACE_NS: Nanos = SECOND;
 /// One `Throttle` frame refuses them for at most this long.
 pub const MAX_THROTTLE_NS: Nanos = 200 * MILLISECOND;
 /// The longest interval between packets of short messages on a congested flow.

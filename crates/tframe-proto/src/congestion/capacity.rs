@@ -25,9 +25,6 @@ const LARGE_DECREASE_FRACTION: f64 = 0.6;
 const PLATEAU_TOLERANCE: f64 = 1.05;
 /// A plateau is dropped after this many consecutive lower samples with a standing queue.
 const MAX_PLATEAU_MISSES: u32 = 12;
-/// An estimate that is far too high makes traffic too uneven for a plateau. The first standing
-/// queues lower it to this multiple of the highest rate so far.
-const COARSE_FACTOR: f64 = 2.0;
 /// A sample reaches the estimate at this fraction of it.
 const REACHED_FRACTION: f64 = 0.91;
 /// A rate within this factor of the estimate is averaged with it. A higher one replaces it.
@@ -204,8 +201,7 @@ impl CapacityEstimator {
             return;
         }
         self.plateau.add_sample(sample);
-        let is_coarse = self.measured_rate > self.peak_rate;
-        let required_count = if is_coarse || self.plateau.rate < LARGE_DECREASE_FRACTION * limit {
+        let required_count = if self.plateau.rate < LARGE_DECREASE_FRACTION * limit {
             LARGE_DECREASE_SAMPLES
         } else {
             SMALL_DECREASE_SAMPLES
@@ -213,10 +209,6 @@ impl CapacityEstimator {
         if self.plateau.sample_count >= required_count {
             self.measured_rate = std::mem::take(&mut self.plateau).rate;
             (self.probe_backoff, self.age_ns) = (0, 0);
-        } else if self.plateau.sample_count + self.plateau.miss_count >= 2
-            && 2.0 * COARSE_FACTOR * self.peak_rate < self.get_rates(stated_rate).capacity
-        {
-            self.measured_rate = COARSE_FACTOR * self.peak_rate;
         }
     }
 

@@ -400,7 +400,7 @@ impl LinkState {
     }
 
     /// Returns at least 1.
-    pub(super) fn get_waiting_peer_count(&self) -> usize {
+    pub fn get_waiting_peer_count(&self) -> usize {
         self.waiting_peer_count.max(1)
     }
 

@@ -55,6 +55,8 @@ pub struct TransferTime {
     pub ns_per_byte: f64,
     /// Whether that time is taken from other messages.
     pub is_link_saturated: bool,
+    /// Whether more than one peer has bytes to grant.
+    pub has_several_peers: bool,
 }
 
 impl TransferTime {
@@ -64,6 +66,7 @@ impl TransferTime {
                 .get_receive_limit()
                 .map_or(0.0, |rate| WIRE_BYTES_PER_BYTE / rate),
             is_link_saturated: link.is_saturated(),
+            has_several_peers: link.get_waiting_peer_count() > 1,
         }
     }
 
@@ -123,6 +126,10 @@ impl Backlog {
         now < self.throttled_until
     }
 
+    fn was_throttled(&self, now: Nanos) -> bool {
+        self.throttled_until > 0 && now < self.throttled_until + MIN_OVERLOAD_NS
+    }
+
     /// Returns whether the queue is overloaded with messages that have at least as long as `times`.
     pub fn is_in_excess(&self, now: Nanos, times: QueueTimes) -> bool {
         self.is_overloaded(now) && times.refuse_at <= self.overloaded_until
@@ -164,7 +171,7 @@ impl Backlog {
         }
         self.peak_amount = self.peak_amount.max(amount);
         self.min_amount = self.min_amount.min(amount);
-        let can_wait = self.throttled_until == 0
+        let can_wait = !self.was_throttled(now)
             && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
             && oldest.refuse_at.saturating_sub(now) / 5 > drain_ns / 4;
@@ -193,9 +200,10 @@ impl Backlog {
             return None;
         }
         std::hint::cold_path();
-        let has_grown = self.throttled_until > 0
-            || (now >= self.standing_since + MIN_OVERLOAD_NS
-                && amount > self.min_amount + self.min_amount / 4 + 1);
+        let is_growing = now >= self.standing_since + MIN_OVERLOAD_NS
+            && amount > self.min_amount + self.min_amount / 4 + 1
+            && amount >= self.peak_amount;
+        let has_grown = is_growing || self.was_throttled(now);
         let drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
         let duration = drain_ns
             .checked_sub(MAX_QUEUE_DELAY_NS + 8 * rtt_ns())
@@ -215,11 +223,16 @@ impl Backlog {
             *self = Self {
                 measured_since: now,
                 standing_since: now,
+                throttled_until: self.throttled_until,
                 min_amount: u64::MAX,
                 ..Self::default()
             };
         } else if now >= self.measured_since + STANDING_QUEUE_NS && self.served_amount > 0 {
             let elapsed_ns = now - std::mem::replace(&mut self.measured_since, now);
+            // What a queue gains while nothing serves it is the backlog of a pause.
+            if elapsed_ns > MAX_QUEUE_DELAY_NS + (4.0 * self.service_ns[1]) as Nanos {
+                self.standing_since = now;
+            }
             self.service_ns = [
                 self.service_ns[1],
                 elapsed_ns as f32 / std::mem::take(&mut self.served_amount) as f32,

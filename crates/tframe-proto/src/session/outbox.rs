@@ -418,6 +418,8 @@ impl Outbox {
         if let Some(duration) =
             self.backlog
                 .update_throttle(now, self.unsent.len() as u64, min_rtt_ns)
+// Without new messages, an overloaded queue would send old ones that expire on their way.
+&& !self.backlog.is_overloaded(now)
         {
             self.extend_throttle(now, duration);
         }

@@ -180,6 +180,8 @@ impl Reassembly {
         is_deferring: bool,
         summary: &mut WaitingSummary,
     ) -> Vec<u64> {
+        let is_contended =
+            transfer.is_link_saturated && (transfer.has_several_peers || self.messages.len() > 1);
         let (mut late_numbers, mut changes) = (Vec::new(), Vec::new());
         for (&number, message) in self
             .messages
@@ -197,7 +199,7 @@ impl Reassembly {
             let refuse_at = (message.times.refuse_at + margin_ns)
                 .saturating_sub(transfer.compute_duration(remaining_bytes));
             if now >= refuse_at {
-                if !has_margin || transfer.is_link_saturated {
+                if !has_margin || is_contended {
                     late_numbers.push(number);
                 }
                 continue;

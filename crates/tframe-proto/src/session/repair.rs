@@ -206,9 +206,12 @@ impl Session {
         let cutoff = now.saturating_sub(self.queries.get_interval().max(min_age));
         let is_silent = path.get_receive_time() + MAX_QUERY_INTERVAL_NS <= now;
         let pause_start = now.saturating_sub(MAX_QUEUE_DELAY_NS);
-        if path.get_flow().map_or(is_silent, |flow| {
-            path.get_receive_time() < pause_start && !flow.is_acknowledged_until(pause_start)
-        }) {
+        let was_paused = self.queries.get_deadline() < pause_start;
+        if was_paused
+            || path.get_flow().map_or(is_silent, |flow| {
+                path.get_receive_time() < pause_start && !flow.is_acknowledged_until(pause_start)
+            })
+        {
             self.outbox.record_pause(now);
         }
         let (mut is_overdue, mut is_resending) = (false, false);

@@ -257,13 +257,8 @@ impl GrantWindow {
             .max(min_rtt_ns);
         self.latency_ns = (network_ns + self.host_delay.get_mean()).max(1);
         let growth = (self.target_ns as f64 / self.latency_ns as f64).min(MAX_GROWTH);
-        // A sender that acknowledged the grant long before it sent the bytes was serving another receiver.
-        // Unless other peers need the budget, the window stays open for its turn.
-        let is_sender_busy = link.get_waiting_peer_count() == 1
-            && self.path.segment_size.is_some()
-            && network_ns > latest_rtt_ns + 4 * self.target_ns;
         // A drained window says nothing about the rate that the peer can reach.
-        if !is_sender_busy && !self.foreign_queue.is_measuring() {
+        if !self.foreign_queue.is_measuring() {
             self.transit_bytes +=
                 (growth * grant.outstanding_bytes as f64 - self.transit_bytes) * SAMPLE_GAIN;
         }
