@@ -50,7 +50,7 @@ that had once been reached at its advertised address delivered 50 of 50 to itsel
 
 Now the first message causes the proof, which lasts 10 s. That is the schedule rejected above. It works
 because of the random delay and because a lost probe is retried for 160 ms before a dial. With a delay of 1 ms,
-`idle-35-s` peaked at 106 of 107 entries, so the delay is 2 ms. The cost is that delay for the first reverse
+`idle-35-s` peaked at 106 of 107 entries, and with 2 ms at 104 to 107. So it doubles with each probe of a burst, up to 8 ms. The cost is that delay for the first reverse
 message after an idle period: that case's short p99 became 0.8 ms at 1 ms (simulated).
 
 An endpoint's own address has no special case any more. It is dialled, and the endpoint recognizes its own hello by

@@ -1,10 +1,12 @@
 """Faults that say nothing about the framing cause no fallback, and a reconnect obeys the host's rules."""
 
+import time
+
 import pytest
 
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, mix_lengths
-from tframe_checker.network import PORT
+from tframe_checker.load import Load, by_address, mix_lengths
+from tframe_checker.network import PORT, SYN_ONLY
 
 
 @pytest.mark.parametrize("pause_s", [0.25, 0.45, 1.0])
@@ -20,6 +22,37 @@ def test_repeated_pauses_cause_no_fallback(lab: Lab, paused: str, pause_s: float
         process.resume()
         lab.cluster.run_for(0.05)
     lab.check_all_framed()
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition", "partition_and_flush", "flush_without_pings"])
+def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str) -> None:
+    """Of six flows that stall together, one is always replaced."""
+    network, cluster = lab.create_network(), lab.cluster
+    client = cluster.spawn_process("client", network.hosts[0])
+    servers = [cluster.spawn_process(f"server{i}", network.hosts[1], port=PORT + 10 * i) for i in range(6)]
+    cluster.wait_for_ready(client, *servers)
+    for server in servers:
+        lab.check_delivery(client, by_address(server), server)
+    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists add @dialled {{ tcp dport }} accept"]
+    rules += [f"{SYN_ONLY} drop"] * (fault == "flush_without_pings")
+    network.set_rules("dials", *rules, objects="set dialled { typeof tcp dport; flags dynamic; }")
+    network.set_rules("outage", "drop" if "partition" in fault else "")
+    paused_servers = servers if fault == "pause" else []
+    for server in paused_servers:
+        server.stop()
+    if "flush" in fault:
+        network.router.run_command("conntrack --flush")
+    indices = cluster.send_all([(client, by_address(server)) for server in servers], 5000)
+    cluster.run_for(0 if fault == "flush_without_pings" else 1.5)
+    network.clear_rules("outage")
+    start = time.monotonic()
+    for server in paused_servers:
+        server.resume()
+    cluster.check_promises()
+    lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
+    assert recovery_s < 1
+    listing = network.router.run_command("nft list set ip dials dialled")
+    assert sum(str(server.port) in listing for server in servers) == (6 if "flush" in fault else 1)
 
 
 @pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])

@@ -163,8 +163,9 @@ def test_departed_clients_leave_room_for_simultaneous_new_ones(lab: Lab, applica
 
 
 @pytest.mark.benchmark
-def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
-    """One host with 10 endpoints on two cores is cut off from its peers: 3,600 sessions in the full run.
+@pytest.mark.parametrize("fault", ["partition", "pause"])
+def test_recovery_of_many_sessions_on_two_cores(lab: Lab, fault: str) -> None:
+    """One host with 10 endpoints on two cores is cut off or paused: 3,600 sessions in the full run.
 
     Both ends of every session send during the outage, and again when it ends.
     """
@@ -206,11 +207,16 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab) -> None:
     cluster.run_for(3 if lab.is_full else 0.5)
     start = time.monotonic()
     lab.figures["healthy_round_s"] = measure_round(send_messages(), start)
-    network.set_rules("outage", "drop")
+    paused_nodes = local_nodes if fault == "pause" else []
+    network.set_rules("outage", "" if paused_nodes else "drop")
+    for node in paused_nodes:
+        node.stop()
     indices = send_messages()
     cluster.run_for(2)
     network.clear_rules("outage")
     start = time.monotonic()
+    for node in paused_nodes:
+        node.resume()
     recovery_s = measure_round(indices + send_messages(), start)
     lab.figures.update(first_exchange_s=measure_round(indices, start), messages=cluster.summarize())
     cluster.check_promises()
@@ -238,7 +244,8 @@ def test_closed_port_fails_a_send_at_once(lab: Lab, is_fail_fast: bool, port_cou
     lab.figures.update(p50_ms=get_percentile(delays_ms, 0.5), worst_ms=max(delays_ms))
     lab.check_target("p99_ms", get_percentile(delays_ms, 0.99), 2)
     if port_count == 1:
-        # The port is also dialled in the background. No send may wait for the backoff of those dials.
+        assert 0 < network.get_hit_count("syns") <= len(delays_ms)
+        # No send may wait for the backoff of an earlier dial.
         assert get_percentile(delays_ms, 0.5) < 25
     else:
         assert network.get_hit_count("syns") == len(delays_ms)

@@ -68,8 +68,8 @@ class RawSession:
         if answer[0] != HELLO:
             raise ConnectionRefusedError(f"expected a hello, got {answer!r}")
         self._key = int.from_bytes(skip_integers(answer[1:], 3)[:8])
-        # Epoch, probe flag, session, age, mask flag and secret. The numbers exceed any that are in use.
-        bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0) + bytes(range(16))
+        # Epoch, probe flag, session, age, start, mask flag and secret. The numbers exceed any in use.
+        bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0, 0) + bytes(range(16))
         self.send_record(encode_frame(BIND, len(bind)) + bind)
 
     def _read_exactly(self, length: int) -> bytes:

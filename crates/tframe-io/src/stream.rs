@@ -1,7 +1,7 @@
 //! Kernel TCP sockets, which carry every handshake and the sessions in fallback.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpStream, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use internet_checksum::Checksum;
@@ -9,7 +9,6 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tframe_proto::{CloseMode, TcpParameters};
 
 use crate::headers::{IPV4_WITHOUT_OPTIONS, PROTOCOL_TCP, tcp};
-use crate::interface::LOOPBACK_INDEX;
 use crate::sys;
 
 /// Unsent bytes in a stream's socket, behind which a later short message waits.
@@ -72,6 +71,8 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
     sys::set_receive_buffer(stream, window)?;
     let clamp = window as libc::c_int;
     sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, clamp)?;
+    // Each step of a handshake then carries the acknowledgment of the previous one.
+    sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0)?;
     Ok(TcpParameters {
         local_port: stream.local_addr()?.port(),
         segment_size: info.send_segment_size as usize,
@@ -87,8 +88,14 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
 /// Closes an established connection.
 pub fn close_stream(stream: TcpStream, mode: CloseMode) {
     if mode == CloseMode::Silent {
-        // After a failure the peer receives the RST, and the handshake is repeated.
-        let _ = divert_output(&stream);
+        // This leaves the RST without a route, and needs no capability. After a failure the peer receives
+        // the RST, and the handshake is repeated.
+        let _ = sys::set_option(
+            &stream,
+            libc::SOL_SOCKET,
+            libc::SO_BINDTOIFINDEX,
+            ABSENT_INTERFACE_INDEX,
+        );
     }
     if mode != CloseMode::Orderly {
         // This cannot fail on a TCP socket.
@@ -99,32 +106,6 @@ pub fn close_stream(stream: TcpStream, mode: CloseMode) {
         // An attached process may have set a timeout, for which closing would block.
         let _ = SockRef::from(&stream).set_linger(None);
     }
-}
-
-/// Keeps the remaining packets of `stream` from its peer, without a capability.
-///
-/// A FIN that is routed to the loopback interface ends the entry in this host's connection
-/// tracker, so the firewall judges the next SYN on the 4-tuple as a new connection.
-fn divert_output(stream: &TcpStream) -> io::Result<()> {
-    let peer_ip = stream.peer_addr()?.ip();
-    // The loopback interface reaches a peer on this host, and IPv6 routes nothing else to it.
-    // `ip_nonlocal_bind` lets any address be bound, but only a local one be a source. No packet is sent.
-    let is_remote_ipv4 = peer_ip.is_ipv4()
-        && UdpSocket::bind((peer_ip, 0))
-            .and_then(|socket| socket.connect((peer_ip, 1)))
-            .is_err_and(|error| {
-                matches!(
-                    error.kind(),
-                    io::ErrorKind::AddrNotAvailable | io::ErrorKind::NetworkUnreachable
-                )
-            });
-    let index = if is_remote_ipv4 {
-        LOOPBACK_INDEX
-    } else {
-        ABSENT_INTERFACE_INDEX
-    };
-    sys::set_option(stream, libc::SOL_SOCKET, libc::SO_BINDTOIFINDEX, index)?;
-    stream.shutdown(std::net::Shutdown::Write)
 }
 
 /// Returns the IP packet that withdraws an unanswered SYN from the firewalls on its path. The

@@ -28,6 +28,8 @@ pub struct Config {
     pub entropy: [u8; 24],
     /// The address that the driver has bound exclusively.
     pub address: SocketAddr,
+    /// Whether the kernel chose the port. With a default name, such an endpoint is ready at once.
+    pub has_ephemeral_port: bool,
     /// The forwarded address at which peers reach an endpoint behind NAT. It lets a peer that
     /// sends to this address use the flow that this endpoint opened.
     pub advertised_address: Option<SocketAddr>,
@@ -83,6 +85,7 @@ impl Config {
             seed,
             entropy: [0; 24],
             address,
+            has_ephemeral_port: false,
             advertised_address: None,
             dial_ports: Vec::new(),
             has_separate_link: false,

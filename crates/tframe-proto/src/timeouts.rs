@@ -48,22 +48,26 @@ pub const CLAIM_LIFETIME_NS: Nanos = 10 * SECOND;
 pub const CLAIM_RENEWAL_NS: Nanos = 4 * SECOND;
 /// The probe of an address claim follows its first message at a random time within this one. Each probe
 /// takes a firewall entry for a round trip, and a whole fleet may start to send at once.
-pub const CLAIM_PROBE_DELAY_NS: Nanos = 2 * MILLISECOND;
-/// The same after a reconnection. One fault ends many connections at once, with the table already full.
+pub const CLAIM_PROBE_DELAY_NS: Nanos = MILLISECOND;
+/// That time doubles with each probe of a burst, up to this one. After a reconnection it is this one at
+/// once, because one fault ends many connections, with the table already full.
 pub const CLAIM_REPROBE_DELAY_NS: Nanos = 8 * MILLISECOND;
 /// The longest interval after the first of the probe's `CLAIM_PROBE_COUNT` transmissions. It doubles.
 pub const CLAIM_PROBE_INTERVAL_NS: Nanos = 10 * MILLISECOND;
+/// It is at least two round trips, up to this value.
+pub const MAX_CLAIM_PROBE_INTERVAL_NS: Nanos = 150 * MILLISECOND;
 pub const CLAIM_PROBE_COUNT: u64 = 5;
 /// The wait for an answer after the last one. A firewall would count a later answer as invalid.
 pub const CLAIM_PROBE_TIMEOUT_NS: Nanos = SECOND;
 /// Copies of a probe that are read within this time share one firewall entry, and so one answer.
 pub const CLAIM_ANSWER_INTERVAL_NS: Nanos = CLAIM_PROBE_INTERVAL_NS / 4;
-/// A dial to a claimed address waits at most this long for the result.
+/// A dial to a claimed address waits for the result for eight such intervals, within this range.
 pub const CLAIM_WAIT_NS: Nanos = CLAIM_PROBE_INTERVAL_NS << (CLAIM_PROBE_COUNT - 1);
+pub const MAX_CLAIM_WAIT_NS: Nanos = (CLAIM_PROBE_COUNT - 1) * MAX_CLAIM_PROBE_INTERVAL_NS;
 const _: () = assert!(CLAIM_REPROBE_DELAY_NS < CLAIM_PROBE_INTERVAL_NS);
 // After an unanswered probe, a dial can still renew the claim.
 const _: () = assert!(
-    CLAIM_WAIT_NS + CLAIM_PROBE_TIMEOUT_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < CLAIM_RENEWAL_NS / 2
+    MAX_CLAIM_WAIT_NS + CLAIM_PROBE_TIMEOUT_NS + FIRST_CONNECT_TIMEOUT_NS < CLAIM_RENEWAL_NS / 2
 );
 
 /// However short their timeout, bytes may queue in the network for this long.
@@ -84,9 +88,24 @@ pub const EXTRA_LINGER_NS: Nanos = 10 * SECOND;
 
 // Liveness of a path.
 
-/// Time without cumulative progress after which a flow is replaced. A shorter pause of the peer
-/// costs it nothing more, and the rest of a second remains for fallback.
+/// Time without cumulative progress after which a flow is stalled. The rest of a second remains for fallback.
 pub const STALL_NS: Nanos = 400 * MILLISECOND;
+/// A stalled flow waits for at most this long, and is checked at intervals in this range.
+pub const MAX_STALL_NS: Nanos = 10 * SECOND;
+pub const MIN_STALL_CHECK_NS: Nanos = 50 * MILLISECOND;
+pub const MAX_STALL_CHECK_NS: Nanos = STALL_NS / 2;
+/// An engine replaces one stalled flow without waiting in this time.
+pub const CANARY_INTERVAL_NS: Nanos = SECOND;
+/// If that flow's peer sends a hello within this time, the other flows do not wait either.
+pub const CANARY_DIAL_NS: Nanos = 150 * MILLISECOND;
+/// An answer to a ping is prompt if it takes at most this long, plus four round trips.
+pub const PROMPT_ANSWER_NS: Nanos = 20 * MILLISECOND;
+/// A flow that stays silent while pings are answered promptly for this long is broken.
+pub const MIN_RESPONSIVE_NS: Nanos = 10 * MILLISECOND;
+/// Unanswered pings get a new firewall entry at this interval.
+pub const PING_RESET_INTERVAL_NS: Nanos = 300 * MILLISECOND;
+/// The wait for a late answer after the last ping to an address.
+pub const PING_LIFETIME_NS: Nanos = 2 * SECOND;
 /// A path that stays silent for this long after an urgent token is dead.
 pub const ECHO_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
 /// The silence after which a path's initiator sends an urgent token.
@@ -177,15 +196,24 @@ pub const FIRST_CONNECT_TIMEOUT_NS: Nanos = 300 * MILLISECOND;
 /// Both double up to these values.
 pub const MAX_CONNECT_TIMEOUT_NS: Nanos = 400 * MILLISECOND;
 pub const MAX_FIRST_CONNECT_TIMEOUT_NS: Nanos = 600 * MILLISECOND;
-/// The wait for the responder's offer once its kernel has answered.
+/// A connected handshake may take this long, unless pings show that the peer is not slow.
+pub const HANDSHAKE_TIMEOUT_NS: Nanos = 5 * SECOND;
+/// The range of the interval between those pings.
+pub const MIN_HANDSHAKE_PING_NS: Nanos = 15 * MILLISECOND;
+pub const MAX_HANDSHAKE_PING_NS: Nanos = 100 * MILLISECOND;
+/// The wait for an offer of a responder that is not slow.
 pub const OFFER_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
+/// After this part of that wait the pings start.
+pub const OFFER_PING_DELAY_NS: Nanos = 200 * MILLISECOND;
 /// After this part of that wait the initiator sends padding, which a SYN proxy needs.
 pub const OFFER_PROMPT_NS: Nanos = 20 * MILLISECOND;
 /// The shortest wait for the first framed records.
 pub const VERIFICATION_TIMEOUT_NS: Nanos = 100 * MILLISECOND;
+/// A slow exchange of hellos lengthens that wait, while both together take at most this long.
+pub const FRAMING_ATTEMPT_NS: Nanos = 300 * MILLISECOND;
 /// Above this round trip, a second framed attempt would make the fallback too slow.
 pub const DISTANT_PEER_RTT_NS: Nanos = 15 * MILLISECOND;
-/// A responder waits this long for each step of the initiator.
+/// With many handshakes in progress, an accepted connection must send its offer within this time.
 pub const RESPONDER_TIMEOUT_NS: Nanos = SECOND;
 /// The shortest wait for the answer to a FIN or a last frame.
 pub const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
@@ -193,7 +221,7 @@ pub const CLOSING_TIMEOUT_NS: Nanos = 50 * MILLISECOND;
 pub const MAX_STREAM_RTT_NS: Nanos = 25 * MILLISECOND;
 /// Linux retransmits a lost segment of a new connection within this time on a LAN.
 const KERNEL_RETRANSMISSION_NS: Nanos = 220 * MILLISECOND;
-const _: () = assert!(KERNEL_RETRANSMISSION_NS < LEASE_NS && LEASE_NS < OFFER_TIMEOUT_NS);
+const _: () = assert!(2 * KERNEL_RETRANSMISSION_NS < OFFER_TIMEOUT_NS);
 
 // Dialling.
 
@@ -229,15 +257,15 @@ pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
 /// They rotate over four ports, so each stays unused for the firewall timeout.
 pub const FRESH_PORT_INTERVAL_NS: Nanos = 10 * SECOND;
 const _: () = assert!(3 * FRESH_PORT_INTERVAL_NS >= FIREWALL_IDLE_NS);
-/// During a burst of dials, one side of a new pair waits this long for the other's connection.
-pub const YIELDED_DIAL_DELAY_NS: Nanos = 20 * MILLISECOND;
-/// A dial counts against the limit of concurrent dials for this long, or for four times the duration
-/// of recent handshakes.
-pub const DIAL_SLOT_NS: Nanos = 4 * MILLISECOND;
-/// Handshakes that all take longer than this lower that limit in proportion.
-pub const SLOW_HANDSHAKE_NS: Nanos = 25 * MILLISECOND;
-/// Their durations are forgotten after this long without another.
-pub const HANDSHAKE_SAMPLE_LIFETIME_NS: Nanos = 2 * SECOND;
+/// During a burst of dials, one side of a new pair waits for the other's connection until the burst
+/// ends, within this range.
+pub const MIN_YIELD_NS: Nanos = 20 * MILLISECOND;
+pub const MAX_YIELD_NS: Nanos = 500 * MILLISECOND;
+/// A dial counts against the limit of concurrent dials until it ends, or for at most this long while
+/// its SYN is unanswered.
+pub const UNANSWERED_SLOT_NS: Nanos = 4 * MILLISECOND;
+/// The same once it is connected, so that paused peers do not hold up the others.
+pub const CONNECTED_SLOT_NS: Nanos = OFFER_PING_DELAY_NS;
 /// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to
 /// a dead peer, until its messages time out.
 pub const FLOW_BUDGET_WAIT_NS: Nanos = 200 * MILLISECOND;

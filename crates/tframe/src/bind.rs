@@ -135,6 +135,7 @@ pub(crate) struct Attachment {
     pub(crate) dial_ports: Vec<u16>,
     pub(crate) has_separate_link: bool,
     pub(crate) is_ring: bool,
+    pub(crate) has_ephemeral_port: bool,
     pub(crate) mtu: usize,
     pub(crate) max_burst_bytes: usize,
     pub(crate) min_burst_ns: u64,
@@ -274,12 +275,16 @@ fn attach_to_host(
     config: &Config,
     open_devices: impl FnOnce(&Ports) -> OpenedDevices,
 ) -> Result<Attachment, BindError> {
-    let dial_port_count = if config.tcp_only { 0 } else { DIAL_PORT_COUNT };
-    let ports = Arc::new(Ports::reserve(
-        check_arguments(address, config)?,
-        dial_port_count,
-    )?);
-    let tcp_only = Attachment::new_tcp_only(ports.clone(), config);
+    let address = check_arguments(address, config)?;
+    let ports = Arc::new(match config.tcp_only {
+        // Without filters, the kernel answers the pings and the flows of a framing predecessor.
+        true => Ports::reserve_for_daemon(address, 0)?,
+        false => Ports::reserve(address, DIAL_PORT_COUNT)?,
+    });
+    let tcp_only = Attachment {
+        has_ephemeral_port: address.port() == 0,
+        ..Attachment::new_tcp_only(ports.clone(), config)
+    };
     if config.tcp_only {
         return Ok(tcp_only);
     }
@@ -297,6 +302,7 @@ impl Attachment {
             dial_ports: ports.get_dial_ports(),
             has_separate_link: false,
             is_ring: false,
+            has_ephemeral_port: false,
             mtu: 1500,
             max_burst_bytes: 0,
             min_burst_ns: 0,
@@ -414,6 +420,7 @@ pub(crate) fn create_embedded_pollers(
         advertised_address: config.advertised_address,
         dial_ports: attachment.dial_ports,
         has_separate_link: attachment.has_separate_link,
+        has_ephemeral_port: attachment.has_ephemeral_port,
         accepts_separate_link: attachment.is_ring,
         has_raw_sockets: !attachment.is_ring
             && attachment

@@ -145,6 +145,7 @@ impl MemoryNetwork {
             dial_ports: vec![dial_address.port()],
             has_separate_link: true,
             is_ring: false,
+            has_ephemeral_port: false,
             mtu: MTU,
             min_burst_ns: 0,
             max_burst_bytes: MTU,

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashSet;
 use tframe_io::DeviceCounters;
 use tframe_proto::{Engine, Nanos};
 
@@ -40,6 +41,7 @@ pub(crate) struct Snapshot {
     time: Nanos,
     pub(crate) engine: EngineStatus,
     peers: Vec<tframe_proto::PeerStatus>,
+    moved_peers: Vec<tframe_proto::PeerStatus>,
     slow_messages: Vec<tframe_proto::SlowMessage>,
     is_final: bool,
 }
@@ -72,6 +74,7 @@ impl Snapshot {
                 queued_long_bytes: status.queued_long_bytes,
             },
             peers: engine.list_peers(),
+            moved_peers: engine.list_moved_peers(read_clock()),
             slow_messages: status.slow_messages,
             is_final: false,
         }
@@ -193,6 +196,11 @@ impl Monitor {
             peers: Vec::new(),
             slow_messages: Vec::new(),
         };
+        let mut listed_peers: FxHashSet<_> = snapshots
+            .iter()
+            .flat_map(|snapshot| &snapshot.peers)
+            .map(|status| status.peer)
+            .collect();
         for (index, snapshot) in snapshots.iter().enumerate() {
             status.engines.push(EngineStatus {
                 age_ns: now - snapshot.time,
@@ -202,6 +210,12 @@ impl Monitor {
                 snapshot
                     .peers
                     .iter()
+                    .chain(
+                        snapshot
+                            .moved_peers
+                            .iter()
+                            .filter(|status| listed_peers.insert(status.peer)),
+                    )
                     .map(|peer| PeerStatus::new(index, peer)),
             );
             status.slow_messages.extend(

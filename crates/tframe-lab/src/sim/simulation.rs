@@ -244,30 +244,28 @@ impl Simulation {
             .map(|(time, _, peer)| (START_NS + time, peer));
         if !self.is_cold {
             // One side of each pair connects, and the sides alternate. The other side then verifies
-            // the address, if it still has to.
+            // the address.
             let step_ns =
                 (CONNECT_INTERVAL.end - CONNECT_INTERVAL.start) / u64::from(endpoint_count);
-            let list_connections = |is_first: bool| {
-                (1..endpoint_count).rev().filter_map(move |offset| {
-                    let peer = (index + offset) % endpoint_count;
-                    let delay_ns = u64::from(offset) * step_ns;
-                    let time = if is_first {
-                        CONNECT_INTERVAL.start + delay_ns
-                    } else {
-                        CONNECT_INTERVAL.end + delay_ns / 4
-                    };
-                    (is_first == ((index < peer) == (index + peer).is_multiple_of(2)))
-                        .then_some((time, peer))
-                })
+            let schedule_connection = |offset: u32| {
+                let peer = (index + offset) % endpoint_count;
+                let delay_ns = match (index < peer) == (index + peer).is_multiple_of(2) {
+                    true => u64::from(offset) * step_ns,
+                    false => u64::from(endpoint_count - offset) * step_ns + MILLISECOND,
+                };
+                (CONNECT_INTERVAL.start + delay_ns, peer)
             };
-            program.connections = list_connections(false)
-                .chain(list_connections(true))
+            program.connections = (1..endpoint_count)
+                .map(schedule_connection)
                 .filter(|&(_, peer)| {
                     self.workloads
                         .iter()
                         .any(|(_, workload)| workload.has_pair(index, peer))
                 })
                 .collect();
+            program
+                .connections
+                .sort_by(|first, second| second.cmp(first));
         }
         program
     }

@@ -55,6 +55,11 @@ impl FallbackPolicy {
         now >= self.tags_blocked_until
     }
 
+    /// Returns whether one blocked handshake causes the fallback, because a flow has just failed.
+    pub fn is_last_attempt(&self) -> bool {
+        self.is_flow_failure_unexplained
+    }
+
     /// Returns why the session is not framed with full-size segments.
     pub fn get_degradation(&self) -> Option<&'static str> {
         self.degradation
@@ -155,7 +160,7 @@ impl FallbackPolicy {
                 } else {
                     SLOW_HANDSHAKE_SCORE
                 });
-                self.set_degradation("the framed handshake takes longer than a lease");
+                self.set_degradation("the framed handshake is slow and gets no answer");
             }
             // Kernel TCP fails too, which explains the last flow's end.
             DialFailure::Unanswered | DialFailure::Lost(_) => {

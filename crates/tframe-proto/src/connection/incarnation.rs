@@ -108,6 +108,7 @@ pub struct Incarnation {
     pub id: u64,
     pub fencing_token: u64,
     pub start: StartTime,
+    pub start_on_own_clock: Nanos,
     pub location: Location,
     /// The peer's secret for this endpoint.
     pub secret: Secret,

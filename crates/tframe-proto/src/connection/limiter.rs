@@ -4,16 +4,14 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
+use smallvec::SmallVec;
+
 use crate::Nanos;
 use crate::timeouts::{
-    DIAL_SLOT_NS, HANDSHAKE_SAMPLE_LIFETIME_NS, PERSISTENT_DIAL_GAP_NS, SLOW_HANDSHAKE_NS,
-    YIELDED_DIAL_DELAY_NS,
+    CONNECTED_SLOT_NS, MAX_YIELD_NS, MIN_YIELD_NS, PERSISTENT_DIAL_GAP_NS, UNANSWERED_SLOT_NS,
 };
 
 const SLOT_COUNT: usize = 32;
-const MIN_SLOT_COUNT: usize = 8;
-/// The limits follow the fastest of this many handshakes, so that one slow peer does not change them.
-const SAMPLE_COUNT: usize = 8;
 /// This many concurrent dials suggest that a whole fleet is starting.
 const BURST_DIAL_COUNT: usize = 8;
 
@@ -25,22 +23,17 @@ pub fn yields_first_dial(local: SocketAddr, remote: SocketAddr) -> bool {
 }
 
 /// Starts dials in the order of their requests, as fast as earlier ones finish. Thousands of
-/// simultaneous handshakes would delay each other past their timeouts. A slot expires, so dials to
-/// dead peers do not hold up the rest. While all handshakes are slow, as on a saturated host, slots are
-/// fewer and last longer. Otherwise retries would keep the host saturated.
+/// simultaneous handshakes would all finish late. Only the slot of a dead or paused peer expires.
 ///
 /// Two endpoints that dial each other at once leave a second firewall entry. So during a burst, one
 /// side of each new pair waits for the other.
 pub struct DialLimiter<K> {
-    /// The holders of the slots and their start times, oldest first.
+    /// The holders of the slots and when each expires.
     slots: VecDeque<(K, Nanos)>,
     waiting: VecDeque<K>,
-    /// Requests that join `waiting` at the given times.
+    /// Requests that wait for the other side, and since when.
     yielded: VecDeque<(K, Nanos)>,
     burst_until: Nanos,
-    /// Of the latest successful handshakes, newest first.
-    durations_ns: [Nanos; SAMPLE_COUNT],
-    sampled_at: Nanos,
     next_persistent_at: Nanos,
 }
 
@@ -51,8 +44,7 @@ impl<K> Default for DialLimiter<K> {
             waiting: VecDeque::new(),
             yielded: VecDeque::new(),
             burst_until: 0,
-            durations_ns: [0; SAMPLE_COUNT],
-            sampled_at: 0,
+
             next_persistent_at: 0,
         }
     }
@@ -61,10 +53,10 @@ impl<K> Default for DialLimiter<K> {
 impl<K: Copy + PartialEq> DialLimiter<K> {
     pub fn request_slot(&mut self, now: Nanos, key: K, can_yield: bool) {
         if self.slots.len() + self.waiting.len() >= BURST_DIAL_COUNT {
-            self.burst_until = now + YIELDED_DIAL_DELAY_NS;
+            self.burst_until = now + MIN_YIELD_NS;
         }
         if can_yield && now < self.burst_until {
-            self.yielded.push_back((key, now + YIELDED_DIAL_DELAY_NS));
+            self.yielded.push_back((key, now));
         } else {
             self.waiting.push_back(key);
         }
@@ -79,39 +71,40 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
         is_admitted
     }
 
-    /// Records a dial that has opened a path after `duration_ns`.
-    pub fn record_handshake(&mut self, now: Nanos, duration_ns: Nanos) {
-        self.durations_ns.rotate_right(1);
-        self.durations_ns[0] = duration_ns;
-        self.sampled_at = now;
+    /// Records that the peer's kernel has answered the dial of `key`.
+    pub fn handle_connected(&mut self, now: Nanos, key: K) {
+        if let Some(slot) = self.slots.iter_mut().find(|slot| slot.0 == key) {
+            slot.1 = now + CONNECTED_SLOT_NS;
+        }
     }
 
-    fn get_handshake_duration(&self) -> Nanos {
-        self.durations_ns.into_iter().fold(Nanos::MAX, Nanos::min)
-    }
-
-    fn get_slot_count(&self) -> usize {
-        let count = SLOT_COUNT as u64 * SLOW_HANDSHAKE_NS
-            / self.get_handshake_duration().max(SLOW_HANDSHAKE_NS);
-        MIN_SLOT_COUNT.max(count as usize)
+    /// Returns from when fewer than `count` slots are held.
+    fn get_free_time(&self, count: usize) -> Nanos {
+        let Some(index) = self.slots.len().checked_sub(count) else {
+            return 0;
+        };
+        let mut expiries =
+            SmallVec::<[Nanos; SLOT_COUNT]>::from_iter(self.slots.iter().map(|slot| slot.1));
+        *expiries.select_nth_unstable(index).1
     }
 
     /// Gives a slot to the next request, if one is free.
     pub fn assign_slot(&mut self, now: Nanos) -> Option<K> {
-        while let Some((key, _)) = self.yielded.pop_front_if(|entry| now >= entry.1) {
+        while let Some((key, _)) = self
+            .yielded
+            .pop_front_if(|entry| now >= entry.1 + MAX_YIELD_NS)
+        {
             self.waiting.push_back(key);
         }
         if now < self.get_deadline() {
             return None;
         }
-        let key = self.waiting.pop_front()?;
-        if now >= self.sampled_at + HANDSHAKE_SAMPLE_LIFETIME_NS {
-            self.durations_ns = [0; SAMPLE_COUNT];
-        }
-        while self.slots.len() >= self.get_slot_count() {
-            self.slots.pop_front();
-        }
-        self.slots.push_back((key, now));
+        let key = self
+            .waiting
+            .pop_front()
+            .or_else(|| Some(self.yielded.pop_front()?.0))?;
+        self.slots.retain(|slot| now < slot.1);
+        self.slots.push_back((key, now + UNANSWERED_SLOT_NS));
         Some(key)
     }
 
@@ -122,13 +115,13 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
     /// Returns when `assign_slot` next succeeds.
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
-        if self.waiting.is_empty() {
-            self.yielded.front().map_or(Nanos::MAX, |entry| entry.1)
-        } else {
-            let lifetime_ns = DIAL_SLOT_NS.max(4 * self.get_handshake_duration());
-            (self.slots.len().checked_sub(self.get_slot_count()))
-                .map_or(0, |index| self.slots[index].1 + lifetime_ns)
+        if !self.waiting.is_empty() {
+            return self.get_free_time(SLOT_COUNT);
         }
+        self.yielded.front().map_or(Nanos::MAX, |&(_, since)| {
+            self.get_free_time(BURST_DIAL_COUNT)
+                .clamp(since + MIN_YIELD_NS, since + MAX_YIELD_NS)
+        })
     }
 }
 
@@ -151,35 +144,30 @@ mod tests {
             std::iter::from_fn(|| limiter.assign_slot(0)).count(),
             BURST_DIAL_COUNT
         );
-        assert_eq!(limiter.get_deadline(), YIELDED_DIAL_DELAY_NS);
-        assert_eq!(
-            limiter.assign_slot(YIELDED_DIAL_DELAY_NS),
-            Some(BURST_DIAL_COUNT)
-        );
+        assert_eq!(limiter.get_deadline(), MIN_YIELD_NS);
+        assert_eq!(limiter.assign_slot(MIN_YIELD_NS), Some(BURST_DIAL_COUNT));
     }
 
     #[test]
-    fn slots_are_fewer_and_last_longer_only_while_every_handshake_is_slow() {
-        const SLOW_NS: Nanos = 8 * SLOW_HANDSHAKE_NS;
-        for (slow_count, now, slot_count, lifetime_ns) in [
-            (SAMPLE_COUNT, 0, MIN_SLOT_COUNT, 4 * SLOW_NS),
-            (SAMPLE_COUNT - 1, 0, SLOT_COUNT, DIAL_SLOT_NS),
-            (
-                SAMPLE_COUNT,
-                HANDSHAKE_SAMPLE_LIFETIME_NS,
-                SLOT_COUNT,
-                DIAL_SLOT_NS,
-            ),
-        ] {
-            let mut limiter = DialLimiter::default();
-            (0..slow_count).for_each(|_| limiter.record_handshake(0, SLOW_NS));
-            (0..100).for_each(|key| limiter.request_slot(now, key, false));
-            assert_eq!(
-                std::iter::from_fn(|| limiter.assign_slot(now)).count(),
-                slot_count
-            );
-            assert_eq!(limiter.get_deadline(), now + lifetime_ns);
+    fn connected_dials_hold_their_slots_and_the_yield_until_they_finish() {
+        let mut limiter = DialLimiter::default();
+        (0..SLOT_COUNT + 2).for_each(|key| limiter.request_slot(0, key, key > SLOT_COUNT));
+        while let Some(key) = limiter.assign_slot(0) {
+            limiter.handle_connected(0, key);
         }
+        let now = CONNECTED_SLOT_NS - 1;
+        assert_eq!(limiter.assign_slot(now), None);
+        let assignments = (0..SLOT_COUNT).filter_map(|key| {
+            limiter.release_slot(key);
+            Some((key, limiter.assign_slot(now)?))
+        });
+        assert_eq!(
+            Vec::from_iter(assignments),
+            [
+                (0, SLOT_COUNT),
+                (SLOT_COUNT + 1 - BURST_DIAL_COUNT, SLOT_COUNT + 1)
+            ]
+        );
     }
 
     #[test]
@@ -190,11 +178,11 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(|| limiter.assign_slot(now)))
         };
         assert_eq!(assign_all(&mut limiter, 0), Vec::from_iter(0..SLOT_COUNT));
-        assert_eq!(limiter.get_deadline(), DIAL_SLOT_NS);
+        assert_eq!(limiter.get_deadline(), UNANSWERED_SLOT_NS);
         limiter.release_slot(5);
         assert_eq!(assign_all(&mut limiter, 1), [SLOT_COUNT]);
         assert_eq!(
-            assign_all(&mut limiter, DIAL_SLOT_NS),
+            assign_all(&mut limiter, UNANSWERED_SLOT_NS),
             Vec::from_iter(SLOT_COUNT + 1..2 * SLOT_COUNT)
         );
     }

@@ -12,7 +12,7 @@ use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
 use crate::timeouts::CLOCK_RATE_DIVISOR;
-use crate::wire::claim::ClaimToken;
+use crate::wire::claim::{CLAIM_ID_BIT, ClaimToken};
 use crate::wire::frame::MAX_INTEGER;
 use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
 
@@ -134,7 +134,7 @@ impl HelloPair {
             let key = Secret(u128::from(initiator.key) << 64 | u128::from(responder.key));
             let hash = key.derive(&[b"claim", &self.encode_dialled_address()]).0;
             ClaimToken {
-                id: hash as u32,
+                id: hash as u32 | CLAIM_ID_BIT,
                 proof: (hash >> 32) as u32,
             }
         })
@@ -252,6 +252,7 @@ impl LocalIdentity {
         Credentials {
             session,
             age_ns: now.saturating_sub(self.started_at),
+            started_at: self.started_at,
             secret: self.derive_secret(&hellos.remote).0 ^ mask,
             is_masked: peer_secret.is_some(),
         }

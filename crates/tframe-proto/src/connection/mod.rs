@@ -10,8 +10,10 @@ mod handshake;
 mod incarnation;
 mod limiter;
 mod local;
+mod ping;
 mod registry;
 mod secret;
+mod stall;
 mod succession;
 mod table_check;
 mod takeover;
@@ -29,10 +31,12 @@ pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::{derive_incarnation, format_default_name};
 pub use limiter::{DialLimiter, yields_first_dial};
 pub use local::FencedPeer;
+pub use ping::{Ping, PingTable};
 pub use registry::{
     Acceptance, Admission, AdmissionError, ClaimProbe, Completion, Notice, Notices, Registry,
     Verdict,
 };
 pub use secret::SecretGenerator;
+pub use stall::StallCanary;
 pub use table_check::{PathUsage, TableCheck};
 pub use takeover::{FramingSettings, build_tracker_close};

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-use super::incarnation::{Incarnation, order_within_process};
-use crate::session::SharedLease;
+use super::incarnation::{Incarnation, StartTime, order_within_process};
+use crate::session::{ClockSample, SharedLease};
 use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, CLOCK_RATE_DIVISOR, LEASE_NS};
 use crate::{MICROSECOND, Nanos};
 
@@ -21,7 +21,7 @@ pub enum Reachability {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ruling {
+pub enum Decision {
     /// The candidate is the incumbent, or the name's first.
     Incumbent,
     /// The candidate has replaced the incumbent, whose lease is revoked.
@@ -43,6 +43,8 @@ pub struct Succession {
     lease: SharedLease,
     superseded_ids: VecDeque<u64>,
     challenged_at: Option<Nanos>,
+    /// The latest candidate, and the most precise measurement of its start.
+    candidate_start: Option<(u64, StartTime)>,
 }
 
 impl Succession {
@@ -55,18 +57,39 @@ impl Succession {
         &self.lease
     }
 
-    pub fn judge_candidate(
+    pub fn evaluate_candidate(
         &mut self,
         now: Nanos,
-        candidate: Incarnation,
+        mut candidate: Incarnation,
         reachability: Reachability,
-    ) -> Ruling {
+    ) -> Decision {
         let incumbent = self.incumbent.get_or_insert(candidate);
         if (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret) {
             incumbent.start.refine(candidate.start, AGE_DRIFT_DIVISOR);
             incumbent.location = candidate.location;
-            return Ruling::Incumbent;
+            return Decision::Incumbent;
         }
+        // After a slow handshake the candidate may have stopped, and the incumbent be its successor.
+        if candidate.start.answered_at >= candidate.start.asked_at + LEASE_NS {
+            return Decision::Wait;
+        }
+        if let Some(ClockSample {
+            earliest,
+            latest,
+            peer_time,
+        }) = self.lease.get_sample()
+        {
+            let start = StartTime {
+                asked_at: earliest,
+                answered_at: latest + MICROSECOND,
+                age_ns: peer_time.saturating_sub(incumbent.start_on_own_clock),
+            };
+            incumbent.start.refine(start, AGE_DRIFT_DIVISOR);
+        }
+        if let Some((_, start)) = self.candidate_start.filter(|&(id, _)| id == candidate.id) {
+            candidate.start.refine(start, AGE_DRIFT_DIVISOR);
+        }
+        self.candidate_start = Some((candidate.id, candidate.start));
         let incumbent = *incumbent;
         // A dial to the incumbent's address would reach the candidate.
         let is_absent = reachability == Reachability::Forgotten
@@ -77,21 +100,21 @@ impl Succession {
             self.lease.suspend_renewals(now);
         } else if order != Some(Ordering::Less)
             && !is_absent
-            && let Some(ruling) = self.challenge_incumbent(now)
+            && let Some(decision) = self.challenge_incumbent(now)
         {
-            return ruling;
+            return decision;
         }
         // Refusing a likely successor of a silent incumbent would lock the name for good.
         match order.or_else(|| candidate.start.compare(&incumbent.start, u64::MAX)) {
-            None if candidate.start.is_less_precise(&incumbent.start) => return Ruling::Wait,
+            None if candidate.start.is_less_precise(&incumbent.start) => return Decision::Wait,
             None | Some(Ordering::Less) => {
                 self.add_superseded_id(candidate.id);
-                return Ruling::Superseded;
+                return Decision::Superseded;
             }
             Some(_) => {}
         }
         if !self.lease.revoke(now) {
-            return Ruling::Wait;
+            return Decision::Wait;
         }
         if incumbent.id != candidate.id {
             self.add_superseded_id(incumbent.id);
@@ -99,7 +122,7 @@ impl Succession {
         self.incumbent = Some(candidate);
         self.lease = SharedLease::default();
         self.challenged_at = None;
-        Ruling::Successor
+        Decision::Successor
     }
 
     /// Returns `None` if drift could account for the difference in age.
@@ -131,19 +154,19 @@ impl Succession {
     }
 
     /// Gives the incumbent one lease to prove that it runs. Returns `None` if it has not.
-    fn challenge_incumbent(&mut self, now: Nanos) -> Option<Ruling> {
+    fn challenge_incumbent(&mut self, now: Nanos) -> Option<Decision> {
         let is_current = |time: &Nanos| now < time + CHALLENGE_LIFETIME_NS;
         let Some(challenged_at) = self.challenged_at.filter(is_current) else {
             // Tokens have this resolution.
             self.challenged_at = Some(now - now % MICROSECOND);
-            return Some(Ruling::Challenge);
+            return Some(Decision::Challenge);
         };
         if self.lease.get_end() >= Some(challenged_at + LEASE_NS) {
             // The next attempt challenges again, in case the incumbent has stopped by then.
             self.challenged_at = None;
-            return Some(Ruling::NameInUse);
+            return Some(Decision::NameInUse);
         }
-        (now < challenged_at + LEASE_NS).then_some(Ruling::Wait)
+        (now < challenged_at + LEASE_NS).then_some(Decision::Wait)
     }
 
     fn add_superseded_id(&mut self, id: u64) {
@@ -167,7 +190,7 @@ mod tests {
 
     use super::Reachability::{Connected, Disconnected, Forgotten};
     use super::*;
-    use crate::connection::incarnation::{Location, StartTime};
+    use crate::connection::incarnation::Location;
     use crate::connection::secret::Secret;
     use crate::{MILLISECOND, SECOND};
 
@@ -183,6 +206,7 @@ mod tests {
                 answered_at: NOW,
                 age_ns: NOW - started_at,
             },
+            start_on_own_clock: 0,
             location: Location {
                 addresses: [stated_address; 2],
                 stated_address,
@@ -197,25 +221,26 @@ mod tests {
         let mut succession = Succession::default();
         let first = create_incarnation(1, 1, 50 * SECOND);
         assert_eq!(
-            succession.judge_candidate(NOW, first, Forgotten),
-            Ruling::Incumbent
+            succession.evaluate_candidate(NOW, first, Forgotten),
+            Decision::Incumbent
         );
         succession
     }
 
-    fn list_rulings(succession: &mut Succession, candidate: Incarnation) -> [Ruling; 3] {
+    fn list_decisions(succession: &mut Succession, candidate: Incarnation) -> [Decision; 3] {
         [0, LEASE_NS - 1, LEASE_NS]
-            .map(|delay| succession.judge_candidate(NOW + delay, candidate, Connected))
+            .map(|delay| succession.evaluate_candidate(NOW + delay, candidate, Connected))
     }
 
-    const UNANSWERED_CHALLENGE: [Ruling; 3] = [Ruling::Challenge, Ruling::Wait, Ruling::Successor];
+    const UNANSWERED_CHALLENGE: [Decision; 3] =
+        [Decision::Challenge, Decision::Wait, Decision::Successor];
 
     #[test]
     fn older_incarnation_is_superseded_although_it_was_never_seen() {
         for (host, reachability) in [(2, Connected), (2, Forgotten), (1, Disconnected)] {
             let older = create_incarnation(2, host, 40 * SECOND);
-            let ruling = create_succession().judge_candidate(NOW, older, reachability);
-            assert_eq!(ruling, Ruling::Superseded);
+            let decision = create_succession().evaluate_candidate(NOW, older, reachability);
+            assert_eq!(decision, Decision::Superseded);
         }
     }
 
@@ -224,7 +249,10 @@ mod tests {
         let mut succession = create_succession();
         let lease = succession.get_lease().clone();
         let younger = create_incarnation(2, 2, 60 * SECOND);
-        assert_eq!(list_rulings(&mut succession, younger), UNANSWERED_CHALLENGE);
+        assert_eq!(
+            list_decisions(&mut succession, younger),
+            UNANSWERED_CHALLENGE
+        );
         assert!(!lease.extend(2 * NOW));
     }
 
@@ -237,12 +265,12 @@ mod tests {
         for candidate in [create_incarnation(2, 2, 60 * SECOND), impostor] {
             let mut succession = create_succession();
             assert_eq!(
-                succession.judge_candidate(NOW, candidate, Connected),
-                Ruling::Challenge
+                succession.evaluate_candidate(NOW, candidate, Connected),
+                Decision::Challenge
             );
             assert!(succession.get_lease().extend(NOW + LEASE_NS));
-            let ruling = succession.judge_candidate(NOW + LEASE_NS, candidate, Connected);
-            assert_eq!(ruling, Ruling::NameInUse);
+            let decision = succession.evaluate_candidate(NOW + LEASE_NS, candidate, Connected);
+            assert_eq!(decision, Decision::NameInUse);
         }
     }
 
@@ -258,13 +286,13 @@ mod tests {
             },
             ..create_incarnation(1, 1, 0)
         };
-        succession.judge_candidate(asked_at, first, Forgotten);
+        succession.evaluate_candidate(asked_at, first, Forgotten);
         assert!(succession.get_lease().extend(NOW + 1));
         // A clock that is 1% fast makes it seem older.
         let successor = create_incarnation(2, 1, 50 * SECOND - 200 * MILLISECOND);
-        let rulings =
-            [NOW, NOW + 1].map(|now| succession.judge_candidate(now, successor, Disconnected));
-        assert_eq!(rulings, [Ruling::Wait, Ruling::Successor]);
+        let decisions =
+            [NOW, NOW + 1].map(|now| succession.evaluate_candidate(now, successor, Disconnected));
+        assert_eq!(decisions, [Decision::Wait, Decision::Successor]);
     }
 
     #[test]
@@ -277,38 +305,38 @@ mod tests {
         let lease = succession.get_lease().clone();
         assert!(lease.extend(NOW + LEASE_NS));
         assert_eq!(
-            succession.judge_candidate(NOW, older, Connected),
-            Ruling::Wait
+            succession.evaluate_candidate(NOW, older, Connected),
+            Decision::Wait
         );
         assert!(
             !lease.extend(NOW + 1 + LEASE_NS),
             "an answer does not help the lower token"
         );
         assert_eq!(
-            list_rulings(&mut succession, older),
-            [Ruling::Wait, Ruling::Wait, Ruling::Successor]
+            list_decisions(&mut succession, older),
+            [Decision::Wait, Decision::Wait, Decision::Successor]
         );
         let younger = Incarnation {
             fencing_token: 4,
             ..create_incarnation(3, 2, 60 * SECOND)
         };
         assert_eq!(
-            list_rulings(&mut succession, younger),
-            [Ruling::Superseded; 3]
+            list_decisions(&mut succession, younger),
+            [Decision::Superseded; 3]
         );
     }
 
     #[test]
     fn start_within_the_drift_is_judged_only_once_the_incumbent_is_silent() {
         for (offset_ms, expected) in [
-            (10, Ruling::Successor),
-            (0, Ruling::Superseded),
-            (-10, Ruling::Superseded),
+            (10, Decision::Successor),
+            (0, Decision::Superseded),
+            (-10, Decision::Superseded),
         ] {
             let candidate = create_incarnation(2, 2, (50_000 + offset_ms) as u64 * MILLISECOND);
             assert_eq!(
-                list_rulings(&mut create_succession(), candidate),
-                [Ruling::Challenge, Ruling::Wait, expected]
+                list_decisions(&mut create_succession(), candidate),
+                [Decision::Challenge, Decision::Wait, expected]
             );
         }
     }
@@ -318,19 +346,49 @@ mod tests {
         let mut candidate = create_incarnation(2, 2, 50 * SECOND + 10 * MILLISECOND);
         candidate.start.asked_at -= 100 * MILLISECOND;
         assert_eq!(
-            create_succession().judge_candidate(NOW, candidate, Forgotten),
-            Ruling::Wait
+            create_succession().evaluate_candidate(NOW, candidate, Forgotten),
+            Decision::Wait
+        );
+    }
+
+    #[test]
+    fn echo_orders_an_incumbent_whose_handshake_was_slow() {
+        let mut first = create_incarnation(1, 1, 52 * SECOND);
+        first.start.asked_at -= 4 * SECOND;
+        let mut succession = Succession::default();
+        assert_eq!(
+            succession.evaluate_candidate(NOW, first, Forgotten),
+            Decision::Incumbent
+        );
+        succession.get_lease().record_sample(ClockSample {
+            earliest: NOW,
+            latest: NOW,
+            peer_time: NOW - 50 * SECOND,
+        });
+        assert_eq!(
+            list_decisions(&mut succession, create_incarnation(2, 2, 51 * SECOND)),
+            UNANSWERED_CHALLENGE
+        );
+    }
+
+    #[test]
+    fn handshake_longer_than_a_lease_replaces_no_incumbent() {
+        let mut candidate = create_incarnation(2, 2, 60 * SECOND);
+        candidate.start.asked_at -= LEASE_NS;
+        assert_eq!(
+            create_succession().evaluate_candidate(NOW, candidate, Forgotten),
+            Decision::Wait
         );
     }
 
     #[test]
     fn predecessor_whose_clock_stopped_stays_superseded() {
         let mut succession = create_succession();
-        list_rulings(&mut succession, create_incarnation(2, 2, 60 * SECOND));
+        list_decisions(&mut succession, create_incarnation(2, 2, 60 * SECOND));
         let resumed = create_incarnation(1, 1, 70 * SECOND);
         assert_eq!(
-            list_rulings(&mut succession, resumed),
-            [Ruling::Superseded; 3]
+            list_decisions(&mut succession, resumed),
+            [Decision::Superseded; 3]
         );
     }
 
@@ -341,11 +399,11 @@ mod tests {
         });
         let other_process = create_incarnation(2, 2, 60 * SECOND);
         let mut succession = Succession::default();
-        let rulings = [first, second, first, other_process, third]
-            .map(|candidate| succession.judge_candidate(NOW, candidate, Forgotten));
-        use Ruling::{Incumbent, Successor, Superseded};
+        let decisions = [first, second, first, other_process, third]
+            .map(|candidate| succession.evaluate_candidate(NOW, candidate, Forgotten));
+        use Decision::{Incumbent, Successor, Superseded};
         assert_eq!(
-            rulings,
+            decisions,
             [Incumbent, Successor, Superseded, Successor, Superseded]
         );
     }

@@ -238,6 +238,7 @@ impl Engine {
         mut records: ExportedRecords,
     ) {
         let index = peer.id.index;
+        self.adopt_proof(peer.id);
         peer.session
             .visit_records(|id| self.data.records.import_record(id, &mut records));
         peer.account_received(true, &mut self.delivery.receive_budget);

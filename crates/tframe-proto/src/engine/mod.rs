@@ -85,7 +85,7 @@ impl Engine {
             data: DataPath::new(index),
             bulk: BulkScheduler::new(&config),
             delivery: DeliveryQueue::new(index, &config),
-            control: ControlPlane::new(now, secrets.fork()),
+            control: ControlPlane::new(now, &config, secrets.fork()),
             random: random.fork(),
             counters: Counters::default(),
             latencies: LatencyRecorder::default(),
@@ -130,9 +130,7 @@ impl Engine {
         while let Some(index) = self.control.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
         }
-        while now >= self.control.claims.get_deadline() {
-            self.handle_claim_timer(now);
-        }
+        self.handle_claim_timers(now);
         self.refuse_late_messages(now);
         self.start_queued_dials(now);
         self.balance_load(now);
@@ -182,7 +180,7 @@ impl Engine {
             &mut self.random,
             &mut self.counters,
         ) {
-            self.handle_path_loss(now, index, loss);
+            self.handle_path_timeout(now, index, loss);
         }
         self.bypass_hole(now, id);
         self.open_configured_extra(now, id);

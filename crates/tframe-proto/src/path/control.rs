@@ -47,7 +47,10 @@ impl ControlQueue {
         {
             frame.encode(&mut record.bytes);
             record.pad_to(length.into());
-            record.ack_policy = AckPolicy::Immediate;
+            record.ack_policy = match frame {
+                Frame::Bind(_) => AckPolicy::Prompt,
+                _ => AckPolicy::Immediate,
+            };
             record.is_open = false;
         }
         while record.has_room(MAX_CONTROL_BYTES, capacity)

@@ -8,7 +8,7 @@
 //! a silence renews the lease without a round trip. A peer with an explicit name does not: its address
 //! may have moved to a successor on another host while it held the token.
 
-use super::shared_lease::SharedLease;
+use super::shared_lease::{ClockSample, SharedLease};
 use crate::collections::StoredRecord;
 use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, MAX_FIRST_TOKEN_DELAY_NS, TOKEN_INTERVAL_NS};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
@@ -63,6 +63,8 @@ pub struct Lease {
     peer_token: Option<PeerToken>,
     is_echo_due: bool,
     adds_holding_time: bool,
+    /// The uncertainty of the last sample that `shared` was given.
+    sample_error_ns: Option<Nanos>,
     /// When the unanswered urgent token was queued.
     requested_at: Option<Nanos>,
 }
@@ -249,6 +251,19 @@ impl Lease {
         if (1..=now as i64).contains(&earliest) {
             self.bound_offset(peer_clock_us, earliest, now);
             self.prove_offset(peer_clock_us, earliest);
+            let error_ns = now - earliest as Nanos;
+            if let Some(shared) = &self.shared
+                && self
+                    .sample_error_ns
+                    .is_none_or(|best_ns| error_ns < best_ns / 2)
+            {
+                self.sample_error_ns = Some(error_ns);
+                shared.record_sample(ClockSample {
+                    earliest: earliest as Nanos,
+                    latest: now,
+                    peer_time: convert_to_nanos(peer_clock_us) as Nanos,
+                });
+            }
         }
     }
 
@@ -262,7 +277,9 @@ impl Lease {
         {
             self.valid_until = end;
         }
-        self.requested_at = None;
+        // If every stale echo allowed another request, the requests would multiply with each round trip.
+        self.requested_at
+            .take_if(|requested_at| value >= *requested_at / MICROSECOND);
     }
 }
 
@@ -282,6 +299,16 @@ mod tests {
             SECOND + LEASE_NS,
             "the echo is ahead of the clock"
         );
+    }
+
+    #[test]
+    fn only_the_answer_to_a_request_allows_the_next_one() {
+        let mut lease = Lease::default();
+        lease.request_echo(2 * SECOND);
+        for (value, expected) in [(1_000_000, false), (2_000_000, true)] {
+            lease.handle_echo(3 * SECOND, value);
+            assert_eq!(lease.request_echo(3 * SECOND).is_some(), expected);
+        }
     }
 
     #[test]

@@ -30,5 +30,5 @@ pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
 pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket};
-pub use shared_lease::SharedLease;
+pub use shared_lease::{ClockSample, SharedLease};
 pub use state::{Session, SessionSettings};

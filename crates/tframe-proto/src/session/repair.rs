@@ -35,8 +35,10 @@ impl Session {
     ) {
         self.lease.restart(lease_end);
         self.keepalive_ns = keepalive_ns;
-        // The peer needs a token to read deadlines.
-        path.push_control(self.lease.create_token(now, false));
+        if path.is_initiator() {
+            // The credentials in `Bind` are the first token, and the rest of its record is not read.
+            self.lease.create_token(now, false);
+        }
         if let Some(frame) = self.outbox.build_resolved_frame() {
             path.push_control(frame);
         }

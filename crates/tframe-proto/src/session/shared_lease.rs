@@ -1,8 +1,8 @@
 //! The part of an incarnation's lease that its sessions on all engines share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 
 use crate::Nanos;
 use crate::timeouts::LEASE_NS;
@@ -22,6 +22,15 @@ struct State {
     end: AtomicU64,
     /// No extension to an earlier time succeeds.
     min_extension: AtomicU64,
+    best_sample: Mutex<Option<ClockSample>>,
+}
+
+/// A reading of the incarnation's clock, between two times on the local one.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockSample {
+    pub earliest: Nanos,
+    pub latest: Nanos,
+    pub peer_time: Nanos,
 }
 
 impl SharedLease {
@@ -35,6 +44,22 @@ impl SharedLease {
     /// Refuses renewals for two leases, so that the lease expires although its holder answers.
     pub fn suspend_renewals(&self, now: Nanos) {
         self.0.min_extension.store(now + 3 * LEASE_NS, SeqCst);
+    }
+
+    /// Keeps `sample` if it is the most precise one. It never waits for another engine.
+    #[cold]
+    pub fn record_sample(&self, sample: ClockSample) {
+        if let Ok(mut best) = self.0.best_sample.try_lock() {
+            *best = best
+                .iter()
+                .copied()
+                .chain([sample])
+                .min_by_key(|sample| sample.latest - sample.earliest);
+        }
+    }
+
+    pub fn get_sample(&self) -> Option<ClockSample> {
+        *self.0.best_sample.lock().ok()?
     }
 
     /// Returns `None` after a revocation.

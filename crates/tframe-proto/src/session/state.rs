@@ -105,6 +105,12 @@ impl Session {
         self.lease.configure(shared, has_default_name);
     }
 
+    /// Takes the peer's clock reading in its credentials as the path's first token.
+    pub fn adopt_peer_clock(&mut self, now: Nanos, peer_time: Nanos) {
+        self.lease
+            .handle_token(now, peer_time / crate::MICROSECOND, false);
+    }
+
     pub fn get_sent_count(&self) -> u64 {
         self.outbox.get_next_number()
     }
@@ -115,6 +121,12 @@ impl Session {
 
     pub fn get_unresolved_count(&self) -> usize {
         self.outbox.len()
+    }
+
+    pub fn has_fail_fast_messages(&self) -> bool {
+        self.outbox
+            .iter()
+            .any(|(_, message)| message.submission.is_fail_fast)
     }
 
     pub fn has_unresolved_messages(&self) -> bool {

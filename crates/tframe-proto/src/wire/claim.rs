@@ -5,6 +5,9 @@
 
 use super::packet::{ACK, Options, RST, SYN, Segment, encode_timestamp_option};
 
+/// Set in the `id` of every claim. A probe without it is a ping, whose answer only echoes the value.
+pub const CLAIM_ID_BIT: u32 = 1 << 31;
+
 /// Two values that both ends derive from a connection's hellos.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ClaimToken {
@@ -15,6 +18,13 @@ pub struct ClaimToken {
 }
 
 impl ClaimToken {
+    pub fn new_ping(timestamp: u32) -> Self {
+        Self {
+            id: timestamp & !CLAIM_ID_BIT,
+            proof: 0,
+        }
+    }
+
     pub fn encode_probe(self) -> Options {
         encode_timestamp_option(self.id, 0)
     }

@@ -68,6 +68,8 @@ pub struct Credentials {
     pub session: u64,
     /// Time since the sender's incarnation started.
     pub age_ns: u64,
+    /// That start on the sender's clock, which turns each later `Echo` into an age.
+    pub started_at: u64,
     /// The sender's secret for the recipient's incarnation.
     pub secret: u128,
     /// Whether `secret` is masked with the recipient's secret for the sender.
@@ -136,6 +138,7 @@ impl Credentials {
     fn encode(&self, body: &mut Vec<u8>) {
         write_integer(body, self.session);
         write_integer(body, self.age_ns.min(MAX_INTEGER));
+        write_integer(body, self.started_at.min(MAX_INTEGER));
         write_integer(body, self.is_masked.into());
         body.extend_from_slice(&self.secret.to_be_bytes());
     }
@@ -144,6 +147,7 @@ impl Credentials {
         Some(Self {
             session: body.read_integer()?,
             age_ns: body.read_integer()?,
+            started_at: body.read_integer()?,
             is_masked: read_flag(body)?,
             secret: u128::from_be_bytes(body.read_array()?),
         })

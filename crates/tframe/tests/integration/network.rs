@@ -248,17 +248,14 @@ fn several_engines_share_the_peers() {
                 scope.spawn(move || check_echoes(client, address, (0..2000).chain([200_000])));
             }
         });
-        // A peer has one entry per subflow, and none while it moves between engines.
-        let mut status = server.get_status();
-        wait_until("the status lists every client", || {
-            status = server.get_status();
-            let names: HashSet<_> = status
-                .peers
-                .iter()
-                .filter_map(|peer| peer.name.as_ref())
-                .collect();
-            names.len() == clients.len()
-        });
+        let status = server.get_status();
+        // A peer has one entry per subflow.
+        let names: HashSet<_> = status
+            .peers
+            .iter()
+            .filter_map(|peer| peer.name.as_ref())
+            .collect();
+        assert_eq!(names.len(), clients.len());
         assert!(
             status
                 .engines

@@ -13,6 +13,7 @@ pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
 use super::failure::DialFailure;
 use super::fallback::FallbackPolicy;
+use super::stall::StallWait;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
@@ -102,6 +103,7 @@ pub struct Dialer {
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
     pub fallback: FallbackPolicy,
+    pub stall_wait: StallWait,
     ports: PortSelector,
     availability: Availability,
     /// Dials in a row whose SYN got no answer.
@@ -114,6 +116,8 @@ pub struct Dialer {
     required_until: Nanos,
     /// Whether dials continue without messages after that, because the peer cannot dial this side.
     is_persistent: bool,
+    /// After a message has failed without a dial, dials continue until this time or a refusal.
+    retry_until: Nanos,
     /// The session's count of sent messages when the peer last proved its address.
     pub sent_count_at_proof: u64,
     /// When the flow budget first delayed a dial, since the dialer was last idle.
@@ -137,6 +141,7 @@ impl Dialer {
             is_behind_nat: false,
             is_forced_tcp: false,
             fallback: FallbackPolicy::default(),
+            stall_wait: StallWait::default(),
             ports: PortSelector::new(random.usize(..1 << 16)),
             availability: Availability::default(),
             dialled_at: now,
@@ -148,6 +153,7 @@ impl Dialer {
             earliest_at: 0,
             required_until: 0,
             is_persistent: false,
+            retry_until: 0,
             sent_count_at_proof: 0,
             budget_wait_start: None,
             last_rtt_ns: None,
@@ -221,7 +227,7 @@ impl Dialer {
     }
 
     pub fn is_required(&self, now: Nanos) -> bool {
-        now < self.required_until
+        now < self.required_until.max(self.retry_until)
     }
 
     pub fn is_persistent(&self) -> bool {
@@ -236,7 +242,7 @@ impl Dialer {
         }
         if self.availability.has_due_failure() {
             // The message may fail, and a later one must find the peer if it is back.
-            self.required_until = self.required_until.max(now + MAX_DIAL_BACKOFF_NS);
+            self.retry_until = now + MAX_DIAL_BACKOFF_NS;
         }
         if let DialState::Idle(_) = self.state {
             self.state = DialState::Scheduled(self.earliest_at);
@@ -340,6 +346,8 @@ impl Dialer {
         self.unanswered_count = 0;
         self.ports.finish_series();
         self.connect_rtt_ns = None;
+        self.stall_wait = StallWait::default();
+        self.retry_until = 0;
         self.was_responder = !path.is_initiator;
         self.backoff_count = 0;
         self.required_until = 0;
@@ -353,8 +361,8 @@ impl Dialer {
         }
     }
 
-    /// Records that the peer has closed its path in order to shut down.
-    pub fn handle_peer_shutdown(&mut self, now: Nanos) {
+    /// Records that the peer has shut down or does not answer, so that fail-fast messages do not wait.
+    pub fn record_unavailable(&mut self, now: Nanos) {
         self.availability.record_failure(now, None);
     }
 
@@ -516,6 +524,7 @@ impl Dialer {
         self.schedule_dial(now + add_jitter(random, delay));
         match failure {
             DialFailure::Lost(PathLoss::Refused) => {
+                self.retry_until = 0;
                 now + (Nanos::from(self.backoff_count / 8) * MILLISECOND)
                     .min(MAX_REFUSAL_LIFETIME_NS)
             }

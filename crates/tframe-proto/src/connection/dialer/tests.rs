@@ -204,7 +204,7 @@ fn an_ephemeral_port_carries_the_session_if_no_dial_port_is_answered() {
 #[test]
 fn fail_fast_messages_wait_for_no_dial_between_a_shutdown_and_the_next_path() {
     let mut fixture = Fixture::new();
-    fixture.dialer.handle_peer_shutdown(fixture.now);
+    fixture.dialer.record_unavailable(fixture.now);
     fixture.dialer.state = DialState::Active(0);
     fixture
         .dialer

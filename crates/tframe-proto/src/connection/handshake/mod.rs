@@ -24,8 +24,8 @@ use crate::path::{
 };
 use crate::stats::Counters;
 use crate::timeouts::{
-    LEASE_NS, MAX_STREAM_RTT_NS, OFFER_PROMPT_NS, OFFER_TIMEOUT_NS, RESPONDER_TIMEOUT_NS,
-    VERIFICATION_TIMEOUT_NS,
+    FRAMING_ATTEMPT_NS, HANDSHAKE_TIMEOUT_NS, MAX_STREAM_RTT_NS, OFFER_PING_DELAY_NS,
+    OFFER_PROMPT_NS, VERIFICATION_TIMEOUT_NS,
 };
 use crate::wire::frame::Frame;
 use crate::wire::hello::{Bind, Hello};
@@ -91,7 +91,7 @@ pub struct Handshake {
     step_started_at: Nanos,
     /// The duration of the shortest step. A longer one includes a loss or a pause.
     rtt_ns: Nanos,
-    /// Whether the lease has shortened the wait for framed segments.
+    /// Whether `FRAMING_ATTEMPT_NS` has shortened the wait for framed segments.
     is_slow: bool,
     verified_record_count: u8,
     /// Whether a segment has had a tag, or PSH without payload. A proxy forwards neither.
@@ -129,7 +129,7 @@ impl Handshake {
     ) -> Self {
         let mut handshake = Self {
             state: State::AwaitingOffer,
-            ..Self::connect(now, path, settings, RESPONDER_TIMEOUT_NS)
+            ..Self::connect(now, path, settings, HANDSHAKE_TIMEOUT_NS)
         };
         handshake.takeover.set_parameters(parameters);
         handshake.send_offer();
@@ -148,6 +148,10 @@ impl Handshake {
     /// round trips, it shows a busy process and not the distance.
     pub fn get_rtt(&self) -> Option<Nanos> {
         (self.rtt_ns != Nanos::MAX).then(|| self.rtt_ns.min(4 * self.takeover.get_kernel_rtt()))
+    }
+
+    pub fn get_kernel_rtt(&self) -> Nanos {
+        self.takeover.get_kernel_rtt()
     }
 
     pub fn is_connecting(&self) -> bool {
@@ -195,7 +199,7 @@ impl Handshake {
         self.state = State::AwaitingFirstOffer {
             prompt_at: now + OFFER_PROMPT_NS,
         };
-        self.deadline = now + OFFER_TIMEOUT_NS;
+        self.deadline = now + OFFER_PING_DELAY_NS;
     }
 
     /// Records the segment in which the device received an offer that echoes this side's nonce.
@@ -214,15 +218,19 @@ impl Handshake {
         self.path.push_handshake_frame(Frame::Hello(hello), 0);
         self.hello_sent_at = now;
         (self.state, self.deadline) = match (self.path.is_initiator(), self.can_frame()) {
-            (true, _) => (State::AwaitingOffer, now + LEASE_NS),
-            (false, true) => (State::AwaitingFlow, now + RESPONDER_TIMEOUT_NS),
-            (false, false) => (State::AwaitingBind, now + RESPONDER_TIMEOUT_NS),
+            (true, _) => (State::AwaitingOffer, now + OFFER_PING_DELAY_NS),
+            (false, true) => (State::AwaitingFlow, now + HANDSHAKE_TIMEOUT_NS),
+            (false, false) => (State::AwaitingBind, now + HANDSHAKE_TIMEOUT_NS),
         };
     }
 
     fn finish_step(&mut self, now: Nanos) {
         let started_at = std::mem::replace(&mut self.step_started_at, now);
-        self.rtt_ns = self.rtt_ns.min(now.saturating_sub(started_at));
+        let max_rtt_ns = MAX_STREAM_RTT_NS.max(4 * self.takeover.get_kernel_rtt());
+        self.rtt_ns = self
+            .rtt_ns
+            .min(now.saturating_sub(started_at))
+            .min(max_rtt_ns);
         if let Some(stream) = self.path.get_stream_mut() {
             stream.set_rtt(self.rtt_ns.min(MAX_STREAM_RTT_NS));
         }
@@ -323,11 +331,11 @@ impl Handshake {
                 self.path.set_send_key(hello.key);
                 self.finish_step(now);
                 self.state = State::AwaitingFlow;
-                // A path is bound only within a lease of its hello.
-                let timeout =
-                    VERIFICATION_TIMEOUT_NS.max(3 * now.saturating_sub(self.hello_sent_at));
-                self.is_slow = now + timeout > self.deadline;
-                self.deadline = self.deadline.min(now + timeout);
+                let step_ns = now.saturating_sub(self.hello_sent_at);
+                self.is_slow = 4 * step_ns > FRAMING_ATTEMPT_NS;
+                self.deadline = now
+                    + VERIFICATION_TIMEOUT_NS
+                        .max((3 * step_ns).min(FRAMING_ATTEMPT_NS.saturating_sub(step_ns)));
                 Some(Step::AdmitHello(hello))
             }
             (State::AwaitingBind, Some(Frame::Bind(bind))) => {
@@ -449,6 +457,11 @@ impl Handshake {
             _ => Nanos::MAX,
         };
         self.deadline.min(prompt_at)
+    }
+
+    /// Moves the end of the current step's wait.
+    pub fn set_deadline(&mut self, deadline: Nanos) {
+        self.deadline = deadline;
     }
 
     pub fn handle_timer(&mut self, now: Nanos) -> Result<(), DialFailure> {

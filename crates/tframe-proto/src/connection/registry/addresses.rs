@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use super::{Notice, Notices, Registry};
 use crate::event::SubflowId;
+use crate::timeouts::CLOCK_RATE_DIVISOR;
 
 impl Registry {
     pub fn find_address(&self, address: SocketAddr) -> Option<SubflowId> {
@@ -55,6 +56,22 @@ impl Registry {
         self.retire_extras(id);
         self.addresses.insert(address, id);
         self.entries[id.index as usize].address = Some(address);
+    }
+
+    /// Returns whether the peer of `other` had started when that of `id` was seen running.
+    pub fn ran_concurrently(&self, id: SubflowId, other: SubflowId) -> bool {
+        let get_start = |id| {
+            Some(
+                self.peers
+                    .get(self.get_entry(id)?.key?.peer)?
+                    .succession
+                    .get_incumbent()?
+                    .start,
+            )
+        };
+        get_start(id)
+            .zip(get_start(other))
+            .is_some_and(|(start, other)| !other.may_follow(start.asked_at, CLOCK_RATE_DIVISOR))
     }
 
     pub fn release_address(&mut self, id: SubflowId) {

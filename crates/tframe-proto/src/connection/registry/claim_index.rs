@@ -23,6 +23,8 @@ pub struct ClaimProbe {
     /// Unpredictable, so that only a recipient of the SYN can acknowledge it.
     pub sequence: u32,
     pub started_at: Nanos,
+    /// The longest wait before the first retransmission.
+    pub interval_ns: Nanos,
     pub token: ClaimToken,
 }
 
@@ -41,6 +43,8 @@ pub(super) struct ClaimIndex {
     /// Each token by its `id`, and the earliest time of its next answer.
     pub local: FxHashMap<u32, (ClaimToken, Nanos)>,
     pub remote: FxHashMap<SocketAddr, RemoteClaim>,
+    /// When the last probe was scheduled, and within which time.
+    pub last_probe_window: (Nanos, Nanos),
 }
 
 impl ClaimIndex {

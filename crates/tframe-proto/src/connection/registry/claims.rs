@@ -11,7 +11,9 @@ use super::{Notice, Notices, Registry};
 use crate::Nanos;
 use crate::event::SubflowId;
 use crate::path::FlowKey;
-use crate::timeouts::{CLAIM_ANSWER_INTERVAL_NS, CLAIM_LIFETIME_NS};
+use crate::timeouts::{
+    CLAIM_ANSWER_INTERVAL_NS, CLAIM_LIFETIME_NS, CLAIM_PROBE_DELAY_NS, CLAIM_REPROBE_DELAY_NS,
+};
 use crate::wire::claim::ClaimToken;
 
 impl Registry {
@@ -40,10 +42,21 @@ impl Registry {
         claim.probe.is_none().then_some(claim.claimant)
     }
 
-    /// Returns whether a subflow's connection has replaced another.
-    pub fn has_reconnected(&self, id: SubflowId) -> bool {
-        self.get_entry(id)
+    /// Returns within which time to send a new probe for the connection of `claimant`.
+    pub fn reserve_probe_window(&mut self, now: Nanos, claimant: SubflowId) -> Nanos {
+        let (previous_at, previous_ns) = self.claims.last_probe_window;
+        let window_ns = if self
+            .get_entry(claimant)
             .is_some_and(|entry| entry.has_reconnected)
+        {
+            CLAIM_REPROBE_DELAY_NS
+        } else if now < previous_at + CLAIM_PROBE_DELAY_NS {
+            (2 * previous_ns).clamp(CLAIM_PROBE_DELAY_NS, CLAIM_REPROBE_DELAY_NS)
+        } else {
+            CLAIM_PROBE_DELAY_NS
+        };
+        self.claims.last_probe_window = (now, window_ns);
+        window_ns
     }
 
     /// Creates the probe for the claim of the remote address of `key`.
@@ -52,12 +65,14 @@ impl Registry {
         now: Nanos,
         key: FlowKey,
         sequence: u32,
+        interval_ns: Nanos,
     ) -> Option<ClaimProbe> {
         let claim = self.claims.remote.get_mut(&key.get_remote())?;
         claim.probe = Some(ClaimProbe {
             key,
             sequence,
             started_at: now,
+            interval_ns,
             token: claim.token,
         });
         claim.probe
@@ -112,6 +127,15 @@ impl Registry {
             && self.get_entry_mut(id).is_some_and(|entry| {
                 entry.connection.is_none() && !std::mem::replace(&mut entry.has_awaited_claim, true)
             })
+    }
+
+    /// Lets a subflow whose dial got no answer wait for a new probe, because the same outage explains an
+    /// unanswered one. Returns the probe that this ends.
+    pub fn restart_claim_wait(&mut self, id: SubflowId) -> Option<ClaimProbe> {
+        let claim = self.claims.remote.get_mut(&self.get_address(id)?)?;
+        self.entries[id.index as usize].has_awaited_claim = false;
+        claim.was_unanswered = false;
+        claim.probe.take()
     }
 
     fn find_waiting_subflow(&self, address: SocketAddr) -> Option<SubflowId> {

@@ -150,7 +150,7 @@ impl State {
         nodes
     }
 
-    fn judge_handshake(&mut self, index: usize) {
+    fn evaluate_handshake(&mut self, index: usize) {
         let (now, handshake) = (self.now, self.handshakes.remove(index));
         let Handshake {
             sender,
@@ -161,7 +161,8 @@ impl State {
         let side = usize::from(handshake.bind.is_some());
         let is_receiver = handshake.bind.is_some() == is_from_sender;
         let node = &mut self.get_nodes(sender, is_from_sender)[side];
-        match node.judge_handshake(now, handshake.started_at, &admissions[side], handshake.bind) {
+        match node.evaluate_handshake(now, handshake.started_at, &admissions[side], handshake.bind)
+        {
             Verdict::Accept(acceptance) => {
                 if is_receiver {
                     let Admission { peer, subflow, .. } = admissions[side];
@@ -232,7 +233,7 @@ impl State {
                     bind: None,
                 });
             }
-            Action::Judge(index) => self.judge_handshake(index),
+            Action::Judge(index) => self.evaluate_handshake(index),
             Action::Echo(index) => {
                 let session = &mut self.sessions[index];
                 session.lease_end =

@@ -82,7 +82,7 @@ impl Node {
         ])
     }
 
-    pub fn judge_handshake(
+    pub fn evaluate_handshake(
         &mut self,
         now: Nanos,
         started_at: Nanos,
@@ -96,7 +96,7 @@ impl Node {
             bind,
         };
         self.registry
-            .judge_handshake(now, admission, &completion, &mut self.notices)
+            .evaluate_handshake(now, admission, &completion, &mut self.notices)
     }
 
     /// Runs a whole handshake. Returns this side's subflow and the other's.
@@ -121,12 +121,13 @@ impl Node {
             AdmissionError::Rejected(rejection) => rejection,
         })?;
         let ids = admissions.each_ref().map(|admission| admission.subflow);
-        let bind = match self.judge_handshake(now, now, &admissions[0], None) {
+        let bind = match self.evaluate_handshake(now, now, &admissions[0], None) {
             Verdict::Accept(acceptance) => acceptance.bind,
             Verdict::Redundant => return Ok(ids),
             Verdict::Reject(rejection) => return Err(rejection),
         };
-        let Verdict::Reject(rejection) = responder.judge_handshake(now, now, &admissions[1], bind)
+        let Verdict::Reject(rejection) =
+            responder.evaluate_handshake(now, now, &admissions[1], bind)
         else {
             return Ok(ids);
         };
@@ -224,7 +225,7 @@ fn claim_is_verified_by_a_dial_that_leaves_one_connection() {
         .exchange_hellos(NOW, client.address, &mut client)
         .unwrap();
     assert!(matches!(
-        server.judge_handshake(NOW, NOW, &admission, None),
+        server.evaluate_handshake(NOW, NOW, &admission, None),
         Verdict::Redundant
     ));
     assert_eq!(server.registry.find_address(client.address), Some(id));
@@ -240,7 +241,7 @@ fn create_framing_node(name: &str, host: u8, incarnation: u64) -> Node {
 fn probe_claim(verifier: &mut Node, owner: &Node) -> Option<SubflowId> {
     let (registry, address) = (&mut verifier.registry, owner.address);
     let token = registry
-        .begin_claim_probe(NOW, FlowKey::new(address, 40_000), 7)?
+        .begin_claim_probe(NOW, FlowKey::new(address, 40_000), 7, 0)?
         .token;
     let is_proven = owner.registry.find_local_claim(token.id) == Some(token);
     let notices = registry.finish_claim_probe(address, is_proven);
@@ -322,17 +323,17 @@ fn simultaneous_dials_keep_the_same_connection_on_both_sides() {
         .unwrap();
     let [forward_bind, backward_bind] =
         [(&mut first, &forward), (&mut second, &backward)].map(|(node, admissions)| {
-            match node.judge_handshake(NOW, NOW, &admissions[0], None) {
+            match node.evaluate_handshake(NOW, NOW, &admissions[0], None) {
                 Verdict::Accept(acceptance) => acceptance.bind,
                 verdict => panic!("the initiator's verdict is {verdict:?}"),
             }
         });
     assert!(matches!(
-        second.judge_handshake(NOW, NOW, &forward[1], forward_bind),
+        second.evaluate_handshake(NOW, NOW, &forward[1], forward_bind),
         Verdict::Redundant
     ));
     assert!(matches!(
-        first.judge_handshake(NOW, NOW, &backward[1], backward_bind),
+        first.evaluate_handshake(NOW, NOW, &backward[1], backward_bind),
         Verdict::Accept(_)
     ));
     assert_eq!(probe_claim(&mut first, &second), Some(forward[0].subflow));
@@ -393,13 +394,15 @@ fn side_that_forgot_reconnects_at_once_from_an_older_subflow() {
 }
 
 #[test]
-fn handshake_expires_after_one_lease() {
+fn handshake_longer_than_a_lease_binds_with_an_expired_one() {
     let (mut client, mut server) = create_pair();
     let [admission, _] = client
         .exchange_hellos(NOW, server.address, &mut server)
         .unwrap();
-    let verdict = client.judge_handshake(NOW + LEASE_NS, NOW, &admission, None);
-    assert!(matches!(verdict, Verdict::Reject(Rejection::Retry)));
+    let verdict = client.evaluate_handshake(NOW + LEASE_NS, NOW, &admission, None);
+    assert!(
+        matches!(verdict, Verdict::Accept(acceptance) if acceptance.lease.get_end() == Some(NOW + LEASE_NS))
+    );
 }
 
 #[test]
@@ -450,7 +453,7 @@ fn forwarded_address_needs_its_own_dial_after_the_server_has_reconnected() {
         .exchange_hellos(NOW + 2, forwarded, &mut server)
         .unwrap();
     assert!(matches!(
-        client.judge_handshake(NOW + 2, NOW + 2, &admission, None),
+        client.evaluate_handshake(NOW + 2, NOW + 2, &admission, None),
         Verdict::Accept(_)
     ));
     assert_eq!(client.registry.find_address(forwarded), Some(id));
@@ -516,14 +519,14 @@ fn delayed_bind_is_rejected_after_a_later_connection_has_ended() {
     let [dial, answer] = client
         .exchange_hellos(NOW, server.address, &mut server)
         .unwrap();
-    let Verdict::Accept(acceptance) = client.judge_handshake(NOW, NOW, &dial, None) else {
+    let Verdict::Accept(acceptance) = client.evaluate_handshake(NOW, NOW, &dial, None) else {
         panic!("the initiator must accept its first connection");
     };
     client.registry.end_connection(dial.subflow);
     let now = NOW + MILLISECOND;
     let [_, id] = client.connect(now, &mut server).unwrap();
     server.registry.end_connection(id);
-    let verdict = server.judge_handshake(now, NOW, &answer, acceptance.bind);
+    let verdict = server.evaluate_handshake(now, NOW, &answer, acceptance.bind);
     assert!(
         matches!(verdict, Verdict::Reject(Rejection::Retry)),
         "{verdict:?}"

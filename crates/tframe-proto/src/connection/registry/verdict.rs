@@ -6,7 +6,7 @@ use super::claim_index::Claim;
 use super::{Admission, Connection, Notice, Notices, Registry};
 use crate::Nanos;
 use crate::connection::incarnation::{Incarnation, StartTime, is_default_name};
-use crate::connection::succession::{Reachability, Ruling};
+use crate::connection::succession::{Decision, Reachability};
 use crate::event::{PathKind, SubflowId};
 use crate::session::SharedLease;
 use crate::timeouts::LEASE_NS;
@@ -17,9 +17,9 @@ use crate::wire::hello::{Bind, Credentials};
 #[derive(Clone, Copy, Debug)]
 pub struct Completion {
     pub kind: PathKind,
-    /// When the connection was dialled or accepted. The peer has measured its age since then.
+    /// When the connection was dialled or accepted.
     pub started_at: Nanos,
-    /// When this side's hello was queued. The peer has run since then.
+    /// When this side's hello was queued. The peer has run, and measured its age, since then.
     pub hello_sent_at: Nanos,
     /// What a responder has received.
     pub bind: Option<Bind>,
@@ -47,7 +47,7 @@ pub enum Verdict {
 
 impl Registry {
     /// Judges a handshake on the engine that owns its subflow, whose address may change.
-    pub fn judge_handshake(
+    pub fn evaluate_handshake(
         &mut self,
         now: Nanos,
         admission: &Admission,
@@ -70,12 +70,12 @@ impl Registry {
             Some(bind) => bind.credentials,
             None => hellos.remote.credentials.ok_or(Rejection::Denied)?,
         };
-        // A later handshake could come from an incarnation whose successor is ready.
+        // After a slow handshake the lease has expired, and messages wait for an echo.
         let lease_end = completion.hello_sent_at + LEASE_NS;
-        if now >= lease_end || !self.is_current(admission) {
+        if !self.is_current(admission) {
             return Err(Rejection::Retry);
         }
-        self.judge_identity(now, admission, completion, &credentials, notices)?;
+        self.verify_identity(now, admission, completion, &credentials, notices)?;
         let lease = (self.peers.get(admission.peer))
             .map(|peer| peer.succession.get_lease().clone())
             .filter(|lease| self.is_current(admission) && lease.extend(lease_end))
@@ -176,7 +176,7 @@ impl Registry {
     }
 
     /// Succeeds if the peer holds its name.
-    fn judge_identity(
+    fn verify_identity(
         &mut self,
         now: Nanos,
         admission: &Admission,
@@ -189,10 +189,11 @@ impl Registry {
             id: hellos.remote.incarnation,
             fencing_token: hellos.remote.fencing_token,
             start: StartTime {
-                asked_at: completion.started_at,
+                asked_at: completion.hello_sent_at,
                 answered_at: now,
                 age_ns: credentials.age_ns,
             },
+            start_on_own_clock: credentials.started_at,
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
@@ -221,23 +222,23 @@ impl Registry {
         }
         match peer
             .succession
-            .judge_candidate(now, candidate, reachability)
+            .evaluate_candidate(now, candidate, reachability)
         {
-            Ruling::Incumbent => Ok(()),
-            Ruling::Successor => {
+            Decision::Incumbent => Ok(()),
+            Decision::Successor => {
                 peer.is_restart_unreported = true;
                 for id in subflows {
                     self.revoke_subflow(id, candidate.id, notices);
                 }
                 Ok(())
             }
-            Ruling::Challenge => {
+            Decision::Challenge => {
                 notices.extend(subflows.into_iter().map(|id| (id, Notice::Challenge)));
                 Err(Rejection::Retry)
             }
-            Ruling::Wait => Err(Rejection::Retry),
-            Ruling::NameInUse => Err(Rejection::Denied),
-            Ruling::Superseded => Err(Rejection::Superseded),
+            Decision::Wait => Err(Rejection::Retry),
+            Decision::NameInUse => Err(Rejection::Denied),
+            Decision::Superseded => Err(Rejection::Superseded),
         }
     }
 

@@ -71,6 +71,9 @@ impl Engine {
                 Err(AdmissionError::Full) => None,
             })
             .ok_or(Rejection::Retry)??;
+        self.control
+            .canary
+            .handle_hello(now, admission.dialer.unwrap_or(admission.subflow));
         if admission.is_new {
             self.create_subflow(now, admission.subflow);
         }
@@ -118,12 +121,6 @@ impl Engine {
     }
 
     pub(crate) fn route_binding(&mut self, now: Nanos, mut binding: Binding) {
-        if binding.admission.dialer.is_some() {
-            self.control
-                .handshakes
-                .dial_limiter
-                .record_handshake(now, now.saturating_sub(binding.started_at));
-        }
         let id = binding.admission.subflow;
         let is_local = self.data.subflows.find(id).is_some();
         // A flow can also wait in this engine's hand-off queue for a subflow that is on its way here.
@@ -155,7 +152,7 @@ impl Engine {
         } = *binding.admission;
         let mut notices = Notices::new();
         let mut result = DialResult::Reached(id);
-        match self.judge_binding(now, &binding, &mut notices) {
+        match self.evaluate_binding(now, &binding, &mut notices) {
             Verdict::Accept(acceptance) => self.accept_binding(now, binding, acceptance),
             Verdict::Redundant => self.close_path(binding.path, PathLoss::Replaced),
             Verdict::Reject(rejection) => {
@@ -177,7 +174,12 @@ impl Engine {
         self.place_peer(id);
     }
 
-    fn judge_binding(&mut self, now: Nanos, binding: &Binding, notices: &mut Notices) -> Verdict {
+    fn evaluate_binding(
+        &mut self,
+        now: Nanos,
+        binding: &Binding,
+        notices: &mut Notices,
+    ) -> Verdict {
         let (id, kind) = (binding.admission.subflow, binding.path.get_kind());
         if self.data.subflows.activate(id).is_none()
             || self.is_extra_needless(&binding.admission, kind)
@@ -194,7 +196,7 @@ impl Engine {
             bind: binding.bind,
         };
         self.group.with_registry(|registry| {
-            registry.judge_handshake(now, &binding.admission, &completion, notices)
+            registry.evaluate_handshake(now, &binding.admission, &completion, notices)
         })
     }
 
@@ -305,6 +307,13 @@ impl Engine {
             is_default_name(&self.config.name, self.config.incarnation),
         );
         session.attach_path(now, path, lease_end, keepalive_ns, &mut self.data.records);
+        if let Some(credentials) = binding
+            .bind
+            .map(|bind| bind.credentials)
+            .or(hellos.remote.credentials)
+        {
+            session.adopt_peer_clock(now, credentials.started_at + credentials.age_ns);
+        }
         if self.control.shutdown_deadline.is_some() {
             session.push_control(Frame::Closing);
         }

@@ -1,6 +1,7 @@
 //! The timers and unsent packets of an engine's claim probes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use crate::connection::ClaimProbe;
 use crate::event::SubflowId;
@@ -13,6 +14,8 @@ pub enum ClaimTimer {
     Probe(ClaimProbe, u64),
     /// Renews or ends the proof that expires at this time.
     Proof(SubflowId, Nanos),
+    /// Forgets the pings to this address once they have ended.
+    Ping(SocketAddr),
 }
 
 #[derive(Default)]

@@ -10,17 +10,22 @@ use crate::engine::data::input::MAX_STRAY_RESETS;
 use crate::event::SubflowId;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::{
-    CLAIM_PROBE_COUNT, CLAIM_PROBE_DELAY_NS, CLAIM_PROBE_INTERVAL_NS, CLAIM_PROBE_TIMEOUT_NS,
-    CLAIM_RENEWAL_NS, CLAIM_REPROBE_DELAY_NS, CLAIM_WAIT_NS, REDIAL_NS,
+    CLAIM_PROBE_COUNT, CLAIM_PROBE_INTERVAL_NS, CLAIM_PROBE_TIMEOUT_NS, CLAIM_RENEWAL_NS,
+    CLAIM_WAIT_NS, MAX_CLAIM_PROBE_INTERVAL_NS, MAX_CLAIM_WAIT_NS, REDIAL_NS,
 };
-use crate::wire::claim::{ClaimToken, decode_probe};
+use crate::wire::claim::{CLAIM_ID_BIT, ClaimToken, decode_probe};
 use crate::wire::host_packet::prepend_ip_header;
 use crate::wire::packet::{ACK, Options, RST, Segment};
 use crate::{Action, Config, Nanos};
 
 impl ControlPlane {
     /// Sends a segment of a probe's exchange, through the host's firewall and NAT if there are any.
-    fn send_claim_packet(&mut self, config: &Config, envelope: Envelope, options: Options) {
+    pub(super) fn send_claim_packet(
+        &mut self,
+        config: &Config,
+        envelope: Envelope,
+        options: Options,
+    ) {
         match config.has_raw_sockets {
             true => self
                 .actions
@@ -38,53 +43,74 @@ impl Engine {
                 .get_address(id)
                 .filter(|_| registry.begin_claim_wait(id))
         });
-        if let Some((address, subflow)) = address.zip(self.data.subflows.activate(id)) {
-            subflow.dialer.postpone_dial(now + CLAIM_WAIT_NS);
-            self.start_claim_probe(now, address);
+        let Some(address) = address else { return false };
+        let interval_ns = self
+            .start_claim_probe(now, address)
+            .unwrap_or(CLAIM_PROBE_INTERVAL_NS);
+        if let Some(subflow) = self.data.subflows.activate(id) {
+            subflow
+                .dialer
+                .postpone_dial(now + (8 * interval_ns).clamp(CLAIM_WAIT_NS, MAX_CLAIM_WAIT_NS));
         }
-        address.is_some()
+        true
     }
 
-    /// Schedules a probe, if a connection claims `address` and none is in progress.
-    fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<()> {
-        let ports = &self.config.dial_ports;
-        // A connection tracker may still translate one port to the address's former owner.
-        let key = (ports
-            .iter()
-            .cycle()
-            .skip(self.random.usize(..=ports.len()))
-            .take(ports.len()))
-        .map(|&port| FlowKey::new(address, port))
-        .find(|&key| self.is_key_free(key))?;
+    /// Schedules a probe, if a connection claims `address` and none is in progress. Returns its interval.
+    fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<Nanos> {
+        let claimant = self
+            .group
+            .with_registry(|registry| registry.find_unprobed_claimant(address))?;
+        let rtt_ns = self
+            .data
+            .subflows
+            .find(claimant)
+            .and_then(|subflow| Some(subflow.session.get_path()?.get_rtt()));
+        let interval_ns =
+            (2 * rtt_ns.unwrap_or(0)).clamp(CLAIM_PROBE_INTERVAL_NS, MAX_CLAIM_PROBE_INTERVAL_NS);
+        let key = self
+            .group
+            .lock_directory()
+            .find_probe_key(address, &self.config.dial_ports)?;
         let sequence = self.control.secrets.draw_u64() as u32;
-        let (has_reconnected, probe) = self.group.with_registry(|registry| {
-            let has_reconnected =
-                registry.has_reconnected(registry.find_unprobed_claimant(address)?);
+        let (max_delay_ns, probe) = self.group.with_registry(|registry| {
             Some((
-                has_reconnected,
-                registry.begin_claim_probe(now, key, sequence)?,
+                registry.reserve_probe_window(now, claimant),
+                registry.begin_claim_probe(now, key, sequence, interval_ns)?,
             ))
         })?;
-        let max_delay_ns = if has_reconnected {
-            CLAIM_REPROBE_DELAY_NS
-        } else {
-            CLAIM_PROBE_DELAY_NS
-        };
         let deadline = now + self.random.u64(..max_delay_ns);
         self.control
             .claims
             .arm_timer(deadline, ClaimTimer::Probe(probe, 0));
-        Some(())
+        Some(interval_ns)
     }
 
     fn is_key_free(&self, key: FlowKey) -> bool {
-        let directory = self.group.lock_directory();
-        !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
+        self.group.lock_directory().is_key_free(key)
     }
 
-    /// Runs the timer with the earliest deadline.
+    /// This must also precede transmitting, so that no message uses a proof that has expired.
+    #[inline(always)]
+    pub(in crate::engine) fn handle_claim_timers(&mut self, now: Nanos) {
+        while now >= self.control.claims.get_deadline() {
+            self.handle_claim_timer(now);
+        }
+    }
+
+    /// Makes the expiry of a proof follow its subflow to this engine.
+    pub(in crate::engine) fn adopt_proof(&mut self, id: SubflowId) {
+        if let Some(expiry) = self
+            .group
+            .with_registry(|registry| registry.get_proof_expiry(id))
+        {
+            self.control
+                .claims
+                .arm_timer(expiry, ClaimTimer::Proof(id, expiry));
+        }
+    }
+
     #[cold]
-    pub(in crate::engine) fn handle_claim_timer(&mut self, now: Nanos) {
+    fn handle_claim_timer(&mut self, now: Nanos) {
         let notices = match self.control.claims.pop_timer() {
             Some(ClaimTimer::Probe(probe, sent_count)) => {
                 self.send_claim_probe(now, probe, sent_count)
@@ -101,6 +127,7 @@ impl Engine {
                     vec![(id, Notice::RenewClaim)]
                 }
             }),
+            Some(ClaimTimer::Ping(address)) => return self.expire_ping(now, address),
             None => return,
         };
         self.route_notices(now, notices);
@@ -127,7 +154,10 @@ impl Engine {
             .send_claim_packet(&self.config, syn, probe.token.encode_probe());
         let delay_ns = match sent_count + 1 {
             CLAIM_PROBE_COUNT => CLAIM_PROBE_TIMEOUT_NS,
-            _ => add_jitter(&mut self.random, CLAIM_PROBE_INTERVAL_NS << sent_count),
+            _ => add_jitter(
+                &mut self.random,
+                (probe.interval_ns << sent_count).min(MAX_CLAIM_PROBE_INTERVAL_NS),
+            ),
         };
         self.control
             .claims
@@ -136,7 +166,7 @@ impl Engine {
     }
 
     /// Frees the firewall entry of a probe, and the half-open socket of a kernel that accepted it.
-    fn reset_claim_probe(&mut self, probe: ClaimProbe) {
+    pub(super) fn reset_claim_probe(&mut self, probe: ClaimProbe) {
         if self.is_key_free(probe.key) {
             let reset = Envelope::new_reset(probe.key, probe.sequence.wrapping_add(1), None);
             self.control
@@ -153,12 +183,16 @@ impl Engine {
     ) -> bool {
         let key = FlowKey::from_segment(segment);
         if key.local_port != self.config.address.port() {
-            return segment.has_flag(ACK) && self.handle_claim_answer(now, key, segment);
+            return segment.has_flag(ACK)
+                && (self.handle_claim_answer(now, key, segment)
+                    || self.handle_ping_answer(now, segment));
         }
         let Some(token_id) = decode_probe(segment) else {
             return false;
         };
-        if !self.config.has_raw_sockets {
+        if token_id & CLAIM_ID_BIT == 0 {
+            self.answer_ping(segment, token_id);
+        } else if !self.config.has_raw_sockets {
             self.answer_claim_probe(now, segment, token_id);
         } else if !std::mem::replace(&mut self.control.claims.is_receiving, true) {
             // The host may redirect this probe. If it does not, the next copy gets the answer.
@@ -173,6 +207,7 @@ impl Engine {
         if let Some(packet) = prepend_ip_header(source, self.config.address.ip(), tcp_header)
             && let Ok(segment) = Segment::parse(&packet, true)
             && let Some(token_id) = decode_probe(&segment)
+            && token_id & CLAIM_ID_BIT != 0
         {
             self.answer_claim_probe(now, &segment, token_id);
         }
@@ -249,6 +284,7 @@ impl Engine {
             .with_registry(|registry| registry.get_proof_expiry(id))?;
         let subflow = self.data.subflows.find(id)?;
         let is_used = subflow.session.get_sent_count() != subflow.dialer.sent_count_at_proof
+            || subflow.session.has_unresolved_messages()
             || self.group.find_containing_set(id).is_some();
         let address = subflow
             .address

@@ -58,7 +58,12 @@ impl Engine {
             return;
         }
         let is_forced = peer.dialer.is_forced_tcp || self.control.is_forced_tcp;
-        if has_path && (is_forced || !self.group.lock_directory().begin_probe(now, id)) {
+        // While many flows are being replaced, the count of sessions in fallback is still too low to ration by.
+        if has_path
+            && (is_forced
+                || self.control.canary.has_recent_reset(now)
+                || !self.group.lock_directory().begin_probe(now, id))
+        {
             return peer.dialer.schedule_probe(now, &mut self.random);
         }
         if !(has_path
@@ -132,8 +137,7 @@ impl Engine {
         let mut directory = self.group.lock_directory();
         dialer.share_port_marks(address, &mut directory.port_marks);
         let mut plan = dialer.plan_dial(now, is_probe, &self.config.dial_ports, |port| {
-            let key = FlowKey::new(address, port);
-            !directory.flows.contains_key(&key) && !directory.streams.contains_key(&key)
+            directory.is_key_free(FlowKey::new(address, port))
         });
         drop(directory);
         let is_forced = dialer.is_forced_tcp || self.control.is_forced_tcp;
@@ -218,6 +222,17 @@ impl Engine {
                     .handle_failure(now, DialFailure::Redundant, false, &mut self.random);
                 return peer.dialer.delay_dial(peer.disconnected_at + DEPARTURE_NS);
             }
+            // An endpoint that ran beside the peer is not its successor, so the peer may still return.
+            DialResult::Reached(answering)
+                if !peer.has_verified_address
+                    && peer.address.is_none()
+                    && self
+                        .group
+                        .with_registry(|registry| registry.ran_concurrently(id, answering)) =>
+            {
+                peer.dialer.address = None;
+                return peer.dialer.set_idle(now, false);
+            }
             DialResult::Reached(_) => return self.abandon_address(now, id),
         };
         if matches!(
@@ -235,6 +250,12 @@ impl Engine {
         self.apply_message_failure(index, message_failure);
         if failure == DialFailure::Unanswered {
             self.begin_table_check(now);
+            if let Some(probe) = self
+                .group
+                .with_registry(|registry| registry.restart_claim_wait(id))
+            {
+                self.reset_claim_probe(probe);
+            }
         }
     }
 }

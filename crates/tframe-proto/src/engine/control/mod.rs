@@ -9,15 +9,20 @@ mod handshake;
 mod notices;
 mod paths;
 mod peers;
+mod pings;
 mod shutdown;
+mod stalls;
 mod table_check;
 
 use std::collections::VecDeque;
 
-use crate::connection::SecretGenerator;
+use rustc_hash::FxHashMap;
+
+use crate::connection::{SecretGenerator, StallCanary, is_default_name};
+use crate::event::SubflowId;
 use crate::path::Path;
 use crate::timeouts::START_DELAY_NS;
-use crate::{Action, Nanos};
+use crate::{Action, Config, Nanos, PeerStatus};
 
 /// An engine's handshakes, claim probes, socket operations and shutdown. The registry that they
 /// consult belongs to the group.
@@ -26,23 +31,35 @@ pub(super) struct ControlPlane {
     pub secrets: SecretGenerator,
     pub handshakes: handshake::HandshakeTable,
     pub claims: claim_prober::ClaimProber,
+    pub canary: StallCanary<SubflowId>,
     pub actions: VecDeque<Action>,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
     pub ready_at: Nanos,
+    /// By index, the last status of each subflow that has moved to another engine, and when it did.
+    pub moved_subflows: FxHashMap<u32, (Nanos, PeerStatus)>,
     pub drain_check_at: Nanos,
 }
 
 impl ControlPlane {
-    pub fn new(now: Nanos, secrets: SecretGenerator) -> Self {
+    pub fn new(now: Nanos, config: &Config, secrets: SecretGenerator) -> Self {
+        let has_no_predecessor =
+            config.has_ephemeral_port && is_default_name(&config.name, config.incarnation);
         Self {
             secrets,
             handshakes: handshake::HandshakeTable::default(),
             claims: claim_prober::ClaimProber::default(),
+            canary: StallCanary::default(),
             actions: VecDeque::new(),
             is_forced_tcp: false,
             shutdown_deadline: None,
-            ready_at: now + START_DELAY_NS,
+            ready_at: now
+                + if has_no_predecessor {
+                    0
+                } else {
+                    START_DELAY_NS
+                },
+            moved_subflows: FxHashMap::default(),
             drain_check_at: Nanos::MAX,
         }
     }

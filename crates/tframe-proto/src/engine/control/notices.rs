@@ -42,7 +42,10 @@ impl Engine {
                 subflow.dialer.skip_backoff(now);
             }
             Notice::Revoke { is_superseded } => self.revoke_subflow(now, id, is_superseded),
-            Notice::Probe => subflow.session.request_echo(now),
+            Notice::Probe => {
+                subflow.dialer.stall_wait.forbid(now);
+                subflow.session.request_echo(now)
+            }
             Notice::Reroute => self.reroute_messages(now, id),
             Notice::BindClaim => self.bind_claim(now, id),
             Notice::RenewClaim => _ = self.renew_claim(now, id),

@@ -109,7 +109,7 @@ impl Engine {
         }
     }
 
-    fn revoke_handshakes(&mut self, now: Nanos, is_selected: impl Fn(&Path) -> bool) {
+    pub(super) fn revoke_handshakes(&mut self, now: Nanos, is_selected: impl Fn(&Path) -> bool) {
         let entries = self
             .control
             .handshakes
@@ -133,11 +133,16 @@ impl Engine {
     pub(crate) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
         let subflow = self.data.subflows.get_mut(index)?;
         if subflow.session.is_peer_closing() {
-            subflow.dialer.handle_peer_shutdown(now);
+            subflow.dialer.record_unavailable(now);
         }
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let peer = self.data.subflows.get_mut(index)?;
+        if path.get_flow().is_some()
+            && (loss == PathLoss::Stalled || peer.dialer.stall_wait.get_start(now).is_some())
+        {
+            self.control.canary.record_reset(now, peer.id);
+        }
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
         let failure = peer

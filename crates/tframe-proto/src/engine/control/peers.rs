@@ -9,7 +9,7 @@ use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
 use crate::timeouts::{DEPARTURE_NS, LEASE_NS};
-use crate::{Destination, FailureReason, Nanos, SendError};
+use crate::{Destination, FailureReason, Nanos, PeerStatus, SECOND, SendError};
 
 /// Bounds the work for one new subflow when the oldest disconnected ones are still in use.
 const MAX_EVICTION_ATTEMPTS: usize = 16;
@@ -201,6 +201,9 @@ impl Engine {
     /// Removes a peer from this engine's table and schedules.
     pub(crate) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
         let mut peer = self.data.subflows.remove(index)?;
+        self.control
+            .moved_subflows
+            .insert(index, (self.polled_at, peer.get_status(self.polled_at)));
         if std::mem::take(&mut peer.is_sending) {
             self.bulk.scheduler.remove_sender(index);
         }
@@ -219,5 +222,16 @@ impl Engine {
             .with_registry(|registry| registry.remove_subflow(id));
         self.delivery.events.reset_sender(id.index);
         self.detach_peer(id.index);
+        self.control.moved_subflows.remove(&id.index);
+    }
+
+    /// Returns the peers that have just left this engine. Another engine's snapshot may lack them still.
+    pub fn list_moved_peers(&self, now: Nanos) -> Vec<PeerStatus> {
+        self.control
+            .moved_subflows
+            .values()
+            .filter(|(moved_at, _)| now < moved_at + SECOND)
+            .map(|(_, status)| status.clone())
+            .collect()
     }
 }

@@ -70,6 +70,10 @@ impl Engine {
                 self.begin_closing(now, path, None);
             }
         }
+        if is_overdue {
+            // Closing paths were bound, and end by their own short timeout.
+            self.revoke_handshakes(now, |path| !path.is_bound());
+        }
         let has_sessions = self.data.subflows.iter().any(|peer| {
             peer.session.get_path().is_some() || peer.session.has_unresolved_messages()
         });

@@ -47,6 +47,7 @@ impl Engine {
 
     #[inline(never)]
     fn write_output(&mut self, now: Nanos, output: &mut impl Output) {
+        self.handle_claim_timers(now);
         if let Some(lateness) = self
             .bulk
             .scheduler

@@ -1,8 +1,10 @@
 //! Which engine owns which peer and flow. It is locked only when a local lookup misses.
 
+use std::net::SocketAddr;
+
 use rustc_hash::FxHashMap;
 
-use crate::connection::{PortMarkTable, Registry};
+use crate::connection::{PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
@@ -22,6 +24,7 @@ pub struct Directory {
     pub path_count: usize,
     pub fallback_count: usize,
     pub port_marks: PortMarkTable,
+    pub pings: PingTable,
     last_stream: u64,
     probes_blocked_until: Nanos,
     /// The only peer that may probe before `probes_blocked_until`.
@@ -38,10 +41,26 @@ impl Directory {
             path_count: 0,
             fallback_count: 0,
             port_marks: PortMarkTable::default(),
+            pings: PingTable::default(),
             last_stream: 0,
             probes_blocked_until: 0,
             probing_peer: None,
         }
+    }
+
+    /// Returns whether no connection or ping has the 4-tuple.
+    pub fn is_key_free(&self, key: FlowKey) -> bool {
+        !self.flows.contains_key(&key)
+            && !self.streams.contains_key(&key)
+            && !self.pings.has_key(key)
+    }
+
+    /// Prefers the same port every time, so that a firewall which keeps half-open entries blocks no other.
+    pub fn find_probe_key(&self, address: SocketAddr, dial_ports: &[u16]) -> Option<FlowKey> {
+        dial_ports
+            .iter()
+            .map(|&port| FlowKey::new(address, port))
+            .rfind(|&key| self.is_key_free(key))
     }
 
     pub fn allocate_stream(&mut self) -> StreamId {

@@ -99,3 +99,34 @@ fn used_claim_is_renewed_without_delaying_a_message() {
         "{counts:?}"
     );
 }
+
+#[test]
+fn transmitting_before_the_timers_run_uses_no_expired_proof() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 1, 10);
+    pair.run(SECOND);
+    pair.engines[1].connect(pair.now, get_address(0)).unwrap();
+    pair.run(SECOND);
+    let packet_counts = [0, CLAIM_LIFETIME_NS].map(|pause_ns| {
+        let (now, engine, mut packets) = (
+            pair.now + pause_ns,
+            &mut pair.engines[1],
+            Packets::default(),
+        );
+        engine
+            .send(
+                now,
+                Destination::Address(get_address(0)),
+                b"data"[..].into(),
+                SendOptions::default(),
+            )
+            .unwrap();
+        engine.transmit(now, &mut packets);
+        packets
+            .0
+            .iter()
+            .filter(|packet| packet.windows(4).any(|bytes| bytes == b"data"))
+            .count()
+    });
+    assert_eq!(packet_counts, [1, 0]);
+}

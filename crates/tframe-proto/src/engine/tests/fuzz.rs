@@ -159,7 +159,7 @@ proptest! {
         let mut pair = Pair::new();
         let stream = pair.engines[1].accept_stream(pair.now, get_address(0), crate::TcpParameters::new_unrestricted(7000)).unwrap();
         chunks.iter().for_each(|chunk| pair.engines[1].handle_stream_data(pair.now, stream, chunk));
-        pair.run(2 * SECOND);
+        pair.run(crate::timeouts::HANDSHAKE_TIMEOUT_NS + MILLISECOND);
         assert!(pair.events[1].is_empty());
         assert!(pair.engines[1].data.streams.is_empty());
     }

@@ -58,3 +58,57 @@ fn offer_of_another_connection_does_not_end_a_flow() {
     engine.handle_packet(now, &packet, true);
     assert_eq!(engine.list_peers()[0].path, Some(PathKind::Framed));
 }
+
+#[test]
+fn responder_that_runs_every_400_ms_is_framed_after_one_dial() {
+    let (mut pair, mut queue) = (Pair::new(), Vec::new());
+    pair.send_to(1, 0, 100);
+    for time_ms in 0..2000 {
+        for side in 0..=usize::from(time_ms % 400 >= 398) {
+            let (engine, mut packets) = (&mut pair.engines[side], Packets::default());
+            engine.handle_timers(pair.now);
+            engine.transmit(pair.now, &mut packets);
+            match side {
+                0 => queue.push(packets),
+                _ => deliver_packets(&mut pair, 1, packets),
+            }
+        }
+        // The responder's kernel accepts connections meanwhile.
+        pair.run_streams(0, Vec::new());
+        if time_ms % 400 == 397 {
+            queue
+                .drain(..)
+                .for_each(|packets| deliver_packets(&mut pair, 0, packets));
+        }
+        pair.now += MILLISECOND;
+    }
+    pair.run(100 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+    let counters = pair.engines[0].get_counters();
+    assert_eq!((counters.syns_sent, counters.fallbacks), (1, 0));
+}
+
+fn deliver_packets(pair: &mut Pair, sender: usize, packets: Packets) {
+    pair.run_streams(sender, packets.1);
+    for packet in packets.0 {
+        pair.engines[1 - sender].handle_packet(pair.now, &packet, true);
+    }
+}
+
+#[test]
+fn only_a_default_name_on_an_ephemeral_port_is_ready_at_once() {
+    let default_name = crate::format_default_name(get_address(0), 1);
+    let cases = [
+        (&*default_name, true),
+        (&*default_name, false),
+        ("client", true),
+    ];
+    let is_ready = cases.map(|(name, has_ephemeral_port)| {
+        let config = Config {
+            has_ephemeral_port,
+            ..Config::new(name.into(), get_address(0), 1, 1)
+        };
+        Engine::create_group(config, 0)[0].get_ready_time() == 0
+    });
+    assert_eq!(is_ready, [true, false, false]);
+}

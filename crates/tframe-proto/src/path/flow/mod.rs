@@ -151,6 +151,11 @@ impl Flow {
         self.arrival_engine = engine as u16;
     }
 
+    /// Keeps a stalled flow until `time`.
+    pub fn postpone_stall(&mut self, time: Nanos) {
+        self.sender.postpone_stall(time);
+    }
+
     pub fn has_received_bad_record(&self) -> bool {
         self.has_received_bad_record
     }

@@ -323,6 +323,10 @@ impl Sender {
         self.scoreboard.has_waiting(class) && self.find_repair(class).is_some()
     }
 
+    pub fn postpone_stall(&mut self, time: Nanos) {
+        self.timer.postpone_stall(time);
+    }
+
     pub fn visit_records(&mut self, visit: &mut impl FnMut(&mut RecordId)) {
         self.scoreboard.visit_records(visit);
     }

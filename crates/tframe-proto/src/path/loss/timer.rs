@@ -123,6 +123,12 @@ impl ProbeTimer {
         self.attempt_count >= MIN_STALL_ATTEMPTS && now >= stall_at
     }
 
+    /// Makes a stalled flow probe at `time`, and then stall again.
+    pub fn postpone_stall(&mut self, time: Nanos) {
+        self.deadline = time;
+        self.progress_at = (time + 1).saturating_sub(STALL_NS);
+    }
+
     pub fn halve_allowance(&mut self) {
         self.allowance_ns = (self.allowance_ns / 2).max(MAX_PROMPT_DELAY_NS as u32);
     }

@@ -164,6 +164,9 @@ impl Engine {
                 self.bind_loopback(now, dial.peer, dial.address);
                 return Ok(false);
             }
+            if matches!(step, Ok(Some(_))) {
+                opening.overdue_since = None;
+            }
             match step? {
                 None => return Ok(false),
                 Some(Step::SendHello { has_peer_declined }) => {

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod table;
+mod timers;
 
 use std::net::SocketAddr;
 
@@ -14,12 +15,15 @@ use crate::engine::group::{Command, Target};
 use crate::engine::{Engine, Route};
 use crate::event::SubflowId;
 use crate::path::{self, Carrier, FlowKey, PacketWriter, Path, PathLoss, Stream};
+use crate::timeouts::RESPONDER_TIMEOUT_NS;
 use crate::wire::frame::Frame;
 use crate::wire::packet;
 use crate::{Action, CloseMode, Nanos, Output, StreamId, TcpParameters};
 
 /// Incoming handshakes beyond this number are refused.
 const MAX_HANDSHAKES: usize = 8192;
+/// Beyond this number they get less time for their first offer, because each holds a descriptor.
+const MAX_SILENT_CONNECTIONS: usize = 256;
 
 impl Engine {
     fn create_stream_path(
@@ -81,6 +85,7 @@ impl Engine {
             sent_hello: None,
             admission: None,
             released_stream: None,
+            overdue_since: None,
         }));
         if nonce != 0 {
             self.group
@@ -150,11 +155,11 @@ impl Engine {
             || parameters.has_ipsec_policy
             || parameters.has_policy_route);
         let settings = self.build_framing_settings(can_frame.then_some(usize::MAX));
-        self.insert_opening(
-            Handshake::accept(now, path, settings, parameters),
-            settings.nonce,
-            None,
-        );
+        let mut handshake = Handshake::accept(now, path, settings, parameters);
+        if self.control.handshakes.get_count() >= MAX_SILENT_CONNECTIONS {
+            handshake.set_deadline(now + RESPONDER_TIMEOUT_NS);
+        }
+        self.insert_opening(handshake, settings.nonce, None);
         Some(id)
     }
 
@@ -163,6 +168,13 @@ impl Engine {
         let Some(&Route::Handshake(index)) = self.data.streams.get(&id) else {
             return;
         };
+        let table = &mut self.control.handshakes;
+        if let Some(dial) = table
+            .activate_opening(index)
+            .and_then(|opening| opening.dial)
+        {
+            table.dial_limiter.handle_connected(now, dial.peer);
+        }
         let Some(Opening {
             handshake,
             dial: Some(dial),
@@ -264,26 +276,6 @@ impl Engine {
                 Command::FinishDial(DialResult::Failed(failure)),
             ),
             None => {}
-        }
-    }
-
-    pub(crate) fn handle_handshake_timers(&mut self, now: Nanos, index: u32) {
-        let Some(entry) = self.control.handshakes.mark_ready(index) else {
-            return;
-        };
-        let result = match entry {
-            Entry::Opening(opening) => opening.handshake.handle_timer(now),
-            Entry::Closing(closing) if now >= closing.get_deadline() => {
-                Err(PathLoss::Stalled.into())
-            }
-            Entry::Closing(_) => Ok(()),
-        };
-        if let Err(failure) = result.and_then(|()| {
-            Ok(entry
-                .get_path_mut()
-                .handle_timers(now, 0, &mut self.counters)?)
-        }) {
-            self.fail_handshake(now, index, failure);
         }
     }
 

@@ -24,6 +24,8 @@ pub struct Opening {
     pub sent_hello: Option<Box<Hello>>,
     pub admission: Option<Box<Admission>>,
     pub released_stream: Option<StreamId>,
+    /// When the current step first timed out.
+    pub overdue_since: Option<Nanos>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "entries are boxed")]

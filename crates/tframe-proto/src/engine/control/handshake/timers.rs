@@ -1,0 +1,107 @@
+//! The timeouts of handshakes. A connected one is never abandoned only because its peer is slow.
+
+use super::table::Entry;
+use crate::Nanos;
+use crate::connection::{DialFailure, DialPurpose, MessageFailure};
+use crate::engine::Engine;
+use crate::path::PathLoss;
+use crate::timeouts::{
+    HANDSHAKE_TIMEOUT_NS, MAX_HANDSHAKE_PING_NS, MAX_STALL_CHECK_NS, MIN_HANDSHAKE_PING_NS,
+    MIN_RESPONSIVE_NS, OFFER_PING_DELAY_NS, OFFER_TIMEOUT_NS,
+};
+
+/// For how long an offer is awaited while pings run.
+const OVERDUE_OFFER_NS: Nanos = OFFER_TIMEOUT_NS - OFFER_PING_DELAY_NS;
+
+impl Engine {
+    pub(in crate::engine) fn handle_handshake_timers(&mut self, now: Nanos, index: u32) {
+        let Some(entry) = self.control.handshakes.mark_ready(index) else {
+            return;
+        };
+        let path_result = entry
+            .get_path_mut()
+            .handle_timers(now, 0, &mut self.counters);
+        let result = match entry {
+            Entry::Opening(opening) => {
+                if let Some(flow) = opening
+                    .handshake
+                    .get_path_mut()
+                    .get_flow_mut()
+                    .filter(|_| path_result.is_err())
+                {
+                    flow.postpone_stall(now + MAX_STALL_CHECK_NS);
+                }
+                opening.handshake.handle_timer(now)
+            }
+            Entry::Closing(closing) if now >= closing.get_deadline() => {
+                Err(PathLoss::Stalled.into())
+            }
+            Entry::Closing(_) => path_result.map(drop).map_err(DialFailure::from),
+        };
+        if let Err(failure) = result
+            && self.extend_dial(now, index, failure).is_none()
+        {
+            self.fail_handshake(now, index, failure);
+        }
+    }
+
+    /// Gives a dial that has timed out with `failure` more time if its peer may only be slow.
+    fn extend_dial(&mut self, now: Nanos, index: u32, failure: DialFailure) -> Option<()> {
+        let (min_responsive_ns, min_interval_ns) = match failure {
+            DialFailure::Lost(PathLoss::Stalled) => (OVERDUE_OFFER_NS / 2, MAX_HANDSHAKE_PING_NS),
+            DialFailure::FramingBlocked | DialFailure::SlowVerification
+                if !self.is_replacing_flows(now) =>
+            {
+                (MIN_RESPONSIVE_NS, MIN_HANDSHAKE_PING_NS)
+            }
+            _ => return None,
+        };
+        let opening = self.control.handshakes.activate_opening(index)?;
+        let deadline = opening.handshake.get_path().get_open_time() + HANDSHAKE_TIMEOUT_NS;
+        let dial = opening
+            .dial
+            .filter(|dial| dial.plan.purpose == DialPurpose::Session && now < deadline)?;
+        let (since, rtt_ns) = (
+            *opening.overdue_since.get_or_insert(now),
+            opening.handshake.get_kernel_rtt(),
+        );
+        if self.get_responsive_time(dial.address, since) >= Some(min_responsive_ns) {
+            return None;
+        }
+        // A firewall that drops both framed segments and pings must not delay the fallback. This ping
+        // then tells the next attempt whether pings pass.
+        let is_reliable = self
+            .group
+            .lock_directory()
+            .pings
+            .is_reliable(now, dial.address);
+        let is_doubtful = failure == DialFailure::FramingBlocked && since == now && !is_reliable;
+        if is_doubtful
+            && self
+                .data
+                .subflows
+                .find(dial.peer)?
+                .dialer
+                .fallback
+                .is_last_attempt()
+        {
+            return None;
+        }
+        let has_pinged = self.send_ping(now, dial.address, rtt_ns).is_some();
+        let is_unavailable = now >= since + OVERDUE_OFFER_NS;
+        if is_doubtful || (is_unavailable && !(has_pinged && is_reliable)) {
+            return None;
+        }
+        if is_unavailable && let Some(subflow) = self.data.subflows.activate(dial.peer) {
+            subflow.dialer.record_unavailable(now);
+            self.apply_message_failure(dial.peer.index, Some(MessageFailure::FailFast));
+        }
+        let interval_ns = ((now - since) / 2).clamp(min_interval_ns, MAX_HANDSHAKE_PING_NS);
+        self.control
+            .handshakes
+            .activate_opening(index)?
+            .handshake
+            .set_deadline(now + interval_ns);
+        Some(())
+    }
+}

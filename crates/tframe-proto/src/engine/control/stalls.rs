@@ -1,0 +1,80 @@
+//! Keeping a stalled flow through a pause or a partition.
+
+use crate::Nanos;
+use crate::engine::Engine;
+use crate::path::PathLoss;
+use crate::timeouts::{MIN_RESPONSIVE_NS, STALL_NS};
+
+impl Engine {
+    /// Handles a timeout of a subflow's path.
+    #[cold]
+    pub(in crate::engine) fn handle_path_timeout(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        loss: PathLoss,
+    ) {
+        if self.postpone_stall(now, index, loss).is_none() {
+            self.handle_path_loss(now, index, loss);
+        }
+    }
+
+    /// Returns whether silence needs no pings to count. Among slow peers, one prompt handshake is chance.
+    pub(super) fn is_replacing_flows(&self, now: Nanos) -> bool {
+        self.control.canary.is_replacing(now)
+            && !self.group.lock_directory().pings.has_late_answers(now)
+    }
+
+    /// Returns `None` if the path must end.
+    fn postpone_stall(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<()> {
+        let is_replacing = self.is_replacing_flows(now);
+        let subflow = self.data.subflows.get_mut(index)?;
+        let (path, address) = (subflow.session.get_path()?, subflow.dialer.address?);
+        let (rtt_ns, wait_start) = (path.get_rtt(), subflow.dialer.stall_wait.get_start(now));
+        let is_silent = loss == PathLoss::Stalled && now >= path.get_receive_time() + STALL_NS / 2;
+        // A firewall may let only the peer open connections, and then drops pings too.
+        let can_wait = path.get_flow().is_some()
+            && subflow.has_verified_address
+            && subflow.extra.is_none()
+            && !subflow.session.is_peer_closing()
+            && self.control.shutdown_deadline.is_none()
+            && !is_replacing
+            && !subflow.session.has_fail_fast_messages();
+        // A responder's RST may be lost, so it is the canary only if no initiator's flow has stalled too.
+        let may_be_canary = match wait_start {
+            None => path.is_initiator(),
+            Some(start) => now < start + STALL_NS / 2,
+        };
+        if !can_wait
+            || (wait_start.is_none() && !is_silent)
+            || (may_be_canary && self.control.canary.select_canary(now, subflow.id))
+        {
+            return None;
+        }
+        let responsive_ns = wait_start.and_then(|start| self.get_responsive_time(address, start));
+        if responsive_ns >= Some(MIN_RESPONSIVE_NS) {
+            return None;
+        }
+        // The first check is left to the canary, so that a fleet-wide block causes no burst of pings.
+        if wait_start.is_some() {
+            self.send_ping(now, address, rtt_ns)?;
+        }
+        let subflow = self.data.subflows.get_mut(index)?;
+        let check_at = subflow.dialer.stall_wait.schedule_check(
+            now,
+            responsive_ns.is_some(),
+            &mut self.random,
+        )?;
+        let session = &mut subflow.session;
+        session
+            .get_path_mut()?
+            .get_flow_mut()?
+            .postpone_stall(check_at);
+        session.request_echo(now);
+        // A peer that holds scarce reassembly memory gets no more time.
+        session
+            .get_reassembly()
+            .is_none_or(|reassembly| now < reassembly.get_deadline())
+            .then_some(())
+    }
+}
