@@ -44,8 +44,8 @@ pub(crate) struct Reporter {
     reply_time: Nanos,
     /// One-way messages and requests since the start.
     reported_count: u64,
+    /// Submissions in the current batch of commands.
     submit_count: u64,
-    sampled_at: Nanos,
     /// Messages and replies since the last `measure_backlog`.
     new_count: usize,
     /// The last [`Notice::Backlog`].
@@ -67,7 +67,6 @@ impl Adapter {
             reply_time: 0,
             reported_count: 0,
             submit_count: 0,
-            sampled_at: 0,
             new_count: 0,
             has_backlog: false,
             has_dequeues: false,
@@ -152,6 +151,7 @@ impl Reporter {
     /// Follows a batch of [`apply_command`](Self::apply_command).
     #[inline]
     pub(crate) fn finish_commands(&mut self, now: Nanos, engine: &mut Engine) {
+        self.submit_count = 0;
         if std::mem::take(&mut self.has_dequeues) {
             self.window.adjust_limit(now, self.has_backlog);
         }
@@ -254,8 +254,7 @@ impl Reporter {
                 };
                 if let Err(error) = result {
                     self.report_refusal(tag, error);
-                } else if (self.submit_count.is_multiple_of(OWNER_SAMPLE_INTERVAL)
-                    || std::mem::replace(&mut self.sampled_at, now) != now)
+                } else if self.submit_count % OWNER_SAMPLE_INTERVAL == 1
                     && !matches!(operation, Operation::Reply(_))
                     && let Some(owner) = engine
                         .get_owner(target.as_destination())

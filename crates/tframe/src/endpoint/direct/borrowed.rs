@@ -120,7 +120,7 @@ impl BorrowedRunner {
                 return None;
             }
             let now = read_clock();
-            if is_busy && (has_input || !has_messages) && now < start + MAX_TURN_NS {
+            if is_busy && !has_messages && now < start + MAX_TURN_NS {
                 continue;
             }
             runner.poller.0.get_driver().end_work(now);
