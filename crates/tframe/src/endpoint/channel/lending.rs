@@ -129,7 +129,10 @@ impl Channel {
         if loan.is_recalled {
             self.standby.notify_one();
         }
-        let driver = if loan.needs_turn() {
+        let awaits_dequeue = direct_completions
+            .iter()
+            .any(|entry| matches!(entry.0, crate::interface::Completion::Message { .. }));
+        let mut driver = if loan.needs_turn() {
             loan.driver.take()
         } else {
             None
@@ -141,7 +144,16 @@ impl Channel {
             drop(state);
             0
         } else {
-            self.read_and_unlock(state, usize::MAX) + self.announce_messages(reported_count)
+            let woken_count =
+                self.read_and_unlock(state, usize::MAX) + self.announce_messages(reported_count);
+            if woken_count == 0
+                && awaits_dequeue
+                && let Some(loan) = &mut self.state.lock().loan
+            {
+                loan.has_work = true;
+                driver = driver.or(loan.driver.take());
+            }
+            woken_count
         };
         if let Some(driver) = driver {
             driver.wake();

@@ -16,6 +16,8 @@ const MAX_TURN_NS: Nanos = 50_000;
 const MIN_FULL_BATCH_PACKETS: u64 = 16;
 /// The kernel's timers are too coarse for shorter sleeps.
 const MIN_SLEEP_NS: Nanos = 10_000;
+/// A timer is postponed only by at least this much, and only if it would expire within twice this.
+const MIN_POSTPONEMENT_NS: Nanos = 500_000;
 const NAMESPACE_CHECK_INTERVAL_NS: Nanos = 100_000_000;
 
 /// Identifies the calling thread's network namespace.
@@ -29,6 +31,9 @@ pub(crate) struct BorrowedRunner {
     /// While the wait set reports the engine's work, when that is due at the latest.
     wake_time: Option<Nanos>,
     timer_time: Nanos,
+    /// Whether a turn that has messages relies on their dequeue to start the next one. On a multi-thread
+    /// runtime, a driver task that yields instead wakes another worker.
+    pub(super) sleeps_until_dequeue: bool,
     /// The duration of the last turn.
     pub(super) turn_ns: Nanos,
     /// Whether a socket may still be ready, for which an edge-triggered waiter gets no new event.
@@ -51,6 +56,7 @@ impl BorrowedRunner {
             wait_set: wait_set.into(),
             wake_time: None,
             timer_time: 0,
+            sleeps_until_dequeue: false,
             turn_ns: 0,
             must_poll: true,
             namespace: read_namespace(),
@@ -131,6 +137,9 @@ impl BorrowedRunner {
             };
             if may_sleep && !is_busy && !has_messages {
                 self.begin_sleep(now, wake_time);
+            } else if self.sleeps_until_dequeue && has_messages && !has_input && !self.must_poll {
+                // Should no dequeue follow, the engine's thread notices that a turn is due.
+                self.wake_time = runner.poller.0.begin_sleep().then_some(wake_time);
             }
             self.turn_ns = now - start;
             // On a single CPU, the engine's thread would need as long for these passes.
@@ -146,8 +155,10 @@ impl BorrowedRunner {
             return;
         }
         self.wake_time = Some(wake_time);
-        // A needless expiry costs less than postponing the timer after each message.
-        if !(now + 1..=wake_time).contains(&self.timer_time) {
+        // A needless expiry costs more than one system call, and less than one per message.
+        let is_needless = self.timer_time
+            < (now + 2 * MIN_POSTPONEMENT_NS).min(wake_time.saturating_sub(MIN_POSTPONEMENT_NS));
+        if is_needless || !(now + 1..=wake_time).contains(&self.timer_time) {
             self.timer_time = wake_time;
             self.wait_set.set_timer(wake_time);
         }

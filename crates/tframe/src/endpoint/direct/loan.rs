@@ -96,7 +96,8 @@ pub(crate) struct Loan {
     pub(crate) panic: Option<Box<dyn Any + Send>>,
     /// Whether the wait set has been readable since the last turn began.
     pub(crate) is_readable: bool,
-    has_commands: bool,
+    /// Whether a command or an unclaimed message needs a turn.
+    pub(crate) has_work: bool,
     batching_ns: Nanos,
     /// How many of the last turn's messages and replies the application has yet to dequeue.
     undequeued_count: usize,
@@ -132,7 +133,8 @@ impl Turn {
 }
 
 impl Loan {
-    pub(crate) fn new(now: Nanos, borrower: Borrower, engine: BorrowedRunner) -> Self {
+    pub(crate) fn new(now: Nanos, borrower: Borrower, mut engine: BorrowedRunner) -> Self {
+        engine.sleeps_until_dequeue = matches!(borrower, Borrower::Runtime(_));
         Self {
             borrower,
             wait_set: engine.wait_set.clone(),
@@ -145,7 +147,7 @@ impl Loan {
             has_failed: false,
             panic: None,
             is_readable: false,
-            has_commands: false,
+            has_work: false,
             batching_ns: MIN_BATCHING_NS,
             undequeued_count: 0,
             single_transmission_count: 0,
@@ -160,7 +162,7 @@ impl Loan {
 
     /// Returns whether the borrower must not sleep on the wait set yet.
     pub(crate) fn needs_turn(&self) -> bool {
-        self.has_commands
+        self.has_work
             || self.is_readable
             || self
                 .engine
@@ -192,8 +194,7 @@ impl Loan {
         } else {
             0
         };
-        (self.due_at, self.used_at, self.has_commands) =
-            (self.due_at.min(now + delay_ns), now, true);
+        (self.due_at, self.used_at, self.has_work) = (self.due_at.min(now + delay_ns), now, true);
         let Borrower::Thread(thread) = &self.borrower else {
             return self.is_turn_late();
         };
@@ -218,7 +219,7 @@ impl Loan {
 
     pub(crate) fn begin_turn(&mut self) -> Option<Turn> {
         let engine = self.engine.take_if(|_| !self.is_recalled)?;
-        (self.has_commands, self.turn_count) = (false, self.turn_count + 1);
+        (self.has_work, self.turn_count) = (false, self.turn_count + 1);
         Some(Turn {
             engine,
             due_at: std::mem::replace(&mut self.due_at, Nanos::MAX),
@@ -237,7 +238,7 @@ impl Loan {
             Ok(Some(due_at)) => self.due_at = self.due_at.min(due_at),
             result => (self.panic, self.is_recalled, self.has_failed) = (result.err(), true, true),
         }
-        self.has_commands |= engine.runner.adapter.commands.queue.poll_entries();
+        self.has_work |= engine.runner.adapter.commands.queue.poll_entries();
         self.batching_ns = (2 * engine.turn_ns).clamp(MIN_BATCHING_NS, MAX_BATCHING_NS);
         self.engine = Some(engine);
         self.take_completions(completions);
