@@ -133,6 +133,7 @@ def test_sends_get_outcomes_while_the_daemon_is_paused_or_dead(lab: Lab, applica
     assert cluster.wait_for_outcome(send(100)) == Outcome("failed", "timeout", "no")
     queued = send()
     daemon.start()
+    cluster.wait_for_outcome(queued)
     cluster.check_confirmed([queued])
     cluster.check_promises(allow_failures=True)
     assert len(record.identifiers[pair.client.incarnation]) == 2
