@@ -28,9 +28,9 @@ The simulator never called `reconnect_all`, and moved peers only at a handshake 
 
 One simulator seed in three now draws a mix of reconnects, IPsec policies, forced TCP, drains, extra subflows, overload of a 100 Mb/s link with mixed timeouts, and moves. Operations are placed 1 µs to 20 ms after a send of the same host, since at a uniform time nothing is in flight. Moves use `Engine::move_all_peers`, which has the balancer's preconditions: real imbalance takes 30,000 messages per seed. A seed still costs 20 ms. Other seeds keep their schedules.
 
-`test_operation_faults.py` does the same from outside, with daemon restarts, and fails if an operation, a move, an extra subflow or a refusal did not occur. One quick run had 112 moves, 29 extra subflows and 7,163 refusals.
+`test_operation_faults.py` does the same from outside, with daemon restarts, and fails if an operation, a move, an extra subflow or a refusal did not occur. One quick run had 112 moves, 29 extra subflows and 7,163 refusals; a full one passed with 600 faults, 1,348 moves and 471,000 messages.
 
-`test_checker_and_simulator_catch_a_freed_record` puts the bug back in a copy of the source. With the generation check still in place, the checker stopped at that check's panic in three of three runs, the quick ones after 8 and 11 s. The simulator failed 1 of the first 1,000 seeds, and 57 of 300 with only reconnects, moves and firewall flushes, one of them with a corrupt delivery. Loss in place of the flush gave 1 of 300: the old flow must stay unacknowledged until the new one has opened.
+`test_checker_and_simulator_catch_a_freed_record` puts the bug back in a copy of the source. With the generation check still in place, the checker stopped at that check's panic in three of three runs, the quick ones after 8 and 11 s. The simulator failed 21 of the first 5,000 default seeds, and 57 of 300 with only reconnects, moves and firewall flushes, one of them with a corrupt delivery. Loss in place of the flush gave 1 of 300: the old flow must stay unacknowledged until the new one has opened.
 
 ## The same kind in the daemon
 

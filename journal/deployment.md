@@ -47,3 +47,13 @@ For a pod, the thread of the attach request enters the namespace of the client's
 ## Memory
 
 After 200 clients with 4 MiB calls had exited, glibc kept 1.5 GiB. The thread that drops a client now calls `malloc_trim`. In the test, over 240 MiB falls to 97, of which the reassembly pool may hold 64.
+
+## `setuid` after the bind
+
+Glibc applies `setuid` to every thread, and aborts if it fails on only some. The route and TAP threads had dropped their capabilities, which they now do only with `drop_capabilities`.
+
+`SO_REUSEPORT` shares a dial port only within one user, so later dials took ephemeral ports and stayed on kernel TCP. The daemon now gives a client's dial ports to the owner of its latest stream. An embedded process has no capability left for that.
+
+## A slow device
+
+On a loaded machine, a restarted daemon attached nobody for up to 7 s, apparently while the kernel opened its packet device. Meanwhile it held the listeners of a client that had been killed, so the successor's bind failed. The bind now first waits for the daemon's status, which follows the open. `--address` moves the open before readiness.

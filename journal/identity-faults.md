@@ -62,7 +62,7 @@ The cause was in the simulator. A pass runs whole. After a pause, one core's pas
 
 A wrong guess: seed 8267 forces TCP and ends that 33 µs later, so two commands that overtake each other looked like the cause. That race is closed, but the cause was the dial ports.
 
-Each change of timing draws new rare cases. In open seed 95280, two starts 13 ms apart are probably within the error of their measurements, and the tie goes against the true successor.
+Each change of timing draws new rare cases. In seed 95280, two starts 13 ms apart were within the error of their last measurements, and the tie went against the true successor. The most precise measurement of each is now kept.
 
 With operations in the mix, 9 of 200,000 seeds failed, five of them by leaving a session on kernel TCP:
 

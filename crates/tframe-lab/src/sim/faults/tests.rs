@@ -15,12 +15,13 @@ fn seeded_schedules_keep_every_promise() {
     // 78530: a peer states an address at which another answers.
     // 88034: a clone states the addresses of a default-named peer that has fenced the sender.
     // 94086: a successor completes the handshake of an extra subflow first.
+    // 95280: a successor starts 13 ms after a predecessor whose handshake was slow.
     // 134290: TCP is forced for a peer that has two addresses.
     // 136890: a backend in a container advertises the load balancer, and connects directly.
     // 181590: minutes of loss behind a firewall that keeps half-open entries.
     // 189946: several subflows leave half-open entries on every dial port.
     let unmixed_seeds = (0..300).chain([
-        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 134_290, 136_890,
+        1112, 5208, 8267, 18_315, 29_215, 41_100, 78_530, 88_034, 94_086, 95_280, 134_290, 136_890,
         181_590, 189_946,
     ]);
     // 18868: a policy change meets closing streams behind a firewall that has forgotten them.
