@@ -157,6 +157,9 @@ pub enum Action {
         /// The whole packet.
         packet: Vec<u8>,
     },
+    /// Send these packets to the endpoint's own address through the host, unless it tracks no connection.
+    /// Only with `has_raw_sockets`.
+    EndTracking([Vec<u8>; 2]),
     /// From now on, pass each claim probe that the host delivers to the endpoint's port to
     /// `handle_host_probe`. Only with `has_raw_sockets`.
     ReceiveProbes,

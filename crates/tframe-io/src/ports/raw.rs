@@ -1,7 +1,9 @@
 //! Raw IP sockets, for the few packets that must pass the host's firewall, NAT and connection tracker.
 
+use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::net::RecvFlags;
@@ -19,6 +21,8 @@ pub struct RawSockets {
     /// one is bound to a multicast address, which matches none, until a peer probes.
     receiver: Socket,
     is_receiving: AtomicBool,
+    /// The count of the connection tracker's entries in the sockets' namespace.
+    entry_count: Option<File>,
 }
 
 impl RawSockets {
@@ -45,6 +49,7 @@ impl RawSockets {
             sender: open_socket(libc::IPPROTO_RAW, address)?,
             receiver,
             is_receiving: AtomicBool::new(false),
+            entry_count: File::open("/proc/sys/net/netfilter/nf_conntrack_count").ok(),
         })
     }
 
@@ -54,6 +59,20 @@ impl RawSockets {
         let mut destination = self.address;
         destination.set_ip(next_hop);
         let _ = self.sender.send_to(packet, &destination.into());
+    }
+
+    /// Sends IP packets to the endpoint's own address, unless the host is known to track no connection.
+    pub fn send_to_tracker(&self, packets: &[Vec<u8>]) {
+        let mut first_digit = [0];
+        let result = self
+            .entry_count
+            .as_ref()
+            .map(|file| file.read_exact_at(&mut first_digit, 0));
+        if !matches!((result, first_digit), (Some(Ok(())), [b'0'])) {
+            packets
+                .iter()
+                .for_each(|packet| self.send_packet(self.address.ip(), packet));
+        }
     }
 
     /// Starts to receive claim probes. Returns whether this is the first call.

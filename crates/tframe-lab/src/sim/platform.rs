@@ -215,7 +215,7 @@ impl Platform for CorePlatform<'_, '_> {
             }
             Action::Close { stream, mode } => self.kernel.close(self.now, stream, mode, self.nic),
             Action::Transfer { stream, engine } => self.kernel.transfer(stream, engine),
-            Action::SendThroughHost { .. } | Action::ReceiveProbes => {
+            Action::SendThroughHost { .. } | Action::EndTracking(_) | Action::ReceiveProbes => {
                 unreachable!("a simulated host has no raw sockets")
             }
             Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),

@@ -189,6 +189,7 @@ impl Platform for Backend {
             Action::SendThroughHost { next_hop, packet } => {
                 streams.send_through_host(next_hop, &packet)
             }
+            Action::EndTracking(packets) => streams.end_tracking(&packets),
             Action::ReceiveProbes => streams.receive_probes(),
             Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),
         }

@@ -368,6 +368,12 @@ impl Streams {
         }
     }
 
+    pub(super) fn end_tracking(&self, packets: &[Vec<u8>]) {
+        if let Some(sockets) = self.ports.get_raw_sockets() {
+            sockets.send_to_tracker(packets);
+        }
+    }
+
     pub(super) fn receive_probes(&self) {
         if let Some(sockets) = self.ports.get_raw_sockets()
             && sockets.enable_probes()

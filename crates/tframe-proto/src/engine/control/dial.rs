@@ -18,75 +18,75 @@ impl Engine {
             .data
             .subflows
             .get_mut(index)
-            .and_then(|peer| peer.dialer.take_due_failure());
+            .and_then(|subflow| subflow.dialer.take_due_failure());
         self.apply_message_failure(index, due_failure);
-        let Some(peer) = self
+        let Some(subflow) = self
             .data
             .subflows
             .get_mut(index)
-            .filter(|peer| peer.dialer.is_dial_due(now))
+            .filter(|subflow| subflow.dialer.is_dial_due(now))
         else {
             return;
         };
 
-        let (id, has_path) = (peer.id, peer.session.get_path().is_some());
-        let is_needed = match peer.session.get_path() {
+        let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
+        let is_needed = match subflow.session.get_path() {
             Some(path) => {
                 path.get_kind() == PathKind::Tcp
                     && path.is_initiator()
                     && !self.config.dial_ports.is_empty()
             }
             None => {
-                peer.session.has_unresolved_messages()
-                    || ((peer.dialer.is_required(now)
-                        || peer.dialer.is_persistent() && peer.extra.is_none())
+                subflow.session.has_unresolved_messages()
+                    || ((subflow.dialer.is_required(now)
+                        || subflow.dialer.is_persistent() && subflow.extra.is_none())
                         && self.control.shutdown_deadline.is_none())
             }
         };
-        if !is_needed || peer.dialer.address.is_none() {
+        if !is_needed || subflow.dialer.address.is_none() {
             let is_unused =
-                peer.dialer.is_idle() && !has_path && !peer.session.has_unresolved_messages();
-            if is_unused && !peer.dialer.is_forced_tcp {
+                subflow.dialer.is_idle() && !has_path && !subflow.session.has_unresolved_messages();
+            if is_unused && !subflow.dialer.is_forced_tcp {
                 self.forget_subflow(id, FailureReason::Unreachable);
             } else {
-                peer.dialer.set_idle(now, has_path);
+                subflow.dialer.set_idle(now, has_path);
             }
             return;
         }
         if now < self.control.ready_at {
-            peer.dialer.postpone_dial(self.control.ready_at);
+            subflow.dialer.postpone_dial(self.control.ready_at);
             return;
         }
-        let is_forced = peer.dialer.is_forced_tcp || self.control.is_forced_tcp;
+        let is_forced = subflow.dialer.is_forced_tcp || self.control.is_forced_tcp;
         // While many flows are being replaced, the count of sessions in fallback is still too low to ration by.
         if has_path
             && (is_forced
                 || self.control.canary.has_recent_reset(now)
                 || !self.group.lock_directory().begin_probe(now, id))
         {
-            return peer.dialer.schedule_probe(now, &mut self.random);
+            return subflow.dialer.schedule_probe(now, &mut self.random);
         }
         if !(has_path
-            || peer.session.has_unresolved_messages()
-            || peer.dialer.is_required(now)
+            || subflow.session.has_unresolved_messages()
+            || subflow.dialer.is_required(now)
             || self
                 .control
                 .handshakes
                 .dial_limiter
                 .admit_persistent_dial(now))
         {
-            return peer
+            return subflow
                 .dialer
                 .postpone_dial(now + add_jitter(&mut self.random, MAX_DIAL_BACKOFF_NS / 2));
         }
-        peer.dialer.enter_queue();
+        subflow.dialer.enter_queue();
         let local = self
             .config
             .advertised_address
             .unwrap_or(self.config.address);
-        let can_yield = peer.identity.is_none()
-            && peer.extra.is_none()
-            && peer
+        let can_yield = subflow.identity.is_none()
+            && subflow.extra.is_none()
+            && subflow
                 .dialer
                 .address
                 .is_some_and(|remote| yields_first_dial(local, remote));
@@ -115,14 +115,18 @@ impl Engine {
 
     /// Returns the index of the handshake, if one has started.
     fn start_dial(&mut self, now: Nanos, id: SubflowId) -> Option<u32> {
-        let peer = self
+        let subflow = self
             .data
             .subflows
             .activate(id)
-            .filter(|peer| peer.dialer.is_queued())?;
-        peer.dialer
+            .filter(|subflow| subflow.dialer.is_queued())?;
+        subflow
+            .dialer
             .postpone_dial(now + add_jitter(&mut self.random, RESOURCE_RETRY_NS));
-        let (address, is_probe) = (peer.dialer.address?, peer.session.get_path().is_some());
+        let (address, is_probe) = (
+            subflow.dialer.address?,
+            subflow.session.get_path().is_some(),
+        );
         if self.await_claim(now, id) {
             return None;
         }
@@ -170,8 +174,8 @@ impl Engine {
     pub(crate) fn apply_message_failure(&mut self, index: u32, failure: Option<MessageFailure>) {
         match (failure, self.data.subflows.get_mut(index)) {
             (Some(MessageFailure::All(reason)), _) => self.fail_all_messages(index, reason),
-            (Some(MessageFailure::FailFast), Some(peer)) => {
-                let failures = peer.session.fail_messages(
+            (Some(MessageFailure::FailFast), Some(subflow)) => {
+                let failures = subflow.session.fail_messages(
                     FailureReason::Unreachable,
                     &mut self.data.records,
                     |submission| submission.is_fail_fast,
@@ -186,52 +190,55 @@ impl Engine {
 
     /// Abandons a peer's handshake, if it has one.
     pub(crate) fn cancel_dial(&mut self, now: Nanos, index: u32) {
-        let Some(peer) = self.data.subflows.get_mut(index) else {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return;
         };
-        if let Some(handshake) = peer
+        if let Some(handshake) = subflow
             .dialer
-            .cancel_dial(now, peer.session.get_path().is_some())
+            .cancel_dial(now, subflow.session.get_path().is_some())
         {
             self.abandon_handshake(handshake, PathLoss::Replaced);
         }
     }
 
     pub(crate) fn finish_dial(&mut self, now: Nanos, index: u32, result: DialResult) {
-        let Some(peer) = self
+        let Some(subflow) = self
             .data
             .subflows
             .mark_ready(index)
-            .filter(|peer| peer.dialer.is_dialing())
+            .filter(|subflow| subflow.dialer.is_dialing())
         else {
             return;
         };
-        let (id, has_path) = (peer.id, peer.session.get_path().is_some());
+        let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
         let failure = match result {
             DialResult::Failed(failure) => failure,
             // The peer itself answered and kept another path, or a load balancer chose another backend.
             DialResult::Reached(answering) if answering == id || has_path => DialFailure::Redundant,
             // The peer may have stated an address that is not its own, and be about to redial.
             DialResult::Reached(_)
-                if peer.identity.is_some()
-                    && !peer.has_verified_address
-                    && peer.extra.is_none()
-                    && now < peer.disconnected_at + DEPARTURE_NS =>
+                if subflow.identity.is_some()
+                    && !subflow.has_verified_address
+                    && subflow.extra.is_none()
+                    && now < subflow.disconnected_at + DEPARTURE_NS =>
             {
-                peer.dialer
+                subflow
+                    .dialer
                     .handle_failure(now, DialFailure::Redundant, false, &mut self.random);
-                return peer.dialer.delay_dial(peer.disconnected_at + DEPARTURE_NS);
+                return subflow
+                    .dialer
+                    .delay_dial(subflow.disconnected_at + DEPARTURE_NS);
             }
             // An endpoint that ran beside the peer is not its successor, so the peer may still return.
             DialResult::Reached(answering)
-                if !peer.has_verified_address
-                    && peer.address.is_none()
+                if !subflow.has_verified_address
+                    && subflow.address.is_none()
                     && self
                         .group
                         .with_registry(|registry| registry.ran_concurrently(id, answering)) =>
             {
-                peer.dialer.address = None;
-                return peer.dialer.set_idle(now, false);
+                subflow.dialer.address = None;
+                return subflow.dialer.set_idle(now, false);
             }
             DialResult::Reached(_) => return self.abandon_address(now, id),
         };
@@ -244,9 +251,10 @@ impl Engine {
             self.group.lock_directory().end_probe(now, id);
         }
         self.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
-        let message_failure = peer
-            .dialer
-            .handle_failure(now, failure, has_path, &mut self.random);
+        let message_failure =
+            subflow
+                .dialer
+                .handle_failure(now, failure, has_path, &mut self.random);
         self.apply_message_failure(index, message_failure);
         if failure == DialFailure::Unanswered {
             self.begin_table_check(now);

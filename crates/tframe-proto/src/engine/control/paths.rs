@@ -122,11 +122,11 @@ impl Engine {
 
     /// Removes a subflow's path, and its grants from the schedule.
     pub(crate) fn take_path(&mut self, index: u32) -> Option<Path> {
-        let peer = self.data.subflows.mark_ready(index)?;
-        if peer.session.get_reassembly().is_some() {
+        let subflow = self.data.subflows.mark_ready(index)?;
+        if subflow.session.get_reassembly().is_some() {
             self.bulk.grants.updates.push(index);
         }
-        peer.session.take_path(&mut self.delivery.receive_budget)
+        subflow.session.take_path(&mut self.delivery.receive_budget)
     }
 
     /// Removes a peer's path and plans its replacement.
@@ -137,15 +137,15 @@ impl Engine {
         }
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
-        let peer = self.data.subflows.get_mut(index)?;
+        let subflow = self.data.subflows.get_mut(index)?;
         if path.get_flow().is_some()
-            && (loss == PathLoss::Stalled || peer.dialer.stall_wait.get_start(now).is_some())
+            && (loss == PathLoss::Stalled || subflow.dialer.stall_wait.get_start(now).is_some())
         {
-            self.control.canary.record_reset(now, peer.id);
+            self.control.canary.record_reset(now, subflow.id);
         }
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
-        let failure = peer
+        let failure = subflow
             .dialer
             .handle_path_lost(now, &path, loss, &mut self.random);
         self.apply_message_failure(index, failure);
@@ -172,9 +172,14 @@ impl Engine {
             .data
             .subflows
             .iter()
-            .filter(|peer| peer.is_idle() && !peer.protects_name);
+            .filter(|subflow| subflow.is_idle() && !subflow.protects_name);
         let oldest = idle_peers
-            .filter_map(|peer| Some((peer.session.get_path()?.get_receive_time(), peer.id.index)))
+            .filter_map(|subflow| {
+                Some((
+                    subflow.session.get_path()?.get_receive_time(),
+                    subflow.id.index,
+                ))
+            })
             .min();
         oldest
             .inspect(|&(_, index)| self.close_idle_path(now, index))
@@ -197,14 +202,14 @@ impl Engine {
 
     /// Replaces a peer's framed flow if the operator has forced kernel TCP.
     pub(crate) fn enforce_tcp(&mut self, now: Nanos, index: u32) {
-        if let Some(peer) = self.data.subflows.get_mut(index)
-            && (peer.dialer.is_forced_tcp || self.control.is_forced_tcp)
-            && peer
+        if let Some(subflow) = self.data.subflows.get_mut(index)
+            && (subflow.dialer.is_forced_tcp || self.control.is_forced_tcp)
+            && subflow
                 .session
                 .get_path()
                 .is_some_and(|path| path.get_flow().is_some())
         {
-            peer.dialer.request_path(now, REDIAL_NS);
+            subflow.dialer.request_path(now, REDIAL_NS);
             self.handle_path_loss(now, index, PathLoss::Replaced);
         }
     }

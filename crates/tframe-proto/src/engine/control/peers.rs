@@ -16,8 +16,8 @@ const MAX_EVICTION_ATTEMPTS: usize = 16;
 
 impl Engine {
     pub(crate) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
-        if let Some(peer) = self.data.subflows.mark_ready(index) {
-            let failures = peer
+        if let Some(subflow) = self.data.subflows.mark_ready(index) {
+            let failures = subflow
                 .session
                 .fail_messages(reason, &mut self.data.records, |_| true);
             self.delivery
@@ -27,9 +27,9 @@ impl Engine {
     }
 
     pub(crate) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
-        if let Some(peer) = self.data.subflows.get_mut(index) {
-            peer.release_unread_replies(&mut self.delivery.receive_budget);
-            let messages = peer.held.take_all(&mut self.delivery.receive_budget);
+        if let Some(subflow) = self.data.subflows.get_mut(index) {
+            subflow.release_unread_replies(&mut self.delivery.receive_budget);
+            let messages = subflow.held.take_all(&mut self.delivery.receive_budget);
             self.delivery.events.report_failures(
                 messages
                     .into_iter()
@@ -200,15 +200,15 @@ impl Engine {
 
     /// Removes a peer from this engine's table and schedules.
     pub(crate) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
-        let mut peer = self.data.subflows.remove(index)?;
+        let mut subflow = self.data.subflows.remove(index)?;
         self.control
             .moved_subflows
-            .insert(index, (self.polled_at, peer.get_status(self.polled_at)));
-        if std::mem::take(&mut peer.is_sending) {
+            .insert(index, (self.polled_at, subflow.get_status(self.polled_at)));
+        if std::mem::take(&mut subflow.is_sending) {
             self.bulk.scheduler.remove_sender(index);
         }
         self.bulk.grants.remove_peer(index);
-        Some(peer)
+        Some(subflow)
     }
 
     /// Forgets a subflow of this engine that has no path and no dial, and fails its messages.

@@ -13,8 +13,8 @@ impl Engine {
     pub fn shut_down(&mut self, now: Nanos, deadline: Nanos) {
         if self.control.shutdown_deadline.replace(deadline).is_none() {
             for index in self.data.subflows.list_indices() {
-                if let Some(peer) = self.data.subflows.mark_ready(index) {
-                    peer.session.push_control(Frame::Closing);
+                if let Some(subflow) = self.data.subflows.mark_ready(index) {
+                    subflow.session.push_control(Frame::Closing);
                 }
             }
         }
@@ -60,11 +60,11 @@ impl Engine {
                 self.fail_all_messages(index, FailureReason::Closed);
                 self.discard_held_messages(index, FailureReason::Closed);
             }
-            let Some(peer) = self.data.subflows.get_mut(index) else {
+            let Some(subflow) = self.data.subflows.get_mut(index) else {
                 continue;
             };
 
-            if (is_overdue || (peer.session.is_peer_drained() && peer.is_idle()))
+            if (is_overdue || (subflow.session.is_peer_drained() && subflow.is_idle()))
                 && let Some(path) = self.detach_path(now, index, PathLoss::Finished)
             {
                 self.begin_closing(now, path, None);
@@ -74,8 +74,8 @@ impl Engine {
             // Closing paths were bound, and end by their own short timeout.
             self.revoke_handshakes(now, |path| !path.is_bound());
         }
-        let has_sessions = self.data.subflows.iter().any(|peer| {
-            peer.session.get_path().is_some() || peer.session.has_unresolved_messages()
+        let has_sessions = self.data.subflows.iter().any(|subflow| {
+            subflow.session.get_path().is_some() || subflow.session.has_unresolved_messages()
         });
         // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(

@@ -205,12 +205,7 @@ impl Engine {
                     self.close_stream(&stream, CloseMode::Silent);
                     if self.config.has_raw_sockets {
                         let packets = build_tracker_close(&setup, self.config.address.ip());
-                        self.control.actions.extend(packets.map(|packet| {
-                            Action::SendThroughHost {
-                                next_hop: self.config.address.ip(),
-                                packet,
-                            }
-                        }));
+                        self.control.actions.push_back(Action::EndTracking(packets));
                     }
                 }
                 Some(Step::Finish(bind)) => {
