@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use crate::connection::Notice;
 use crate::engine::Engine;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
 use crate::timeouts::REDIAL_NS;
@@ -149,6 +150,16 @@ impl Engine {
             .dialer
             .handle_path_lost(now, &path, loss, &mut self.random);
         self.apply_message_failure(index, failure);
+        if matches!(loss, PathLoss::Stalled | PathLoss::Displaced) {
+            // Whatever broke this path may have broken idle ones, which would stall one after another.
+            let id = self.data.subflows.get(index)?.id;
+            for sibling in self
+                .group
+                .with_registry(|registry| registry.list_siblings(id))
+            {
+                self.route_notices(now, vec![(sibling, Notice::Probe)]);
+            }
+        }
         Some(path)
     }
 

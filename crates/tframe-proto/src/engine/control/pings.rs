@@ -49,9 +49,12 @@ impl Engine {
                 .claims
                 .arm_timer(now + PING_LIFETIME_NS, ClaimTimer::Ping(address));
         }
+        let other_key = directory.find_probe_key(address, &self.config.dial_ports);
         let ping = directory.pings.get_mut(address)?;
         if ping.record_transmission(now, rtt_ns) {
             control.reset_ping(&self.config, ping);
+            // The peer or a firewall may still have an old flow on this 4-tuple.
+            ping.key = other_key.unwrap_or(ping.key);
         }
         let options = ClaimToken::new_ping(ping.get_timestamp()).encode_probe();
         control.send_claim_packet(
