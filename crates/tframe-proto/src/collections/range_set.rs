@@ -30,11 +30,7 @@ impl RangeSet {
 
     #[inline(always)]
     pub fn contains(&self, value: u64) -> bool {
-        if self.ranges.is_empty() {
-            return value < self.prefix_end;
-        }
-        std::hint::cold_path();
-        value < self.prefix_end || self.find_range(value).is_some()
+        value < self.get_end() && (value < self.prefix_end || self.find_range(value).is_some())
     }
 
     /// Returns the range above the prefix that contains `value`.
@@ -69,8 +65,12 @@ impl RangeSet {
 
     #[inline(always)]
     pub fn insert(&mut self, range: Range<u64>) {
-        if self.ranges.is_empty() && range.start == self.prefix_end {
-            self.prefix_end = range.end;
+        let end = self
+            .ranges
+            .last_mut()
+            .map_or(&mut self.prefix_end, |last| &mut last.end);
+        if range.start == *end {
+            *end = range.end;
         } else if range.end > self.prefix_end {
             std::hint::cold_path();
             self.merge_range(range);
@@ -78,10 +78,11 @@ impl RangeSet {
     }
 
     fn merge_range(&mut self, mut range: Range<u64>) {
-        if let Some(last) = self.ranges.last_mut()
-            && range.start == last.end
+        if self
+            .ranges
+            .last()
+            .is_some_and(|last| last.start <= range.start && range.end <= last.end)
         {
-            last.end = range.end;
             return;
         }
         let first = self

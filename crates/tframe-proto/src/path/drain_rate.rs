@@ -42,6 +42,9 @@ impl DrainRate {
     /// Returns the most bytes with `timeout_ns` to have in flight. The limit covers two round trips
     /// of `min_rtt_ns`, so it shrinks only in a queue.
     fn compute_limit(&self, timeout_ns: Nanos, min_rtt_ns: Nanos) -> u32 {
+        if self.scaled_rate == u32::MAX {
+            return u32::MAX;
+        }
         let drain_ns = (timeout_ns / TIMEOUT_DIVISOR).max(MIN_DRAIN_TIME_NS) + 2 * min_rtt_ns;
         let bytes = drain_ns.saturating_mul(self.scaled_rate.into()) >> RATE_SHIFT;
         bytes.clamp(MIN_LIMIT_BYTES.into(), u32::MAX.into()) as u32

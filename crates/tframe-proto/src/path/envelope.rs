@@ -3,10 +3,12 @@
 use std::net::IpAddr;
 
 use super::FlowKey;
-use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
-use crate::driver::{Action, Class, Output, Packet, PacketPayload};
+use super::writer::PacketWriter;
+use crate::driver::{Action, Class, Output, PacketPayload};
 use crate::wire::host_packet::build_packet;
-use crate::wire::packet::{self, ACK, ECN_CAPABLE, IpHeader, RST, SYN, TcpHeader, Timestamps};
+use crate::wire::packet::{
+    self, ACK, ECN_CAPABLE, HeaderBuffer, IpHeader, RST, SYN, TcpHeader, Timestamps,
+};
 
 /// Everything in an outgoing packet's headers except SACK blocks.
 pub struct Envelope {
@@ -79,16 +81,15 @@ impl Envelope {
         }
     }
 
-    /// Sends one packet and returns its number of segments.
+    /// Writes the headers of a packet with `length` bytes of payload.
     #[inline(always)]
-    pub(super) fn send(
+    pub(super) fn write_headers<'a>(
         &self,
+        buffer: &'a mut HeaderBuffer,
         options: &[u8],
-        payload: PacketPayload<'_>,
-        segment_size: usize,
-        writer: &mut PacketWriter<'_, impl Output>,
-    ) -> usize {
-        let length = payload.as_slice().len();
+        length: usize,
+        writer: &PacketWriter<'_, impl Output>,
+    ) -> &'a [u8] {
         let dscp = if self.class == Class::Short {
             writer.settings.short_dscp
         } else {
@@ -107,27 +108,27 @@ impl Envelope {
                 local: local.wrapping_add(writer.now_ms),
                 remote,
             });
+        packet::write_headers(buffer, &ip, &tcp, timestamps, options, length)
+    }
+
+    /// Sends one packet and returns its number of segments.
+    #[inline(always)]
+    pub(super) fn send(
+        &self,
+        options: &[u8],
+        payload: PacketPayload<'_>,
+        segment_size: usize,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> usize {
         let mut buffer = [0; _];
-        let headers = packet::write_headers(&mut buffer, &ip, &tcp, timestamps, options, length);
-        let is_burst = length > segment_size;
-        let segment_count = if is_burst {
-            length.div_ceil(segment_size)
-        } else {
-            1
-        };
-        writer.totals.packets += 1;
-        writer.totals.segments += segment_count as u64;
-        writer.totals.payload_bytes += length as u64;
-        writer.totals.wire_bytes +=
-            (length + segment_count * (headers.len() + ETHERNET_OVERHEAD_BYTES)) as u64;
-        writer.output.send_packet(Packet {
-            destination: self.key.remote_ip,
-            class: self.class,
+        let headers = self.write_headers(&mut buffer, options, payload.as_slice().len(), writer);
+        writer.send_packet(
+            self.key.remote_ip,
+            self.class,
             headers,
             payload,
-            segment_size: is_burst.then_some(segment_size as u16),
-        });
-        segment_count
+            segment_size,
+        )
     }
 
     pub fn send_empty(&self, options: &[u8], writer: &mut PacketWriter<'_, impl Output>) {

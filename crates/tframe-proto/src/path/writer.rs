@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use bytes::Bytes;
 
 use crate::Nanos;
-use crate::driver::{Output, StreamId};
+use crate::driver::{Class, Output, Packet, PacketPayload, StreamId};
 use crate::wire::packet::convert_to_timestamp;
 
 /// Ethernet header, frame check sequence, preamble and inter-frame gap.
@@ -75,6 +75,38 @@ impl<'a, O: Output> PacketWriter<'a, O> {
             self.capacity_checked_at = self.totals.wire_bytes;
         }
         true
+    }
+
+    /// Counts and sends one packet, and returns its number of segments.
+    #[inline(always)]
+    pub(super) fn send_packet(
+        &mut self,
+        destination: IpAddr,
+        class: Class,
+        headers: &[u8],
+        payload: PacketPayload<'_>,
+        segment_size: usize,
+    ) -> usize {
+        let length = payload.as_slice().len();
+        let is_burst = length > segment_size;
+        let segment_count = if is_burst {
+            length.div_ceil(segment_size)
+        } else {
+            1
+        };
+        self.totals.packets += 1;
+        self.totals.segments += segment_count as u64;
+        self.totals.payload_bytes += length as u64;
+        self.totals.wire_bytes +=
+            (length + segment_count * (headers.len() + ETHERNET_OVERHEAD_BYTES)) as u64;
+        self.output.send_packet(Packet {
+            destination,
+            class,
+            headers,
+            payload,
+            segment_size: is_burst.then_some(segment_size as u16),
+        });
+        segment_count
     }
 
     #[inline(always)]

@@ -367,7 +367,7 @@ impl Outbox {
     }
 
     /// Sends one packet of unsent records, and returns whether more can follow.
-    #[inline]
+    #[inline(always)]
     pub fn send_records(
         &mut self,
         now: Nanos,
@@ -391,6 +391,7 @@ impl Outbox {
             return true;
         }
         if let (Some(gap), Some(flow)) = (&mut self.send_gap, path.get_flow()) {
+            std::hint::cold_path();
             match gap.admit_packet(
                 now,
                 max_wait_ns,
@@ -436,6 +437,7 @@ impl Outbox {
         }
         let mut count = 1;
         if self.unsent.len() > 1 && !is_newest_first {
+            std::hint::cold_path();
             let max_bytes = if is_flow { limit.max_bytes } else { usize::MAX };
             let min_length = if is_flow && limit.is_paced {
                 self.record_capacity * 15 / 16
@@ -454,6 +456,7 @@ impl Outbox {
         if count == 1 {
             path.send_records(now, &[first], Class::Short, records, writer);
         } else {
+            std::hint::cold_path();
             let ids: RecordBatch = self.unsent[..count].iter().map(|&(id, _)| id).collect();
             path.send_records(now, &ids, Class::Short, records, writer);
         }

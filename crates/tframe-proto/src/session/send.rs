@@ -187,6 +187,7 @@ impl Session {
             |record| append_frames(now, inbox, lease, record, capacity),
         );
         if let Some(policy) = inbox.get_due_policy(now, has_more_messages) {
+            std::hint::cold_path();
             while let Some(numbers) = inbox.pop_receipt() {
                 path.push_control_with(Frame::Receipt(numbers), policy);
             }

@@ -13,6 +13,7 @@ pub(crate) mod record;
 pub(crate) mod tag;
 
 pub use offer::{OFFER_PREFIX, starts_with_offer};
+pub(crate) use plain::HeaderTemplate;
 pub use plain::PlainSegment;
 
 /// The payload length of a flow's first segment in each direction.

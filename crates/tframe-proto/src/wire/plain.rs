@@ -1,4 +1,5 @@
-//! The headers that nearly all of a flow's segments have, recognized with a few comparisons.
+//! The headers that nearly all of a flow's segments have, recognized with a few comparisons and
+//! written from a template.
 
 use std::net::Ipv4Addr;
 
@@ -98,5 +99,106 @@ impl<'a> PlainSegment<'a> {
     #[inline(always)]
     pub(crate) fn get_window(&self) -> u16 {
         u16::from_be_bytes(self.read_field(34))
+    }
+}
+
+/// The headers of one flow's plain segments with timestamps.
+#[derive(Clone, Copy)]
+pub struct HeaderTemplate([u8; HEADER_BYTES + TIMESTAMP_OPTION_BYTES]);
+
+impl HeaderTemplate {
+    /// Takes the `headers` of a packet without payload whose identification is 0, if they have that layout.
+    pub fn new(headers: &[u8]) -> Option<Self> {
+        headers.try_into().ok().map(Self)
+    }
+
+    /// Returns the headers with these fields, and with both checksum fields updated as in RFC 1624.
+    #[inline(always)]
+    pub fn build_headers(
+        &self,
+        payload_length: u16,
+        identification: u16,
+        [sequence, acknowledgment, timestamp, timestamp_echo]: [u32; 4],
+    ) -> [u8; HEADER_BYTES + TIMESTAMP_OPTION_BYTES] {
+        let read_sum = |offset: usize| u16::from_be_bytes([self.0[offset], self.0[offset + 1]]);
+        let add_words = |left: u16, right: u16| {
+            let (sum, has_carry) = left.overflowing_add(right);
+            sum + u16::from(has_carry)
+        };
+        let mut headers = self.0;
+        for (offset, value) in [
+            (2, self.0.len() as u16 + payload_length),
+            (4, identification),
+            (
+                10,
+                !add_words(add_words(!read_sum(10), payload_length), identification),
+            ),
+            (36, add_words(read_sum(36), payload_length)),
+        ] {
+            headers[offset..][..2].copy_from_slice(&value.to_be_bytes());
+        }
+        for (offset, value) in [
+            (24, sequence),
+            (28, acknowledgment),
+            (42, timestamp),
+            (46, timestamp_echo),
+        ] {
+            headers[offset..][..4].copy_from_slice(&value.to_be_bytes());
+        }
+        headers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::packet::{IpHeader, TcpHeader, Timestamps, write_headers};
+
+    proptest::proptest! {
+        #[test]
+        fn template_gives_the_general_headers(
+            addresses: [[u8; 4]; 2],
+            words: [u32; 4],
+            identification: u16,
+            length in 0..9000_u16,
+        ) {
+            let template = HeaderTemplate::new(&build_headers(addresses, 0, 0, [7; 4])).unwrap();
+            assert_eq!(
+                template.build_headers(length, identification, words)[..],
+                build_headers(addresses, length, identification, words)
+            );
+        }
+    }
+
+    fn build_headers(
+        addresses: [[u8; 4]; 2],
+        length: u16,
+        identification: u16,
+        [sequence, acknowledgment, local, remote]: [u32; 4],
+    ) -> Vec<u8> {
+        let [source, destination] = addresses.map(Into::into);
+        let ip = IpHeader {
+            source,
+            destination,
+            traffic_class: 2,
+            identification,
+        };
+        let tcp = TcpHeader {
+            source_port: 7000,
+            destination_port: 40_000,
+            sequence,
+            acknowledgment,
+            flags: ACK | PSH,
+            window: 0x83ff,
+        };
+        write_headers(
+            &mut [0; _],
+            &ip,
+            &tcp,
+            Some(Timestamps { local, remote }),
+            &[],
+            length.into(),
+        )
+        .to_vec()
     }
 }

@@ -215,7 +215,11 @@ impl Driver {
     pub fn flush_output(&mut self, engine: &mut Engine, platform: &mut impl Platform) {
         if !engine.has_output() && !engine.has_actions() {
             self.is_answering_backlog = false;
-            return platform.get_device().map_or((), Device::flush);
+            // Every pass flushes the device too.
+            return platform
+                .get_device()
+                .filter(|_| self.has_engine_changed)
+                .map_or((), Device::flush);
         }
         let now = platform.read_clock();
         self.is_busy |= self.transmit_output(now, engine, platform);

@@ -16,6 +16,7 @@ use crate::Nanos;
 use crate::collections::{RecordId, RecordStore, prefetch_value};
 use crate::driver::Class;
 use crate::stats::Counters;
+use crate::wire::HeaderTemplate;
 use crate::wire::packet::{Timestamps, convert_to_timestamp};
 
 /// After this many timeouts of tagged segments, the flow tests whether records pass.
@@ -51,6 +52,8 @@ pub struct Flow {
     /// The local value at time 0, and the last value received.
     timestamps: Option<Timestamps>,
     identification: u16,
+    /// Made from the first record's headers, if they have the common layout.
+    template: Option<HeaderTemplate>,
     window_scale: u8,
     sack_permitted: bool,
     uses_ecn: bool,
@@ -81,6 +84,7 @@ impl Flow {
                     local: local.wrapping_sub(convert_to_timestamp(now)),
                     remote,
                 }),
+            template: None,
             identification: setup.local_sequence as u16,
             window_scale: setup.window_scale,
             sack_permitted: setup.sack_permitted,

@@ -9,7 +9,7 @@ use crate::driver::{Class, Output, PacketPayload};
 use crate::path::{Envelope, PacketWriter};
 use crate::wire::packet::{self, ACK, ECE, FIN, PSH};
 use crate::wire::record::{self, AckPolicy};
-use crate::wire::tag;
+use crate::wire::{HeaderTemplate, tag};
 
 impl Flow {
     #[inline(always)]
@@ -82,7 +82,7 @@ impl Flow {
         self.identification = self.identification.wrapping_add(segment_count as u16);
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn send_sealed_record(
         &mut self,
         position: u64,
@@ -90,29 +90,57 @@ impl Flow {
         bytes: &[u8],
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
-        let payload = PacketPayload::Records(bytes);
-        // The two calls are compiled separately, the first for constant header offsets.
-        if self.key.remote_ip.is_ipv4()
-            && writer.settings.source_ip.is_ipv4()
-            && self.timestamps.is_some()
-        {
-            return self.send_payload(
-                position,
-                class,
-                tag::RECORD_WINDOW,
-                payload,
-                usize::MAX,
-                writer,
-            );
-        }
+        let (Some(template), Some(timestamps), Class::Short, false) = (
+            &self.template,
+            self.timestamps,
+            class,
+            self.is_congestion_echo_due,
+        ) else {
+            return self.send_without_template(position, class, bytes, writer);
+        };
+        let words = [
+            self.local_sequence.wrapping_add(position as u32),
+            self.remote_sequence
+                .wrapping_add(self.receiver.take_ack_position() as u32),
+            timestamps.local.wrapping_add(writer.now_ms),
+            timestamps.remote,
+        ];
+        let headers = template.build_headers(bytes.len() as u16, self.identification, words);
+        self.identification = self.identification.wrapping_add(1);
+        writer.send_packet(
+            self.key.remote_ip,
+            Class::Short,
+            &headers,
+            PacketPayload::Records(bytes),
+            usize::MAX,
+        );
+    }
+
+    #[inline(never)]
+    fn send_without_template(
+        &mut self,
+        position: u64,
+        class: Class,
+        bytes: &[u8],
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
         self.send_payload(
             position,
             class,
             tag::RECORD_WINDOW,
-            payload,
+            PacketPayload::Records(bytes),
             usize::MAX,
             writer,
         );
+        if self.template.is_none() && self.timestamps.is_some() && self.key.remote_ip.is_ipv4() {
+            // That packet has taken the acknowledgment and the congestion echo.
+            let envelope = Envelope {
+                identification: 0,
+                ..self.build_ack(tag::RECORD_WINDOW)
+            };
+            self.template =
+                HeaderTemplate::new(envelope.write_headers(&mut [0; _], &[], 0, writer));
+        }
     }
 
     #[inline(always)]
