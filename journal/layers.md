@@ -30,3 +30,10 @@ keep 50 GB, so the library and the simulator each share one.
 `fail_fast` was first a field of `SendOptions`. That broke 13 struct literals in this repository alone,
 and would have broken users' too, so it became a mode of the handle. For the same reason the settings
 structs are not `#[non_exhaustive]`, which forbids `..Default::default()`.
+
+## The parts of the engine
+
+`Engine` later had 194 methods in 20 files over 34 fields. `DataPath`, `BulkScheduler`, `DeliveryQueue`
+and `ControlPlane` now own 24 of those fields, each in its own directory. Most methods use two parts or
+the group, and so remain `Engine`'s. The parts do not yet exchange events, and every engine still runs
+its own control plane.

@@ -1,0 +1,105 @@
+# The engine's work per message
+
+## Problem
+
+At 3d62bdc a call on DPDK took 4,990 instructions, and one core made 1.0 to 1.9 million calls a second.
+The aim was 2,500 instructions and twice the rate. **It was missed:** a call now takes about 4,000.
+
+A prototype caller on the same wire format, without retransmission, pacing, budgets or statistics, gave
+the lower bound. Times are ns per call, from an idle core near the NIC's threads to a core with a busy
+SMT sibling far from them.
+
+| Cumulative step | Instructions | ns |
+| --- | --- | --- |
+| Driver, and writing and comparing the payload | 980 | 168–320 |
+| Peer lookup, headers and frames | 1,310 | 169–340 |
+| XXH3 both ways | 1,800 | 208–395 |
+| Retained copy, acknowledgment, deduplication, receipt, lease, timer | 2,210 | 242–463 |
+| Tuned prefetching and a fused copy | 2,080 | 231–398 |
+| The engine at 3d62bdc | 4,990 | 519–976 |
+
+These lost in the prototype, in ns: no prefetching +578, CRC32C +98 (+20 with VPCLMULQDQ), retention by
+mbuf reference count +97, 21 cache lines per peer +52, sending after each packet +12, sealing in a
+separate stage +11, an append-only log +2.
+
+## Counting instructions
+
+These virtual machines have no hardware counters, and callgrind has no AVX-512 and lets every timer
+expire. `benchmarks/count_instructions.py` single-steps the host of an unmodified `tframe rate` and
+overwrites the results of its clock reads. Three samples were wrong before they were right: a preempted
+host read its whole ring without sending (2,652), the main thread requested a status snapshot (6,613),
+and the route resolver published 800 updates (9,570). So the other threads are stopped, and a sample
+without transmissions is repeated. Message lengths are random, so counts vary by about 1%. The count
+per segment depends on the batch lengths of its small sample, and is rough.
+
+## Changes
+
+Instructions per call, caller side, from the profile of the affected functions.
+
+| Change | Gain |
+| --- | --- |
+| XXH3 in unrolled runs of 8, 4, 2 and 1 stripes | 175 |
+| A tournament tree of lower bounds for timers. The heap sifted each postponed timer once per millisecond | 180 |
+| DPDK: a route key from two loads, a send compiled for constant lengths, one capacity test per packet | 105 |
+| DPDK: the common frame is recognized before classification; includes the cost of the mbuf prefetches | 45 |
+| Header prediction, one flow lookup instead of two, a simpler pipeline, spans in a contiguous queue | 300 |
+| One function per short frame type, cold branches out of line, receipts without `SmallVec` | 125, net of the deadlines that replies gained at the same time |
+| A header template per flow, with the outbox's sending inlined | 145 |
+
+Record generations, replies' deadlines, refusal by delay and port resets were added in the same period,
+and took part of the gain back. An empty pass of `rate`'s loop fell from 2,130 to 1,100 instructions: it
+skips transmission, timers and a clock read. Skipping transmission first left a forwarding engine's
+received bytes unmetered, which raised a simulated p99 from 255 to 355 µs.
+
+Header prediction replaces only parsing, dispatch and the window checks. Acknowledgments, records and
+frames go through the same functions on both paths, so an AEAD replaces `record::seal` and
+`record::verify` and nothing else. With four hosts and four cores each, 99.99% of the records took the
+fast path at 15 Gb/s, and 99.6 to 99.9% at 25 Gb/s.
+
+## Time
+
+One binary's rate varies by 1.7 times between runs. So these variants alternated inside one process, in
+shuffled 4 ms slices; each figure is the median of about 200 paired ratios, in two runs at 453 and 590 ns
+per call.
+
+| Variant | Time ratio |
+| --- | --- |
+| None (control) | 1.001, 0.999 |
+| No prefetch of the mbufs that the driver receives next | 1.027, 1.045 |
+| No prefetch of the mbufs that it frees next | 1.023, 1.024 |
+| No prefetch of the next transmit buffer | 1.019, 1.012 |
+| Payloads prefetched five packets ahead instead of two | 1.009, 1.009 |
+| Payloads prefetched line by line instead of four lines at a time | 1.007, 1.005 |
+| No prefetch of the subflow (`rate` visits them in order) | 0.998, 0.999 |
+| No prefetch of the next record buffer | 0.997, 0.997 |
+| The next subflow prefetched at transmission | 1.000, 1.002 |
+| No clock read for the lease, which is incorrect | 0.994, 0.991 |
+
+The vectorized path of DPDK's virtio driver saves 190 instructions. Five pairs of runs showed no
+difference in rate, and it would change the test bed and not the product, so it is off.
+
+## Wrong guesses
+
+- That the cost was inlining and spills. The disassembly shows about sixty rules of 10 to 50
+  instructions each: budgets, round-trip and link estimates, latency statistics, the balancer's
+  accounts, eleven deadlines, variable-length integers and bounds checks. The prototype has few of them.
+- That cache misses on peer state remained. No prefetch of it changes the time by 1% on a core with
+  1 MiB of L2, and the sampled profile has no instruction above 2%.
+- That specializing the general header writer by constant folding would do. It took 197 instructions
+  either way.
+- That holes in the deduplication sets are rare. Any long message in progress makes one, so extending
+  the last range must be inline too.
+
+## What is left
+
+About 1,300 instructions are the driver, copies, checksums, the clock and the application. Not built:
+one descriptor per record in place of the outbox entry, unsent entry, span and record header (about 390
+now, estimated 130), sealing at submission (5% in the prototype; it ends the sharing of records and the
+cancelling of unsent messages), and estimators that sample instead of seeing every packet (about 100).
+Grants take 750 of a received segment's instructions, because each run of the scheduler recomputes every
+waiting peer's allowance.
+
+Four cores do not carry `lanmark` at 25 Gb/s: utilization was 0.48 to 0.59 in four 2 s runs, 0.68 at
+20 Gb/s and 0.73 at 17.5. At 15 Gb/s it was 0.79 to 0.80, with a p50 of 64 to 83 µs and a p99 of 287 to
+401, and one run of three refused messages. The emulator's median lateness was 2 to 10 µs. In the
+overloaded hosts, copies took 18% of the time, checksums 6%, and no other function more than 3.5%.
