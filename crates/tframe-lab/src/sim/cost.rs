@@ -28,6 +28,8 @@ pub struct CostTable {
     pub poll_ns: u64,
     /// Sending a packet.
     pub transmit_packet_ns: u64,
+    /// Sending each further segment of a burst.
+    pub transmit_segment_ns: u64,
     /// Receiving a packet.
     pub receive_packet_ns: u64,
     /// Receiving a segment that continues the previous one, on a device that does not coalesce them.
@@ -62,6 +64,7 @@ impl CostTable {
             transmit_packet_ns: 130,
             receive_packet_ns: 180,
             receive_segment_ns: 0,
+            transmit_segment_ns: 0,
             forward_packet_ns: 100,
             handoff_work_ns: 190,
             timer_ns: 30,
@@ -82,11 +85,12 @@ impl CostTable {
         match device {
             Device::Dpdk => Self {
                 poll_ns: 250,
-                transmit_packet_ns: 310,
-                receive_packet_ns: 370,
+                transmit_packet_ns: 265,
+                receive_packet_ns: 315,
                 forward_packet_ns: 200,
                 handoff_work_ns: 280,
-                receive_segment_ns: 150,
+                receive_segment_ns: 340,
+                transmit_segment_ns: 290,
                 ..ring
             },
             Device::Ring => ring,
@@ -103,6 +107,7 @@ impl CostTable {
             transmit_packet_ns,
             receive_packet_ns,
             receive_segment_ns,
+            transmit_segment_ns,
             forward_packet_ns,
             handoff_work_ns,
             timer_ns,
@@ -118,6 +123,7 @@ impl CostTable {
             transmit_packet_ns,
             receive_packet_ns,
             receive_segment_ns,
+            transmit_segment_ns,
             forward_packet_ns,
             handoff_work_ns,
             timer_ns,

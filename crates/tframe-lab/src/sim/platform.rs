@@ -41,6 +41,10 @@ impl CorePlatform<'_, '_> {
     fn send_payload(&mut self, head: PacketHead<'_>, payload: Bytes) {
         let header = Header::parse_headers(head.headers).expect("the engine writes valid headers");
         self.now += self.costs.transmit_packet_ns + self.costs.get_byte_cost(payload.len());
+        if let Some(segment_size) = head.segment_size {
+            self.now += (payload.len() as u64).saturating_sub(1) / u64::from(segment_size)
+                * self.costs.transmit_segment_ns;
+        }
         self.has_worked = true;
         self.nic
             .send_packet(self.now, header, payload, head.segment_size);

@@ -19,8 +19,6 @@ fn the_result_does_not_depend_on_the_thread_count() {
             &run,
             SimOptions {
                 threads: Some(threads),
-                // At these costs no engine is busy enough to add a subflow.
-                device: Device::Ring,
                 ..SimOptions::default()
             },
         )

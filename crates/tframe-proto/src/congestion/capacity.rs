@@ -16,6 +16,8 @@ use crate::timeouts::CAPACITY_TIMEOUT_NS;
 
 /// The first estimate of a link without a stated rate: 10 Gb/s.
 const DEFAULT_RATE: f64 = 1.25;
+/// It stays above the highest rate so far by this factor.
+const HEADROOM_FACTOR: f64 = 1.25;
 /// The estimate falls to a plateau of this many samples. The queue may be elsewhere, so a small
 /// decrease, which steady demand could explain, takes more.
 const LARGE_DECREASE_SAMPLES: u32 = 5;
@@ -34,8 +36,8 @@ const CONFIRMED_FRACTION: f64 = 0.97;
 /// Pacing stays below a measured estimate, because any excess would accumulate in a queue.
 const PACING_GAIN: f64 = 0.96;
 /// Pacing hides a higher capacity, so a probe exceeds the estimate for two samples. The first
-/// probe after a change has the higher gain.
-const PROBE_GAIN: f64 = 1.25;
+/// probe after a change has the higher gain. The others build a queue, so they barely exceed the noise.
+const PROBE_GAIN: f64 = 1.12;
 const FIRST_PROBE_GAIN: f64 = 2.0;
 /// The number of paced samples between probes doubles this many times.
 const MAX_PROBE_BACKOFF: u32 = 5;
@@ -146,7 +148,10 @@ impl CapacityEstimator {
         } else if stated_rate.is_finite() {
             (stated_rate, stated_rate)
         } else {
-            (DEFAULT_RATE.max(PROBE_GAIN * self.peak_rate), stated_rate)
+            (
+                DEFAULT_RATE.max(HEADROOM_FACTOR * self.peak_rate),
+                stated_rate,
+            )
         };
         Rates {
             capacity,

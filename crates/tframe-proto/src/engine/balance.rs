@@ -80,9 +80,7 @@ impl Engine {
                 if self.balancer.backlog_time.finish_interval() {
                     self.group.set_saturated_until(now + SATURATION_NS);
                 }
-                if self.balancer.finish_busy_interval()
-                    && let Some(index) = self.balancer.find_dominant_peer()
-                {
+                if let Some(index) = self.balancer.find_peer_to_split(self.compute_mean_work()) {
                     self.group.activate_all_until(now + ACTIVATION_NS);
                     self.split_subflow(now, index);
                 }
@@ -93,6 +91,13 @@ impl Engine {
                 self.check_balance(now);
             }
         }
+    }
+
+    /// Returns the work per engine in the current measurement.
+    fn compute_mean_work(&self) -> u64 {
+        let work =
+            self.group.iter_work().sum::<u64>() - self.balancer.initial_totals.iter().sum::<u64>();
+        work / self.group.get_engine_count() as u64
     }
 
     fn scale_engines(&mut self, now: Nanos) {

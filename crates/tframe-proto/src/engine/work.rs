@@ -9,8 +9,13 @@ pub(crate) const PACKET_WORK: u64 = 2048;
 const FORWARDING_WORK: u64 = 768;
 pub(crate) const CHECK_INTERVAL_NS: Nanos = MILLISECOND;
 
-/// Fewer packets in a check interval are batches from a NIC that delays its interrupts.
-const MIN_BUSY_PACKETS: u64 = 128;
+/// Less work in a check interval comes in batches only from a NIC that delays its interrupts.
+const MIN_BUSY_WORK: u64 = 320 * PACKET_WORK;
+/// This much work in one poll counts as a packet, because a busy engine's packets are coalesced.
+const BURST_WORK: u64 = 8 * PACKET_WORK;
+
+/// A peak of fewer check intervals is not worth a firewall entry.
+const MIN_DOMINATED_INTERVALS: u8 = 3;
 
 /// Consecutive polls with at least this many packets indicate a backlog of input.
 const BACKLOG_PACKETS: u64 = 16;
@@ -54,8 +59,11 @@ pub(crate) struct Balancer {
     pub(crate) check_at: Nanos,
     /// Packets received up to the last poll.
     pub(crate) packet_count: u64,
-    /// Packets received up to the last check.
-    pub(crate) checked_packet_count: u64,
+    /// `total_work` at the last poll and at the last check.
+    polled_work: u64,
+    checked_work: u64,
+    /// Consecutive checks that found the engine busy with a dominant peer.
+    dominated_count: u8,
     pub(crate) backlog_time: BatchTime<BACKLOG_PACKETS>,
     pub(crate) busy_time: BatchTime<BUSY_PACKETS>,
 }
@@ -80,20 +88,31 @@ impl Balancer {
     pub(crate) fn record_poll(&mut self, now: Nanos, packet_count: u64) {
         let batch_length = packet_count - std::mem::replace(&mut self.packet_count, packet_count);
         self.backlog_time.record_poll(now, batch_length);
-        self.busy_time.record_poll(now, batch_length);
+        let work = self.total_work - std::mem::replace(&mut self.polled_work, self.total_work);
+        self.busy_time
+            .record_poll(now, batch_length.max(work / BURST_WORK));
     }
 
-    /// Starts the next check interval, and returns whether the engine was busy in the last.
-    pub(crate) fn finish_busy_interval(&mut self) -> bool {
-        let packet_count = self.packet_count
-            - std::mem::replace(&mut self.checked_packet_count, self.packet_count);
-        self.busy_time.finish_interval() && packet_count >= MIN_BUSY_PACKETS
+    /// Starts the next check interval, and returns a peer that needs another subflow.
+    pub(crate) fn find_peer_to_split(&mut self, mean_work: u64) -> Option<u32> {
+        let index = self
+            .finish_busy_interval()
+            .then(|| self.find_dominant_peer(mean_work))
+            .flatten();
+        self.dominated_count = index.map_or(0, |_| self.dominated_count.saturating_add(1));
+        index.filter(|_| self.dominated_count >= MIN_DOMINATED_INTERVALS)
     }
 
-    /// Returns the peer that causes most of this engine's work, which no move can then relieve.
-    pub(crate) fn find_dominant_peer(&self) -> Option<u32> {
+    fn finish_busy_interval(&mut self) -> bool {
+        let work = self.total_work - std::mem::replace(&mut self.checked_work, self.total_work);
+        self.busy_time.finish_interval() && work >= MIN_BUSY_WORK
+    }
+
+    /// Returns the peer that causes most of this engine's work and more than `mean_work`, which no
+    /// move can then relieve.
+    fn find_dominant_peer(&self, mean_work: u64) -> Option<u32> {
         let (index, &work) = (0..).zip(&self.peer_work).max_by_key(|&(_, work)| work)?;
-        (2 * work > self.peer_work.iter().sum()).then_some(index)
+        (work > mean_work && 2 * work > self.peer_work.iter().sum()).then_some(index)
     }
 
     pub fn add_forwarding_work(&mut self, bytes: usize) {

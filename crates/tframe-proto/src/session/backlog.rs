@@ -110,8 +110,8 @@ pub struct Backlog {
     /// Nanoseconds per unit in the last two measurements. A pause of the reader inflates only one.
     service_ns: [f32; 2],
     peak_amount: u64,
-    /// The least amount since the queue began to stand.
-    min_amount: u64,
+    /// The peak soon after the queue began to stand. A closed loop has reached its limit by then.
+    initial_amount: u64,
     /// When the queue's sender can next be told to refuse, or 0 if it has not been told.
     throttled_until: Nanos,
     overloaded_until: Nanos,
@@ -170,7 +170,9 @@ impl Backlog {
             self.overloaded_until = self.overloaded_until.max(newest.refuse_at);
         }
         self.peak_amount = self.peak_amount.max(amount);
-        self.min_amount = self.min_amount.min(amount);
+        if now < self.standing_since + MIN_OVERLOAD_NS / 2 {
+            self.initial_amount = self.peak_amount;
+        }
         let can_wait = !self.was_throttled(now)
             && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
@@ -201,7 +203,7 @@ impl Backlog {
         }
         std::hint::cold_path();
         let is_growing = now >= self.standing_since + MIN_OVERLOAD_NS
-            && amount > self.min_amount + self.min_amount / 4 + 1
+            && amount > self.initial_amount + self.initial_amount / 4 + 1
             && amount >= self.peak_amount;
         let has_grown = is_growing || self.was_throttled(now);
         let drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
@@ -224,7 +226,6 @@ impl Backlog {
                 measured_since: now,
                 standing_since: now,
                 throttled_until: self.throttled_until,
-                min_amount: u64::MAX,
                 ..Self::default()
             };
         } else if now >= self.measured_since + STANDING_QUEUE_NS && self.served_amount > 0 {
