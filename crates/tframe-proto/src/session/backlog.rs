@@ -206,7 +206,11 @@ impl Backlog {
             && amount > self.initial_amount + self.initial_amount / 4 + 1
             && amount >= self.peak_amount;
         let has_grown = is_growing || self.was_throttled(now);
-        let drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
+        let mut drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
+        if self.is_overloaded(now) {
+            // Most of the queue expires before its turn.
+            drain_ns = drain_ns.min((self.overloaded_until - now) / 2);
+        }
         let duration = drain_ns
             .checked_sub(MAX_QUEUE_DELAY_NS + 8 * rtt_ns())
             .filter(|_| has_grown)?

@@ -264,13 +264,13 @@ impl<T> FairQueue<T> {
                 late.extend(self.pool.pop_end(entries, false).map(|(_, value)| value));
             }
         }
-        let allowed_at = now + kept_count * SCAN_NS_PER_MESSAGE;
         if is_full_scan {
-            self.full_scan_at = allowed_at;
+            self.full_scan_at = now + kept_count * SCAN_NS_PER_MESSAGE;
         } else {
             earliest = earliest.min(self.full_scan_at);
         }
-        self.scan_at = earliest.max(allowed_at);
+        let peer_count = 1 + self.rotation.len() + self.deferred.len() + self.paused.len();
+        self.scan_at = earliest.max(now + peer_count as u64 * SCAN_NS_PER_MESSAGE);
         late
     }
 }
@@ -383,6 +383,37 @@ mod tests {
         assert_eq!(queue.remove_late(SECOND), [1]);
         queue.set_paused(0, false);
         assert_eq!(queue.pop(SECOND).unwrap().1, 9);
+    }
+
+    #[test]
+    fn a_long_queue_does_not_delay_the_refusal_of_its_oldest_message() {
+        let mut queue = FairQueue::default();
+        for index in 1..10_000 {
+            queue.push(
+                0,
+                QueueTimes {
+                    queued_at: 0,
+                    refuse_at: index * MILLISECOND,
+                },
+                index,
+            );
+        }
+        assert_eq!(queue.remove_late(MILLISECOND), [1]);
+        assert_eq!(queue.get_deadline(), 2 * MILLISECOND);
+    }
+
+    #[test]
+    fn a_throttle_ends_before_the_queued_messages_expire() {
+        let (mut queue, mut durations) = (FairQueue::default(), Vec::new());
+        for now in (1..1000).map(|step| step * MILLISECOND) {
+            for _ in 0..now / (50 * MILLISECOND) {
+                queue.push(0, QueueTimes::new(now, now + 200 * MILLISECOND), ());
+            }
+            queue.remove_late(now);
+            queue.pop(now);
+            durations.extend(queue.take_throttle().map(|(_, duration)| duration));
+        }
+        assert!(durations.into_iter().max().unwrap() < 50 * MILLISECOND);
     }
 
     #[test]
