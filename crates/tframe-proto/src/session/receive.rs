@@ -280,7 +280,10 @@ impl Session {
         counters: &mut Counters,
     ) -> Option<u64> {
         let path = self.path.as_mut()?;
-        let ack_deadline = path.get_ack_deadline(now, AckPolicy::Prompt);
+        // On a slow link, each segment would otherwise get an acknowledgment of its own.
+        let ack_deadline = path
+            .get_ack_deadline(now, AckPolicy::Prompt)
+            .max(now + self.reassembly.as_ref()?.get_window().get_ack_delay());
         self.reassembly.as_mut()?.place_tagged(
             window,
             packet,

@@ -11,7 +11,7 @@ use super::host_delay::HostDelay;
 use super::state::LinkState;
 use super::tuning::CongestionControl;
 use crate::timeouts::{FOREIGN_QUEUE_TIMEOUT_NS, MAX_GRANT_PAUSE_NS};
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// Weight of a new sample of the delivery rate.
 const SAMPLE_GAIN: f64 = 0.5;
@@ -57,6 +57,8 @@ const JITTER_SCALE_NS: f64 = MILLISECOND as f64;
 /// The target covers the delay in hosts until they hold this many of the peer's bytes.
 const MAX_HOST_QUEUE_BYTES: f64 = (256 << 10) as f64;
 const MAX_BULK_HOST_QUEUE_BYTES: f64 = (4 << 20) as f64;
+/// The least initial probe allowance of a sender.
+const MAX_ACK_DELAY_NS: Nanos = 800 * MICROSECOND;
 /// A drain of the link's only peer counts as this many samples of that delay.
 const SOLE_DRAIN_WEIGHT: usize = 6;
 /// A lasting queue may be foreign from this length, or from the shorter one on a path that marks.
@@ -119,6 +121,8 @@ pub struct GrantWindow {
     holding_ns: Nanos,
     /// The delay in both hosts together.
     host_delay: HostDelay,
+    /// How long an acknowledgment of long data may wait for the next grant.
+    ack_delay_ns: Nanos,
     /// Whether the next arrival is the first of a grant with nothing before it.
     is_first_arrival: bool,
     /// When such an arrival last counted towards the link's interrupt delay.
@@ -139,6 +143,10 @@ impl GrantWindow {
     /// Returns the rate, in bytes per nanosecond, that the outstanding bytes allow.
     pub fn get_granted_rate(&self) -> f64 {
         self.outstanding_bytes as f64 / self.target_ns as f64
+    }
+
+    pub fn get_ack_delay(&self) -> Nanos {
+        self.ack_delay_ns
     }
 
     pub fn get_resume_time(&self) -> Nanos {
@@ -392,6 +400,7 @@ impl GrantWindow {
             self.path.min_rtt_ns = path.min_rtt_ns.min(link.get_typical_rtt());
         }
         self.resume_at = 0;
+        self.ack_delay_ns = (2 * link.get_receive_burst().duration_ns).min(MAX_ACK_DELAY_NS);
         self.target_ns = match path.segment_size {
             Some(_) => self.compute_target_latency(now, link),
             None => 2 * path.min_rtt_ns + STREAM_DELAY_NS,

@@ -102,6 +102,23 @@ impl Model {
     }
 }
 
+#[test]
+fn acknowledgments_wait_for_the_next_grant_on_a_slow_link() {
+    let delays = [100_000_000, 25_000_000_000].map(|rate| {
+        let link = LinkState::new(&Link::new(Some(rate)), &Tuning::default());
+        let (mut window, demand) = (
+            GrantWindow::default(),
+            Demand {
+                remaining_bytes: 1 << 20,
+                is_best: true,
+            },
+        );
+        window.update_allowance(1, demand, PathProfile::default(), &link);
+        window.get_ack_delay()
+    });
+    assert_eq!(delays, [800 * MICROSECOND, 4 * MICROSECOND]);
+}
+
 const FULL: Range<f64> = 0.97..1.01;
 
 #[test]
