@@ -9,6 +9,11 @@ fn run_simulation(run: &RunOptions, options: SimOptions) -> SimReport {
 
 #[test]
 fn the_result_does_not_depend_on_the_thread_count() {
+    check_thread_counts(Device::Dpdk);
+    check_thread_counts(Device::Ring);
+}
+
+fn check_thread_counts(device: Device) {
     let run = RunOptions {
         hosts: 40,
         duration_ms: Some(1.0),
@@ -19,6 +24,7 @@ fn the_result_does_not_depend_on_the_thread_count() {
             &run,
             SimOptions {
                 threads: Some(threads),
+                device,
                 ..SimOptions::default()
             },
         )
