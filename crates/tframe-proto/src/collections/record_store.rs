@@ -17,8 +17,7 @@ use crate::wire::record::{self, AckPolicy};
 /// Bounds how long one trim stalls the engine.
 const MAX_TRIMMED_RECORDS: usize = 8192;
 const BUFFER_BYTES: usize = 1460;
-/// How much of the next free buffer is prefetched: enough for most short messages.
-const PREFETCH_BYTES: usize = 896;
+
 /// The low byte of a generation identifies the store, and is never zero.
 const GENERATION_STEP: u32 = 1 << 8;
 
@@ -121,9 +120,7 @@ impl RecordStore {
             self.records.len() as u32 - 1
         });
         self.unused_count = self.unused_count.min(self.free.len());
-        if let Some(&next) = self.free.last() {
-            super::prefetch_bytes(self.records[next as usize].bytes.as_ptr(), PREFETCH_BYTES);
-        }
+
         let record = &mut self.records[index as usize];
         if record.bytes.capacity() < BUFFER_BYTES {
             std::hint::cold_path();

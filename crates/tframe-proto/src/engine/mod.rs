@@ -125,7 +125,7 @@ impl Engine {
                 break;
             };
             self.counters.timers_expired += 1;
-            self.handle_peer_timers(now, input_delay_ns, index);
+            self.handle_subflow_timers(now, input_delay_ns, index);
         }
         while let Some(index) = self.control.handshakes.timers.pop_expired(now) {
             self.handle_handshake_timers(now, index);
@@ -151,28 +151,28 @@ impl Engine {
         }
     }
 
-    fn handle_peer_timers(&mut self, now: Nanos, input_delay_ns: Nanos, index: u32) {
-        let Some(peer) = self.data.subflows.get_mut(index) else {
+    fn handle_subflow_timers(&mut self, now: Nanos, input_delay_ns: Nanos, index: u32) {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
             return;
         };
-        let (id, deadline) = (peer.id, peer.get_deadline());
+        let (id, deadline) = (subflow.id, subflow.get_deadline());
         if now < deadline {
             return self.data.timers.arm(index, deadline);
         }
-        if now >= peer.held.get_deadline() {
+        if now >= subflow.held.get_deadline() {
             self.offer_held_messages(now, index);
-            if let Some(peer) = self.data.subflows.get_mut(index) {
-                peer.held.postpone_scan(now);
+            if let Some(subflow) = self.data.subflows.get_mut(index) {
+                subflow.held.postpone_scan(now);
             }
         }
-        let Some(peer) = self.data.subflows.mark_ready(index) else {
+        let Some(subflow) = self.data.subflows.mark_ready(index) else {
             return;
         };
         self.delivery.events.report_failures(
-            peer.session.expire_messages(now, &mut self.data.records),
+            subflow.session.expire_messages(now, &mut self.data.records),
             &mut self.counters,
         );
-        if let Err(loss) = peer.session.handle_timers(
+        if let Err(loss) = subflow.session.handle_timers(
             now,
             input_delay_ns,
             &self.data.records,
@@ -233,8 +233,9 @@ impl Engine {
             self.data
                 .subflows
                 .iter()
-                .filter(|peer| {
-                    peer.session
+                .filter(|subflow| {
+                    subflow
+                        .session
                         .get_path()
                         .is_some_and(|path| path.get_kind() == kind)
                 })
@@ -259,7 +260,7 @@ impl Engine {
         self.data
             .subflows
             .iter()
-            .map(|peer| peer.get_status(self.polled_at))
+            .map(|subflow| subflow.get_status(self.polled_at))
             .collect()
     }
 }

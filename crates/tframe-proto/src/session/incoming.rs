@@ -190,6 +190,7 @@ impl Incoming {
     }
 
     /// Like `place_bytes`, for tagged segments that arrived at `position`.
+    #[inline(always)]
     pub fn place_segments(&mut self, position: u64, offset: usize, data: &[u8]) -> bool {
         let is_placed = self.place_bytes(offset, data);
         if is_placed {

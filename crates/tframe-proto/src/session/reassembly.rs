@@ -394,9 +394,10 @@ impl Reassembly {
                                 message
                                     .offsets
                                     .resolve_offset(window, position, segment_size);
-                            let is_whole = start.is_multiple_of(segment_size)
-                                && (data.len().is_multiple_of(segment_size)
-                                    || offset + data.len() == message.length);
+                            let is_whole = (start, data.len()) == (0, segment_size)
+                                || (start.is_multiple_of(segment_size)
+                                    && (data.len().is_multiple_of(segment_size)
+                                        || offset + data.len() == message.length));
                             let previous_end = message.get_received_end();
                             let is_placed =
                                 is_whole && message.place_segments(position, offset, data);
@@ -442,6 +443,7 @@ impl Reassembly {
     }
 
     /// Records progress of a message, and removes it if all its bytes and its checksum have arrived.
+    #[inline(always)]
     pub fn take_complete(
         &mut self,
         now: Nanos,
@@ -457,6 +459,17 @@ impl Reassembly {
         if !message.is_complete() {
             return Ok(None);
         }
+        self.remove_complete(number, budget, counters).map(Some)
+    }
+
+    #[inline(never)]
+    fn remove_complete(
+        &mut self,
+        number: u64,
+        budget: &mut ReceiveBudget,
+        counters: &mut Counters,
+    ) -> Result<CompleteMessage, PathLoss> {
+        let message = &self.messages[&number];
         let (role, reservation) = (message.role, message.get_reservation());
         let buffer = self
             .remove_message(number, 0, budget)
@@ -465,12 +478,12 @@ impl Reassembly {
         let data = budget
             .get_pool()
             .freeze_buffer(buffer.ok_or(PathLoss::TagsFailed)?);
-        Ok(Some(CompleteMessage {
+        Ok(CompleteMessage {
             number,
             role,
             data,
             reservation,
-        }))
+        })
     }
 
     /// Discards unfinished messages of which the sender sends nothing after `position`.

@@ -294,6 +294,7 @@ impl Session {
     }
 
     /// Returns a long message that has just made progress, if it is complete and acceptable.
+    #[inline(always)]
     pub fn take_complete(
         &mut self,
         now: Nanos,

@@ -33,7 +33,15 @@ impl Digest {
     }
 
     /// Hashes the whole blocks of the message's `prefix` that are not hashed yet.
+    #[inline(always)]
     pub fn hash_prefix(&mut self, prefix: &[u8]) {
+        if prefix.len() >= self.hashed_bytes + BLOCK_BYTES {
+            self.hash_blocks(prefix);
+        }
+    }
+
+    #[inline(never)]
+    fn hash_blocks(&mut self, prefix: &[u8]) {
         for block in prefix[self.hashed_bytes..].chunks_exact(BLOCK_BYTES) {
             self.state = mix_bits(self.state ^ hash_bytes(block));
             self.hashed_bytes += BLOCK_BYTES;

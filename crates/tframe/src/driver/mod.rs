@@ -227,8 +227,27 @@ impl Driver {
     }
 
     /// Writes what is due, and returns whether there was anything.
-    #[inline]
+    #[inline(always)]
     fn transmit_output(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        platform: &mut impl Platform,
+    ) -> bool {
+        let has_written = if engine.has_output() {
+            self.write_output(now, engine, platform)
+        } else {
+            self.is_answering_backlog = false;
+            false
+        };
+        if let Some(device) = platform.get_device() {
+            device.flush();
+        }
+        has_written
+    }
+
+    #[inline(never)]
+    fn write_output(
         &mut self,
         now: Nanos,
         engine: &mut Engine,
@@ -244,12 +263,10 @@ impl Driver {
             packet_budget,
             has_written: false,
         };
-        self.has_engine_changed |= engine.has_output();
+        self.has_engine_changed = true;
         engine.transmit(now, &mut output);
         self.is_answering_backlog = output.packet_budget == 0;
-        if let Some(device) = output.platform.get_device() {
-            device.flush();
-        }
+
         output.has_written
     }
 

@@ -118,10 +118,10 @@ impl Engine {
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
-        let Some(peer) = self.data.subflows.mark_ready(index) else {
+        let Some(subflow) = self.data.subflows.mark_ready(index) else {
             return;
         };
-        let Some(flow) = peer
+        let Some(flow) = subflow
             .session
             .get_path_mut()
             .and_then(|path| path.get_flow_mut())
@@ -196,9 +196,9 @@ impl Engine {
         self.handle_handoffs(now);
         let path = match self.data.streams.get(&id) {
             Some(&Route::Peer(index)) => {
-                let peer = self.data.subflows.mark_ready(index)?;
+                let subflow = self.data.subflows.mark_ready(index)?;
 
-                peer.session.get_path_mut()?
+                subflow.session.get_path_mut()?
             }
             Some(&Route::Handshake(index)) => {
                 self.control.handshakes.mark_ready(index)?.get_path_mut()
@@ -218,11 +218,11 @@ impl Engine {
     pub fn prefetch_streams(&mut self, stream: StreamId, next_stream: StreamId) {
         for id in [next_stream, stream] {
             if let Some(&Route::Peer(index)) = self.data.streams.get(&id)
-                && let Some(peer) = self.data.subflows.get_mut(index)
+                && let Some(subflow) = self.data.subflows.get_mut(index)
             {
-                prefetch_value(peer);
+                prefetch_value(subflow);
                 if id == stream {
-                    peer.session.prefetch_queues();
+                    subflow.session.prefetch_queues();
                 }
             }
         }
@@ -256,10 +256,10 @@ impl Engine {
                     records = self.handle_handshake_records(now, index, records)
                 }
                 Some(&Route::Peer(index)) => {
-                    let Some(peer) = self.data.subflows.mark_ready(index) else {
+                    let Some(subflow) = self.data.subflows.mark_ready(index) else {
                         return;
                     };
-                    let Some(stream) = peer
+                    let Some(stream) = subflow
                         .session
                         .get_path_mut()
                         .and_then(|path| path.get_stream_mut())

@@ -175,15 +175,15 @@ impl Engine {
             _ => id,
         };
 
-        let peer = self.data.subflows.activate(id);
+        let subflow = self.data.subflows.activate(id);
         let is_refusable =
             !is_reply && length <= SHORT_MESSAGE_BYTES && !self.delivery.accepts_delay;
-        match &peer {
-            Some(peer) if peer.session.is_throttled(now) && is_refusable => {
+        match &subflow {
+            Some(subflow) if subflow.session.is_throttled(now) && is_refusable => {
                 self.counters.messages_refused += 1;
                 return Err(SendError::Backpressure);
             }
-            Some(peer) => peer.session.check_submission(role, session)?,
+            Some(subflow) => subflow.session.check_submission(role, session)?,
             None if self.group.find_subflow_owner(id).is_some() => {}
             None => {
                 let successor =
@@ -209,10 +209,10 @@ impl Engine {
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
             is_fail_fast: self.is_fail_fast,
-            is_refusable: is_refusable && peer.is_none(),
+            is_refusable: is_refusable && subflow.is_none(),
         };
-        match peer {
-            Some(peer) => peer.submit(now, submission, payload, &mut self.data.records),
+        match subflow {
+            Some(subflow) => subflow.submit(now, submission, payload, &mut self.data.records),
             None => {
                 let data = if let Payload::Slice(bytes) = payload {
                     self.data.arena.copy_bytes(bytes)

@@ -173,21 +173,22 @@ impl Engine {
                     now + self.bulk.link_state.get_send_burst().duration_ns;
                 return;
             }
-            let Some(peer) = self.data.subflows.pop_ready() else {
+            let Some(subflow) = self.data.subflows.pop_ready() else {
                 continue;
             };
-            let index = peer.id.index;
+            let index = subflow.id.index;
             let sent_packets = writer.get_totals().packets;
-            let has_more = peer
-                .session
-                .transmit_short(now, limit, &mut self.data.records, writer);
+            let has_more =
+                subflow
+                    .session
+                    .transmit_short(now, limit, &mut self.data.records, writer);
             if writer.get_totals().packets > sent_packets {
                 self.balancer.add_peer_work(index, 0);
             }
-            self.data.timers.reschedule(index, peer.get_deadline());
-            if !peer.is_sending && peer.session.find_long_data().is_some() {
-                peer.is_sending = true;
-                peer.session.update_scheduling(&self.bulk.link_state);
+            self.data.timers.reschedule(index, subflow.get_deadline());
+            if !subflow.is_sending && subflow.session.find_long_data().is_some() {
+                subflow.is_sending = true;
+                subflow.session.update_scheduling(&self.bulk.link_state);
                 self.bulk.scheduler.add_sender(index);
             }
             if has_more {
@@ -226,20 +227,21 @@ impl Engine {
                 return;
             }
             let index = self.bulk.scheduler.take_turn(position);
-            let Some(peer) = self.data.subflows.get_mut(index) else {
+            let Some(subflow) = self.data.subflows.get_mut(index) else {
                 return;
             };
-            peer.served_at = now;
+            subflow.served_at = now;
             let sent_bytes = writer.get_totals().payload_bytes;
-            peer.session
+            subflow
+                .session
                 .transmit_long(now, max_bytes, &mut self.data.records, writer);
             let sent_bytes = writer.get_totals().payload_bytes - sent_bytes;
             self.balancer.add_peer_work(index, sent_bytes as usize);
             self.bulk
                 .link_state
-                .add_sent_long_bytes(sent_bytes, peer.session.get_remote_host());
-            self.data.timers.arm(index, peer.get_deadline());
-            if peer.session.get_path().is_some_and(Path::has_control) {
+                .add_sent_long_bytes(sent_bytes, subflow.session.get_remote_host());
+            self.data.timers.arm(index, subflow.get_deadline());
+            if subflow.session.get_path().is_some_and(Path::has_control) {
                 self.data.subflows.mark_ready(index);
             }
         }
