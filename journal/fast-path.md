@@ -3,7 +3,17 @@
 ## Problem
 
 At 3d62bdc a call on DPDK took 4,990 instructions, and one core made 1.0 to 1.9 million calls a second.
-The aim was 2,500 instructions and twice the rate. **It was missed:** a call now takes about 4,000.
+The aim was 2,500 instructions and twice the rate. **It was missed.**
+
+| | Before | Now | Aim |
+| --- | --- | --- | --- |
+| Instructions per call, caller | 5,100 | 4,000 | 2,500 |
+| Replier | 5,575 | 4,290 | 2,500 |
+| Per received long segment | 3,330 | 2,370 | 1,500 |
+| Per empty pass | 2,150 | 1,040 | 1,075 |
+| Million calls a second, three alternated runs | 1.30, 1.36, 1.29 | 1.76, 1.48, 1.49 | Twice |
+
+These counts are by the method below. The first figure, 4,990, came from the prototype's counter.
 
 A prototype caller on the same wire format, without retransmission, pacing, budgets or statistics, gave
 the lower bound. Times are ns per call, from an idle core near the NIC's threads to a core with a busy
@@ -30,7 +40,7 @@ overwrites the results of its clock reads. Three samples were wrong before they 
 host read its whole ring without sending (2,652), the main thread requested a status snapshot (6,613),
 and the route resolver published 800 updates (9,570). So the other threads are stopped, and a sample
 without transmissions is repeated. Message lengths are random, so counts vary by about 1%. The count
-per segment depends on the batch lengths of its small sample, and is rough.
+per segment depends on the batch lengths of its small sample, and may be off by a fifth.
 
 ## Changes
 
@@ -47,7 +57,7 @@ Instructions per call, caller side, from the profile of the affected functions.
 | A header template per flow, with the outbox's sending inlined | 145 |
 
 Record generations, replies' deadlines, refusal by delay and port resets were added in the same period,
-and took part of the gain back. An empty pass of `rate`'s loop fell from 2,130 to 1,100 instructions: it
+and took part of the gain back. An empty pass of `rate`'s loop now
 skips transmission, timers and a clock read. Skipping transmission first left a forwarding engine's
 received bytes unmetered, which raised a simulated p99 from 255 to 355 µs.
 
@@ -71,7 +81,7 @@ per call.
 | Payloads prefetched five packets ahead instead of two | 1.009, 1.009 |
 | Payloads prefetched line by line instead of four lines at a time | 1.007, 1.005 |
 | No prefetch of the subflow (`rate` visits them in order) | 0.998, 0.999 |
-| No prefetch of the next record buffer | 0.997, 0.997 |
+| No prefetch of the next record buffer, which is now the case | 0.997, 0.997 |
 | The next subflow prefetched at transmission | 1.000, 1.002 |
 | No clock read for the lease, which is incorrect | 0.994, 0.991 |
 
@@ -96,7 +106,7 @@ About 1,300 instructions are the driver, copies, checksums, the clock and the ap
 one descriptor per record in place of the outbox entry, unsent entry, span and record header (about 390
 now, estimated 130), sealing at submission (5% in the prototype; it ends the sharing of records and the
 cancelling of unsent messages), and estimators that sample instead of seeing every packet (about 100).
-Grants take 750 of a received segment's instructions, because each run of the scheduler recomputes every
+Grants took 750 instructions of a segment in a sample of 2,980, because each run of the scheduler recomputes every
 waiting peer's allowance.
 
 Four cores do not carry `lanmark` at 25 Gb/s: utilization was 0.48 to 0.59 in four 2 s runs, 0.68 at
