@@ -14,6 +14,8 @@ The aim was 2,500 instructions and twice the rate. **It was missed.**
 | Million calls a second, three alternated runs | 1.30, 1.36, 1.29 | 1.76, 1.48, 1.49 | Twice |
 
 These counts are by the method below. The first figure, 4,990, came from the prototype's counter.
+3d62bdc cannot reply in `rate`, so the earlier counts of the replier and the segment are of the split
+engine, with record generations and no optimization.
 
 A prototype caller on the same wire format, without retransmission, pacing, budgets or statistics, gave
 the lower bound. Times are ns per call, from an idle core near the NIC's threads to a core with a busy
