@@ -7,6 +7,7 @@
 mod input;
 mod output;
 mod resolver;
+mod waiting;
 
 use std::collections::VecDeque;
 use std::io;
@@ -25,6 +26,7 @@ use tframe::{
 use self::input::{Batches, Id, Line, Request, Target};
 use self::output::{Output, Report};
 use self::resolver::Resolver;
+use self::waiting::WaitingSends;
 use crate::endpoint::{ConfigOptions, StopFlag, bind_poller, wait_until_ready};
 use crate::text::escape_text;
 
@@ -32,6 +34,8 @@ use crate::text::escape_text;
 const LINES_PER_STEP: usize = 256;
 /// Longest sleep. It bounds how long a blocked output holds messages whose lease has ended.
 const MAX_SLEEP: Duration = Duration::from_millis(100);
+/// Longest sleep while sends wait for a look-up.
+const LOOK_UP_SLEEP: Duration = Duration::from_millis(1);
 /// Time that the reader has after a drain to take the remaining output.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -97,6 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         incarnation: info.incarnation,
         output,
         resolver: Resolver::new(info.address, poller.get_waker()),
+        waiting_sends: WaitingSends::default(),
         poller,
         unresolved: FxHashMap::default(),
         wait_for_capacity: args.wait_for_capacity,
@@ -126,6 +131,7 @@ struct Pipe {
     lines: VecDeque<Line>,
     output: Output,
     resolver: Resolver,
+    waiting_sends: WaitingSends,
     /// Accepted sends by tag, which is their line number.
     unresolved: FxHashMap<u64, (Id, Target)>,
     wait_for_capacity: bool,
@@ -136,7 +142,10 @@ struct Pipe {
 
 impl Pipe {
     fn is_finished(&self) -> bool {
-        self.batches.is_none() && self.lines.is_empty() && self.unresolved.is_empty()
+        self.batches.is_none()
+            && self.lines.is_empty()
+            && self.waiting_sends.is_empty()
+            && self.unresolved.is_empty()
     }
 
     /// Dequeues events, submits lines, writes output and runs the engine. It sleeps only if none
@@ -144,6 +153,9 @@ impl Pipe {
     fn run_step(&mut self) -> anyhow::Result<()> {
         let mut has_progressed = false;
         if self.output.is_empty() {
+            if !self.waiting_sends.is_empty() {
+                self.finish_look_ups();
+            }
             has_progressed = self.dequeue_events() | self.submit_lines();
         }
         has_progressed |= !self.output.is_empty() && !self.output.is_blocked();
@@ -152,8 +164,10 @@ impl Pipe {
             .context("cannot write to standard output")?;
         if has_progressed || self.poller.is_closed() && self.output.is_empty() {
             self.poller.poll();
-        } else {
+        } else if self.waiting_sends.is_empty() {
             self.poller.wait(Some(MAX_SLEEP));
+        } else {
+            self.poller.wait(Some(LOOK_UP_SLEEP));
         }
         Ok(())
     }
@@ -286,12 +300,23 @@ impl Pipe {
     /// Carries out a line, or gives it back if it has to wait for a look-up or for capacity.
     fn submit_line(&mut self, mut line: Line) -> Result<(), Line> {
         let number = line.number;
+        let is_send = matches!(line.request, Request::Send { .. });
         if let Request::Send { to, .. } | Request::ForceTcp { to: Some(to), .. } = &mut line.request
             && let Target::Text(text) = to
             && self.poller.get_owner(Destination::Name(text)).is_none()
         {
             match self.resolver.poll_address(text) {
-                Poll::Pending => return Err(line),
+                Poll::Pending if !is_send => return Err(line),
+                Poll::Pending => {
+                    if self.waiting_sends.has_capacity() {
+                        self.waiting_sends.push(line);
+                    } else if self.wait_for_capacity {
+                        return Err(line);
+                    } else {
+                        self.fail_waiting_send(&line, FailureReason::Backpressure);
+                    }
+                    return Ok(());
+                }
                 Poll::Ready(Ok(address)) => *to = Target::Address(address),
                 Poll::Ready(Err(error)) => {
                     match &line.request {
@@ -353,6 +378,12 @@ impl Pipe {
                 "message exceeds max_message_bytes; split it or raise the limit on both endpoints",
             ),
             Request::Cancel { id } => {
+                for line in self
+                    .waiting_sends
+                    .take_selected(|other| other.get() == id.get())
+                {
+                    self.fail_waiting_send(&line, FailureReason::Cancelled);
+                }
                 for (&tag, (sent_id, to)) in &self.unresolved {
                     if sent_id.get() == id.get() {
                         self.poller.cancel(get_destination(to), tag);
@@ -389,6 +420,36 @@ impl Pipe {
             Request::Invalid { id, error } => self.reject_line(number, id.as_deref(), &error),
         }
         Ok(())
+    }
+
+    fn finish_look_ups(&mut self) {
+        if self.poller.is_closed() {
+            for line in self.waiting_sends.take_selected(|_| true) {
+                self.fail_waiting_send(&line, FailureReason::Closed);
+            }
+        }
+        for (line, failure) in self
+            .waiting_sends
+            .take_finished(&mut self.resolver)
+            .into_iter()
+            .rev()
+        {
+            match failure {
+                Some(reason) => self.fail_waiting_send(&line, reason),
+                None => self.lines.push_front(line),
+            }
+        }
+    }
+
+    fn fail_waiting_send(&mut self, line: &Line, reason: FailureReason) {
+        if let Request::Send { id, .. } = &line.request {
+            self.refuse_send(
+                line.number,
+                id,
+                reason.as_str(),
+                "the look-up of the host name had not finished",
+            );
+        }
     }
 
     /// Reports the outcome of a send that never reached a queue.

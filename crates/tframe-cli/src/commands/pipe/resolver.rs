@@ -10,6 +10,7 @@ use crate::endpoint::resolve_peer;
 
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_CACHE_ENTRIES: usize = 4096;
+const MAX_THREADS: usize = 64;
 
 type Answer = (Instant, Result<SocketAddr, String>);
 
@@ -17,7 +18,8 @@ type Answer = (Instant, Result<SocketAddr, String>);
 pub struct Resolver {
     cache: HashMap<Box<str>, Arc<OnceLock<Answer>>>,
     local_address: SocketAddr,
-    waker: Waker,
+    /// Each running look-up has one reference.
+    waker: Arc<Waker>,
 }
 
 impl Resolver {
@@ -26,7 +28,7 @@ impl Resolver {
         Self {
             cache: HashMap::new(),
             local_address,
-            waker,
+            waker: waker.into(),
         }
     }
 
@@ -45,6 +47,7 @@ impl Resolver {
             Some(Some((time, result))) if time.elapsed() < CACHE_LIFETIME => {
                 return Poll::Ready(result.clone());
             }
+            _ if Arc::strong_count(&self.waker) > MAX_THREADS => return Poll::Pending,
             _ => {}
         }
         if self.cache.len() == MAX_CACHE_ENTRIES {
@@ -57,7 +60,7 @@ impl Resolver {
         std::thread::spawn(move || {
             let result = resolve_peer(&text, Some(local_ip)).map_err(|error| format!("{error:#}"));
             entry.get_or_init(|| (Instant::now(), result));
-            waker.wake();
+            waker.wake_by_ref();
         });
         Poll::Pending
     }
