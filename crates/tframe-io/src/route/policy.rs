@@ -30,9 +30,12 @@ impl PolicyRoutes {
         notifications.set_nonblocking(true)?;
         notifications.add_membership(libc::RTNLGRP_IPV4_RULE)?;
         notifications.add_membership(libc::RTNLGRP_IPV6_RULE)?;
+        // A dump can wait for the kernel's RTNL lock, so the first one is not left to an engine.
+        let netlink = Netlink::open()?;
+        let marks = list_marks(&netlink).ok();
         Ok(Self {
             notifications,
-            state: Mutex::new((Netlink::open()?, None)),
+            state: Mutex::new((netlink, marks)),
         })
     }
 

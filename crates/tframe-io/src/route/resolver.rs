@@ -1,4 +1,7 @@
 //! The thread that follows the kernel's interfaces, routes and neighbours.
+//!
+//! Engines share its mutex. A dump waits for the kernel's RTNL lock, which a change of any interface
+//! can hold for seconds, so no dump runs under the mutex. A route query does not take that lock.
 
 use std::collections::HashMap;
 use std::io;
@@ -36,14 +39,47 @@ struct Neighbour {
     is_stale: bool,
 }
 
+#[derive(Default)]
+struct Tables {
+    interfaces: Vec<Interface>,
+    neighbours: HashMap<NeighbourKey, Neighbour>,
+}
+
+impl Tables {
+    fn dump(netlink: &Netlink) -> io::Result<Self> {
+        let mut tables = Self {
+            interfaces: Interface::dump(netlink)?,
+            ..Self::default()
+        };
+        for reply in netlink.dump(RouteNetlinkMessage::GetNeighbour(
+            NeighbourMessage::default(),
+        ))? {
+            if let RouteNetlinkMessage::NewNeighbour(message) = reply
+                && let Some((key, neighbour)) = parse_neighbour(&message)
+            {
+                tables.set_neighbour(key, neighbour);
+            }
+        }
+        Ok(tables)
+    }
+
+    fn set_neighbour(&mut self, key: NeighbourKey, neighbour: Option<Neighbour>) {
+        match neighbour {
+            Some(neighbour) => self.neighbours.insert(key, neighbour),
+            None => self.neighbours.remove(&key),
+        };
+    }
+}
+
 pub(super) struct Resolver {
     source: SocketAddr,
     netlink: Netlink,
     notifications: netlink_sys::Socket,
     subscribers: Vec<Sender<Update>>,
     signals: Arc<Signals>,
-    interfaces: Vec<Interface>,
-    neighbours: HashMap<NeighbourKey, Neighbour>,
+    tables: Tables,
+    /// Present during a dump, whose result may predate these changes.
+    concurrent_changes: Option<HashMap<NeighbourKey, Option<Neighbour>>>,
     /// `None` for a destination that has no route, or a route that only the kernel can use.
     routes: HashMap<Destination, Option<NeighbourKey>>,
     is_outdated: bool,
@@ -71,23 +107,23 @@ pub(super) fn start_thread(
     ] {
         notifications.add_membership(group)?;
     }
-    let mut resolver = Resolver {
+    let dump_socket = Netlink::open()?;
+    let resolver = Resolver {
         source,
         netlink: Netlink::open()?,
         notifications,
         subscribers,
         signals,
-        interfaces: Vec::new(),
-        neighbours: HashMap::new(),
+        tables: Tables::dump(&dump_socket)?,
+        concurrent_changes: None,
         routes: HashMap::new(),
         is_outdated: false,
     };
-    resolver.reload_tables()?;
     let descriptor = resolver.notifications.as_fd().try_clone_to_owned()?;
     let resolver = Arc::new(Mutex::new(resolver));
     let shared = resolver.clone();
     let thread = std::thread::Builder::new().name("tframe-routes".into());
-    thread.spawn(move || follow_changes(&shared, &descriptor))?;
+    thread.spawn(move || follow_changes(&shared, &descriptor, &dump_socket))?;
     Ok(resolver)
 }
 
@@ -95,30 +131,18 @@ pub(super) fn lock_resolver(resolver: &Mutex<Resolver>) -> MutexGuard<'_, Resolv
     resolver.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd) {
+fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd, dump_socket: &Netlink) {
     crate::thread::apply_confinement();
     let signals = lock_resolver(shared).signals.clone();
     while !signals.is_closed.load(Ordering::Acquire) {
         let mut resolver = lock_resolver(shared);
         resolver.read_notifications();
-        let previous = if resolver.is_outdated {
-            resolver.reload_tables()
-        } else {
-            Ok(Vec::new())
-        };
-        resolver.is_outdated = previous.is_err();
-        let retry_timeout = RETRY_INTERVAL
-            .try_into()
-            .ok()
-            .filter(|_| resolver.is_outdated);
+        let is_outdated = std::mem::take(&mut resolver.is_outdated);
         drop(resolver);
-        // Each query takes the lock separately, so that an engine does not wait for all of them.
-        for (destination, previous_next_hop) in previous.unwrap_or_default() {
-            let mut resolver = lock_resolver(shared);
-            let next_hop = resolver.resolve_destination(destination);
-            if next_hop != previous_next_hop {
-                resolver.publish(Update::Set(destination, next_hop));
-            }
+        let mut retry_timeout = None;
+        if is_outdated && reload_tables(shared, || Tables::dump(dump_socket)).is_err() {
+            lock_resolver(shared).is_outdated = true;
+            retry_timeout = RETRY_INTERVAL.try_into().ok();
         }
         let mut descriptors = [
             PollFd::new(&signals.wake_event, PollFlags::IN),
@@ -127,6 +151,25 @@ fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd) {
         let _ = poll(&mut descriptors, retry_timeout.as_ref());
         let _ = rustix::io::read(&signals.wake_event, &mut [0; 8]);
     }
+}
+
+/// Replaces the tables, and publishes the next hops that have changed.
+fn reload_tables(
+    shared: &Mutex<Resolver>,
+    dump_tables: impl FnOnce() -> io::Result<Tables>,
+) -> io::Result<()> {
+    lock_resolver(shared).concurrent_changes = Some(HashMap::new());
+    let tables = dump_tables();
+    let previous = lock_resolver(shared).replace_tables(tables)?;
+    // Each query takes the lock separately, so that an engine does not wait for all of them.
+    for (destination, previous_next_hop) in previous {
+        let mut resolver = lock_resolver(shared);
+        let next_hop = resolver.resolve_destination(destination);
+        if next_hop != previous_next_hop {
+            resolver.publish(Update::Set(destination, next_hop));
+        }
+    }
+    Ok(())
 }
 
 impl Resolver {
@@ -167,10 +210,14 @@ impl Resolver {
         let Some((key, neighbour)) = parse_neighbour(message) else {
             return;
         };
-        match neighbour.filter(|_| exists) {
-            Some(neighbour) => self.neighbours.insert(key, neighbour),
-            None => self.neighbours.remove(&key),
-        };
+        self.set_neighbour(key, neighbour.filter(|_| exists));
+    }
+
+    fn set_neighbour(&mut self, key: NeighbourKey, neighbour: Option<Neighbour>) {
+        self.tables.set_neighbour(key, neighbour);
+        if let Some(changes) = &mut self.concurrent_changes {
+            changes.insert(key, neighbour);
+        }
         for (&destination, &route) in &self.routes {
             if route == Some(key) {
                 self.publish(Update::Set(destination, self.build_next_hop(route)));
@@ -178,25 +225,20 @@ impl Resolver {
         }
     }
 
-    /// Reads the interfaces and neighbours again, and returns the previous next hops.
-    fn reload_tables(&mut self) -> io::Result<Vec<(Destination, Option<NextHop>)>> {
-        let interfaces = Interface::dump(&self.netlink)?;
-        let neighbours = self.netlink.dump(RouteNetlinkMessage::GetNeighbour(
-            NeighbourMessage::default(),
-        ))?;
+    /// Ends a dump, and returns the previous next hops.
+    fn replace_tables(
+        &mut self,
+        tables: io::Result<Tables>,
+    ) -> io::Result<Vec<(Destination, Option<NextHop>)>> {
+        let changes = self.concurrent_changes.take();
         let previous: Vec<_> = self
             .routes
             .iter()
             .map(|(&destination, &route)| (destination, self.build_next_hop(route)))
             .collect();
-        self.interfaces = interfaces;
-        self.neighbours.clear();
-        for reply in &neighbours {
-            if let RouteNetlinkMessage::NewNeighbour(message) = reply
-                && let Some((key, Some(neighbour))) = parse_neighbour(message)
-            {
-                self.neighbours.insert(key, neighbour);
-            }
+        self.tables = tables?;
+        for (key, neighbour) in changes.into_iter().flatten() {
+            self.tables.set_neighbour(key, neighbour);
         }
         Ok(previous)
     }
@@ -233,6 +275,7 @@ impl Resolver {
     fn build_next_hop(&self, route: Option<NeighbourKey>) -> Option<NextHop> {
         let key @ (interface_index, _) = route?;
         let interface = self
+            .tables
             .interfaces
             .iter()
             .find(|interface| interface.index == interface_index)?;
@@ -257,7 +300,7 @@ impl Resolver {
                 .flags
                 .intersects(LinkFlags::NoArp | LinkFlags::Loopback)
         });
-        let neighbour = self.neighbours.get(&key).copied().or(implicit)?;
+        let neighbour = self.tables.neighbours.get(&key).copied().or(implicit)?;
         let ethertype = IpLayout::for_address(self.source.ip())
             .ethertype
             .to_be_bytes();
@@ -345,4 +388,50 @@ pub(super) fn query_route(
         }
     }
     Some((interface_index?, neighbour))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::sync::mpsc;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
+    use super::*;
+
+    #[test]
+    fn an_engine_resolves_a_destination_during_a_dump() {
+        let source = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
+        let signals = Arc::new(Signals {
+            wake_event: eventfd(0, EventfdFlags::CLOEXEC).unwrap(),
+            is_closed: true.into(),
+            update_count: 0.into(),
+        });
+        let (subscriber, updates) = mpsc::channel();
+        let shared = start_thread(source, signals, vec![subscriber]).unwrap();
+        let destination = Destination {
+            ip: source.ip(),
+            port: 2,
+            source_port: 1,
+        };
+        let key = (LOOPBACK_INDEX, source.ip());
+        let neighbour = Neighbour {
+            hardware_address: [2; 6],
+            is_stale: false,
+        };
+        reload_tables(&shared, || {
+            let shared = shared.clone();
+            std::thread::spawn(move || {
+                let mut resolver = lock_resolver(&shared);
+                resolver.set_neighbour(key, Some(neighbour));
+                resolver.track_destination(destination);
+            });
+            let update = updates.recv_timeout(Duration::from_secs(20));
+            assert!(matches!(update, Ok(Update::Set(_, Some(_)))));
+            Ok(Tables::default())
+        })
+        .unwrap();
+        // The dump lacks the neighbour that appeared during it.
+        assert!(lock_resolver(&shared).tables.neighbours.contains_key(&key));
+    }
 }
