@@ -220,13 +220,18 @@ impl Ports {
     /// Closes a stream whose SYN to `remote` got no answer, and frees its firewall entries. The
     /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
     pub fn abandon_connect(&self, stream: TcpStream, remote: SocketAddr) {
-        let local = stream
+        let reset = stream
             .local_addr()
             .ok()
-            .filter(|_| stream.peer_addr().is_err());
+            .filter(|_| stream.peer_addr().is_err())
+            .map(|local| {
+                // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
+                let sequence = stream::read_send_sequence(&stream).unwrap_or(0);
+                stream::build_syn_reset(local, remote, sequence)
+            });
         stream::close_stream(stream, tframe_proto::CloseMode::Reset);
-        if let (Some(sockets), Some(local)) = (&self.raw_sockets, local) {
-            sockets.send_packet(remote.ip(), &stream::build_syn_reset(local, remote));
+        if let (Some(sockets), Some(reset)) = (&self.raw_sockets, reset) {
+            sockets.send_packet(remote.ip(), &reset);
         }
     }
 

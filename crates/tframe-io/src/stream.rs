@@ -108,9 +108,27 @@ pub fn close_stream(stream: TcpStream, mode: CloseMode) {
     }
 }
 
-/// Returns the IP packet that withdraws an unanswered SYN from the firewalls on its path. The
-/// kernel does not disclose the SYN's sequence number; Linux conntrack accepts 0 in this state.
-pub(crate) fn build_syn_reset(source: SocketAddr, destination: SocketAddr) -> Vec<u8> {
+/// Returns the stream's next sequence number. Only repair mode discloses it, which needs `CAP_NET_ADMIN`.
+pub(crate) fn read_send_sequence(stream: &TcpStream) -> io::Result<u32> {
+    const REPAIR_ON: libc::c_int = 1;
+    const REPAIR_OFF_WITHOUT_PROBE: libc::c_int = -1;
+    const SEND_QUEUE: libc::c_int = 2;
+    let set_option = |name, value| sys::set_option(stream, libc::IPPROTO_TCP, name, value);
+    set_option(libc::TCP_REPAIR, REPAIR_ON)?;
+    let sequence = set_option(libc::TCP_REPAIR_QUEUE, SEND_QUEUE).and_then(|()| {
+        // SAFETY: The option is an integer.
+        unsafe { sys::get_option(stream, libc::IPPROTO_TCP, libc::TCP_QUEUE_SEQ) }
+    });
+    set_option(libc::TCP_REPAIR, REPAIR_OFF_WITHOUT_PROBE)?;
+    sequence
+}
+
+/// Returns the IP packet that withdraws an unanswered SYN from the firewalls on its path.
+pub(crate) fn build_syn_reset(
+    source: SocketAddr,
+    destination: SocketAddr,
+    sequence: u32,
+) -> Vec<u8> {
     const HOP_LIMIT: u8 = 64;
     const TCP_LENGTH: u8 = tcp::OPTIONS as u8;
     let list_octets = |address: SocketAddr| match address.ip() {
@@ -121,6 +139,7 @@ pub(crate) fn build_syn_reset(source: SocketAddr, destination: SocketAddr) -> Ve
     let mut segment = [0; tcp::OPTIONS];
     segment[tcp::SOURCE_PORT..][..2].copy_from_slice(&source.port().to_be_bytes());
     segment[tcp::DESTINATION_PORT..][..2].copy_from_slice(&destination.port().to_be_bytes());
+    segment[tcp::SEQUENCE..][..4].copy_from_slice(&sequence.to_be_bytes());
     segment[tcp::DATA_OFFSET] = TCP_LENGTH << 2;
     segment[tcp::FLAGS] = tcp::RST;
     let mut checksum = Checksum::new();

@@ -278,3 +278,41 @@ fn ipsec_policies_are_read_and_followed() {
     change_policy("flush");
     assert!(!is_covered(7000, "10.1.2.3"));
 }
+
+#[test]
+fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    let client = Ports::reserve((parse_address(IPV4[0]), 0).into(), 1).unwrap();
+    let open_server = || {
+        let ports = Ports::reserve((parse_address(IPV4[1]), 0).into(), 1).unwrap();
+        (ports, TunQueue::open_packet_socket("eth0").unwrap())
+    };
+    let (server, capture) = peer.run(open_server).unwrap();
+    // A dial port answers no SYN.
+    let remote = (server.get_address().ip(), server.get_dial_ports()[0]).into();
+    let mut buffer = vec![0; 2000];
+    let mut capture_header = || {
+        wait_until(|| {
+            let length = capture.receive(&mut buffer).unwrap()?.length;
+            (buffer[12..14] == [8, 0]).then(|| Segment::decode(&buffer[14..length], true).header)
+        })
+    };
+    for has_capabilities in [true, false] {
+        let stream = client.connect_stream(remote, None).unwrap();
+        let syn = capture_header();
+        client.abandon_connect(stream, remote);
+        let reset = std::iter::repeat_with(&mut capture_header)
+            .find(|header| !header.syn)
+            .unwrap();
+        let expected = if has_capabilities {
+            syn.sequence_number.wrapping_add(1)
+        } else {
+            0
+        };
+        assert_eq!((reset.rst, reset.sequence_number), (true, expected));
+        tframe_io::drop_capabilities().unwrap();
+    }
+}
