@@ -24,7 +24,15 @@ The client owns its listener, so the kernel accepted health checks while nothing
 | A socket filter | Recent kernels require `CAP_NET_ADMIN` |
 | A backlog of 0, filled with one connection | Chosen. It starts after 500 ms, since unanswered SYNs would slow peers after a quick restart |
 
-A stopped daemon still passes TCP checks. `/health` detects it.
+A stopped or hung daemon keeps its socket open, so the client has to ask.
+
+| Option | Verdict |
+|---|---|
+| Ask only after accepting a connection | Free when idle, but the first check always passes |
+| Watch the control socket's unread bytes | A busy socket is rarely empty |
+| A ping to the engine's worker thread every second, with a timeout of 500 ms | Chosen. All clients ping on the same tick of the monotonic clock, and a ping does not make the worker spin. With 100 idle clients the daemon used 0.83% of a core instead of 0.67% (one run each, dev build) |
+
+A stopped application still passes a TCP check, as any stopped TCP server does.
 
 ## Port resets
 
@@ -53,6 +61,29 @@ After 200 clients with 4 MiB calls had exited, glibc kept 1.5 GiB. The thread th
 Glibc applies `setuid` to every thread, and aborts if it fails on only some. The route and TAP threads had dropped their capabilities, which they now do only with `drop_capabilities`.
 
 `SO_REUSEPORT` shares a dial port only within one user, so later dials took ephemeral ports and stayed on kernel TCP. The daemon now gives a client's dial ports to the owner of its latest stream. An embedded process has no capability left for that.
+
+| Option for an embedded process | Why not |
+|---|---|
+| Open the dial listeners again as the new user | Their filters need `CAP_NET_ADMIN` |
+| Stop listening during each bind | Meanwhile the kernel resets the port's other flows |
+| Create the dial sockets before `setuid` | A finite pool only postpones the fallback |
+| Keep a privileged thread | It defeats the `setuid` |
+
+The fallback used to blame the network ("get no answer"), and now names `setuid`.
+
+## Engines that wait for the kernel
+
+One fault run on loaded cores reported 1,107 `unreachable` outcomes up to 1.55 s late. The route thread held its mutex while it dumped interfaces and neighbours, which waits for the RTNL lock, and an engine takes that mutex for each new flow. Delaying one dump by 3 s with `strace` gave the same symptom: a send with a timeout of 1 s failed `unreachable` after 1.9 s. With the change below it was confirmed after 5 ms. The original run left no trace that proves this cause.
+
+Dumps now use their own socket, outside the mutex. Engines go on reading notifications, so the neighbour changes during a dump are applied again to its result. Moving the route query to the thread too would send each flow's first packets through the kernel, and that query takes no RTNL lock. The first dump of the routing rules moved from the first handshake to the bind. After a rule changes, an engine still dumps the rules, which takes the RTNL lock on older kernels.
+
+## Resets and bound sockets
+
+The RST for an unanswered SYN had sequence number 0, which only Linux's tracker is known to accept. Repair mode discloses the real one, given `CAP_NET_ADMIN`.
+
+The silent close rebinds the socket to an absent interface. A socket in a VRF or on a link-local address is bound already, and then that needs `CAP_NET_RAW`. Reading the source suggested that framing would fail, so a first change kept such connections in the kernel. That was wrong: between two link-local hosts the old code framed within 0.3 s in 9 of 9 runs with either or both sides unprivileged. The RST does reach the peer: a host counted up to 13 instead of 1, and twice the first message used kernel TCP. The change was reverted. A VRF with its own next hop keeps its connections in the kernel anyway. Other VRFs are untested, since the development kernel has no VRFs.
+
+Behind a rule that drops SYNs on 4-tuples used within 30 s, a client fell back at its server's eighth restart, lost no message, and was framed again 28 s after the last one. Every dial port had been used. More ports would only postpone that, and opening them on demand needs `CAP_NET_ADMIN` and new device filters.
 
 ## A slow device
 

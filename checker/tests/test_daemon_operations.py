@@ -12,6 +12,7 @@ import pytest
 from test_daemon import INTERFACES, open_listener, select_device, start_attached_pair
 from test_host_policy import set_firewall_rule
 
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
@@ -69,8 +70,7 @@ def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: s
     cluster.wait_for_ready(*nodes)
     for node in nodes:
         peers = [by_address(peer) for peer in nodes if peer is not node]
-        # The timeout must outlast a restart, and opening a device can take seconds on a loaded kernel.
-        cluster.add_load(Load(node, peers, 3000 if lab.is_full else 800, mix_lengths(0.003), (30_000,)))
+        cluster.add_load(Load(node, peers, 3000 if lab.is_full else 800, mix_lengths(0.003), (5000,)))
     for daemon in daemons * (5 if lab.is_full else 1):
         cluster.run_for(1.5)
         daemon.drain()
@@ -134,6 +134,25 @@ def test_service_without_its_daemon_fails_every_health_check(lab: Lab) -> None:
     check_http_health(True)
     assert all(pair.server.host.namespace.can_connect(daemon.host.address, PORT, 2) for _ in range(5))
     cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.parametrize("application", ["pipe", "endpoint", "direct"])
+def test_service_with_a_stopped_daemon_fails_the_tcp_health_check(lab: Lab, application: str) -> None:
+    cluster = lab.cluster
+    daemon, pair = start_attached_pair(lab, lab.create_network(), application=APPLICATIONS[application])
+    can_connect = partial(pair.server.host.namespace.can_connect, daemon.host.address, PORT)
+    cluster.run_for(2)
+    assert all(can_connect(2) for _ in range(5))
+    daemon.stop()
+    cluster.run_for(2.5)
+    assert not any(can_connect() for _ in range(3))
+    daemon.resume()
+    assert all(can_connect(2) for _ in range(5))
+    newcomer = cluster.start_process(
+        "newcomer", pair.server.host, port=PORT + 1, config=APPLICATIONS[application]
+    )
+    assert cluster.send_and_wait(newcomer, by_address(pair.client)).event == "confirmed"
+    cluster.check_promises()
 
 
 def test_setting_without_effect_is_refused_by_name(lab: Lab) -> None:
@@ -203,7 +222,7 @@ def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
 @pytest.mark.parametrize("mode", ["embedded", "attached"])
 def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> None:
     cluster, network = lab.cluster, lab.create_network()
-    config = INTERFACES[1]
+    config = f"{INTERFACES[1]}\n{METRICS_CONFIG}"
     if mode == "attached":
         config += f'\ndaemon = "{Daemon(lab, network.hosts[0]).socket_path}"'
     server = cluster.start_process("server", network.hosts[1], config=INTERFACES[1])
@@ -212,6 +231,7 @@ def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> Non
     )
     outcome = cluster.send_and_wait(client, by_address(server))
     assert mode == "embedded" or outcome == CONFIRMED_FRAMED
+    assert ("setuid" in client.host.namespace.fetch_page(METRICS_PORT, "/status")) == (mode == "embedded")
     cluster.check_promises()
 
 

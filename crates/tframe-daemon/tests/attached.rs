@@ -208,3 +208,12 @@ fn limits_refuse_a_send_at_once() {
         ]
     );
 }
+
+#[test]
+fn tuning_that_differs_from_the_daemons_is_refused_by_name() {
+    let host = Host::start();
+    let mut config = host.create_config();
+    config.tuning.burst_ns *= 2;
+    let error = Poller::bind(ADDRESS, &config).err().unwrap();
+    assert!(error.to_string().contains("tuning differs"), "{error}");
+}

@@ -17,6 +17,7 @@ use tframe_proto::{Arena, Event, FencedPeer, Message, MessageKind, Nanos, PeerId
 use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
 use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
 use super::handshake::{Acceptance, Settings, request_engine};
+use super::outage::Watchdog;
 use super::sends::OpenSends;
 use crate::interface::{Command, Completion, Content, Notice, Sender, read_record};
 use crate::poller::signal::Signal;
@@ -52,6 +53,7 @@ pub(super) struct Connection {
     unsent: VecDeque<(ClientMessage, Option<TcpStream>)>,
     socket_poll_at: Nanos,
     accept_resume_time: Nanos,
+    watchdog: Watchdog,
     /// By sender index.
     senders: FxHashMap<u32, Arc<PeerIdentity>>,
     /// By peer index.
@@ -82,6 +84,7 @@ impl Connection {
             unsent: VecDeque::new(),
             socket_poll_at: 0,
             accept_resume_time: 0,
+            watchdog: Watchdog::new(crate::read_clock()),
             senders: FxHashMap::default(),
             peers: FxHashMap::default(),
             has_backlog: false,
@@ -222,25 +225,23 @@ impl Connection {
             }
         });
         for _ in 0..message_limit {
-            match self.control.receive_message()? {
-                None => break,
-                Some((DaemonMessage::Wake, _)) => {}
-                Some((DaemonMessage::Drain { deadline }, _)) => {
+            let Some((message, _)) = self.control.receive_message()? else {
+                break;
+            };
+            self.watchdog.record_answer(now, ports);
+            match message {
+                DaemonMessage::Wake => {}
+                DaemonMessage::Drain { deadline } => {
                     self.is_draining = true;
                     self.commands.push(Command::ShutDown { deadline });
                     self.flush();
                 }
-                Some((DaemonMessage::Ping, _)) => {
-                    self.unsent.push_back((ClientMessage::Wake, None))
-                }
-                Some((
-                    DaemonMessage::Dial {
-                        stream,
-                        remote,
-                        local_port,
-                    },
-                    _,
-                )) => {
+                DaemonMessage::Ping => self.unsent.push_back((ClientMessage::Wake, None)),
+                DaemonMessage::Dial {
+                    stream,
+                    remote,
+                    local_port,
+                } => {
                     let result = ports.connect_stream(remote.0, local_port);
                     let is_refused = result
                         .as_ref()
@@ -249,6 +250,9 @@ impl Connection {
                         .push_back((ClientMessage::Dialled { stream, is_refused }, result.ok()));
                 }
             }
+        }
+        if self.watchdog.handle_timer(now, ports) {
+            self.unsent.push_back((ClientMessage::Ping, None));
         }
         for _ in 0..if self.can_accept(now) {
             accept_limit
@@ -275,7 +279,14 @@ impl Connection {
     }
 
     fn can_accept(&self, now: Nanos) -> bool {
-        self.unsent.len() <= SOCKET_BATCH_LENGTH && now >= self.accept_resume_time
+        self.unsent.len() <= SOCKET_BATCH_LENGTH
+            && now >= self.accept_resume_time
+            && !self.watchdog.is_listener_blocked()
+    }
+
+    /// Returns when [`serve_sockets`](Self::serve_sockets) has work without input.
+    pub(super) fn get_wake_time(&self) -> Nanos {
+        self.watchdog.get_deadline().max(self.socket_poll_at)
     }
 
     fn has_unsent_output(&self) -> bool {

@@ -59,6 +59,8 @@ pub(super) enum ClientMessage {
         stream: u64,
         is_refused: bool,
     },
+    /// Asks for any message, as proof that the engine's thread runs.
+    Ping,
 }
 
 fn open_socket() -> io::Result<OwnedFd> {

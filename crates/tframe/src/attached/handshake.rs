@@ -89,6 +89,7 @@ fn list_device_settings(config: &Config) -> Vec<(String, String)> {
             ("dpdk", format!("{:?}", config.dpdk)),
             ("link_gbps", format!("{:?}", config.link_gbps)),
             ("short_dscp", config.short_dscp.to_string()),
+            ("tuning", format!("{:?}", config.tuning)),
         ]
         .map(|(key, value)| (key.to_owned(), value))
     };

@@ -239,7 +239,7 @@ impl HostedEndpoint {
         Ok(is_busy)
     }
 
-    /// Returns whether there was a message.
+    /// Returns whether there was a message other than a ping, after which the worker need not spin.
     fn read_control(&mut self, now: Nanos) -> io::Result<bool> {
         let (streams, engine) = self.poller.split_streams();
         for index in 0..CONTROL_BATCH_LENGTH {
@@ -247,7 +247,7 @@ impl HostedEndpoint {
                 return Ok(index > 0);
             };
             let socket = self.descriptors.pop_if(|socket| {
-                !matches!(message, ClientMessage::Wake)
+                !matches!(message, ClientMessage::Wake | ClientMessage::Ping)
                     && sockopt::socket_protocol(socket) == Ok(Some(ipproto::TCP))
             });
             if !self.descriptors.is_empty() {
@@ -256,6 +256,12 @@ impl HostedEndpoint {
             match (message, socket) {
                 // The event is level-triggered, so this saves a system call and loses nothing.
                 (ClientMessage::Wake, _) => break,
+                (ClientMessage::Ping, _) => {
+                    (self.heard_at, self.is_ping_sent) = (now, false);
+                    // If the socket is full, what fills it is the answer.
+                    self.control.send_message(&DaemonMessage::Wake, &[])?;
+                    return Ok(index > 0);
+                }
                 (ClientMessage::Accepted(_), None) => {}
                 (ClientMessage::Accepted(remote), Some(socket)) => {
                     streams.add_accepted(now, engine, socket, remote.0)?

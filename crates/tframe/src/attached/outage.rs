@@ -1,4 +1,4 @@
-//! What others see of an endpoint that has lost its daemon.
+//! What others see of an endpoint whose daemon is absent or does not answer.
 
 use std::io;
 use std::net::TcpStream;
@@ -6,10 +6,79 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tframe_io::Ports;
+use tframe_proto::Nanos;
 
 /// During a shorter outage, peers' connections wait in the accept queue for the next engine.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(10);
+const PING_INTERVAL_NS: Nanos = 1_000_000_000;
+
+/// Makes TCP health checks fail. Closing the listener would release the port, so this fills its accept
+/// queue, and the kernel then drops SYNs.
+fn block_listener(ports: &Ports) {
+    // This cannot fail on a listening socket.
+    _ = rustix::net::listen(ports, 0);
+    // This fails if the queue is full already.
+    _ = TcpStream::connect_timeout(&ports.get_address(), CONNECT_TIMEOUT);
+}
+
+fn unblock_listener(ports: &Ports) {
+    // The kernel limits the backlog to `somaxconn`.
+    _ = rustix::net::listen(ports, i32::MAX);
+}
+
+/// Blocks the listener while a daemon that is stopped or hung leaves a ping unanswered.
+pub(super) enum Watchdog {
+    Responsive { ping_time: Nanos },
+    AwaitingAnswer { deadline: Nanos },
+    Unresponsive,
+}
+
+impl Watchdog {
+    pub(super) fn new(now: Nanos) -> Self {
+        // All clients ping at the same time, so that they share the daemon's wake-ups.
+        Self::Responsive {
+            ping_time: (now + 1).next_multiple_of(PING_INTERVAL_NS),
+        }
+    }
+
+    pub(super) fn get_deadline(&self) -> Nanos {
+        match *self {
+            Self::Responsive { ping_time } => ping_time,
+            Self::AwaitingAnswer { deadline } => deadline,
+            Self::Unresponsive => Nanos::MAX,
+        }
+    }
+
+    pub(super) fn is_listener_blocked(&self) -> bool {
+        matches!(self, Self::Unresponsive)
+    }
+
+    /// Any control message counts as an answer.
+    pub(super) fn record_answer(&mut self, now: Nanos, ports: &Ports) {
+        if std::mem::replace(self, Self::new(now)).is_listener_blocked() {
+            tracing::info!("the daemon answers again");
+            unblock_listener(ports);
+        }
+    }
+
+    /// Returns whether to send a ping. The control messages up to `now` must have been read.
+    pub(super) fn handle_timer(&mut self, now: Nanos, ports: &Ports) -> bool {
+        if now < self.get_deadline() {
+            return false;
+        }
+        if matches!(self, Self::Responsive { .. }) {
+            *self = Self::AwaitingAnswer {
+                deadline: now + GRACE_PERIOD.as_nanos() as Nanos,
+            };
+            return true;
+        }
+        tracing::warn!(timeout = ?GRACE_PERIOD, "the daemon does not answer");
+        block_listener(ports);
+        *self = Self::Unresponsive;
+        false
+    }
+}
 
 pub(super) struct Outage<'a> {
     socket_path: &'a Path,
@@ -29,22 +98,19 @@ impl<'a> Outage<'a> {
         }
     }
 
-    /// Makes TCP health checks fail after the grace period. Closing the listener would release the
-    /// port, so this fills its accept queue, and the kernel then drops SYNs.
+    /// Blocks the listener after the grace period.
     pub(super) fn record_failure(&mut self, ports: &Ports, error: &io::Error) {
         if std::mem::replace(&mut self.last_error, error.to_string()) != self.last_error {
             tracing::warn!(daemon = ?self.socket_path, error = self.last_error, "cannot attach again");
         }
         if !self.is_listener_blocked && self.start_time.elapsed() >= GRACE_PERIOD {
-            self.is_listener_blocked = rustix::net::listen(ports, 0).is_ok();
-            // This fails if the queue is full already.
-            _ = TcpStream::connect_timeout(&ports.get_address(), CONNECT_TIMEOUT);
+            self.is_listener_blocked = true;
+            block_listener(ports);
         }
     }
 
     pub(super) fn end(self, ports: &Ports) {
         tracing::info!(daemon = ?self.socket_path, "attached again");
-        // This cannot fail on a listening socket. The kernel limits the backlog to `somaxconn`.
-        _ = rustix::net::listen(ports, i32::MAX);
+        unblock_listener(ports);
     }
 }

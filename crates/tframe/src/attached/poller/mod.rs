@@ -394,6 +394,11 @@ impl AttachedPoller {
     pub(crate) fn get_wake_time(&self) -> Nanos {
         self.get_expiry_time()
             .min(self.trim_at)
+            .min(
+                self.connection
+                    .as_ref()
+                    .map_or(Nanos::MAX, Connection::get_wake_time),
+            )
             .min(self.get_shutdown_limit())
     }
 

@@ -198,6 +198,8 @@ impl Engine {
             "a packet mark or a VRF can select another route"
         } else if dial.plan.local_port == Some(parameters.local_port) {
             return;
+        } else if dial.plan.keeps_ephemeral_port && dial.plan.local_port.is_some() {
+            "the kernel refuses to connect from the dial ports, as it does after setuid"
         } else if dial.plan.keeps_ephemeral_port {
             "connections from the dial ports get no answer"
         } else {
