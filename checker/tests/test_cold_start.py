@@ -34,9 +34,8 @@ def test_cold_start_of_200_endpoints_on_three_cores(lab: Lab, binary: Path, rate
             counters.update(json.loads(line[line.index("{") :]) if "{" in line else {})
     names = ["syns_sent", "paths_opened", "fallbacks", "packets_sent", "retransmission_timeouts"]
     lab.figures.update({name: counters[name] for name in names}, cpu_s=cpu_s)
-    merge = [str(binary), "fleet", "merge", str(directory)]
-    report = subprocess.run(merge, capture_output=True, text=True, check=True).stdout
-    row = next(line for line in report.splitlines() if line.startswith("framed_short")).split()
-    lab.figures.update(calls=int(row[1]), replied_p99_ms=int(row[-1]) / 1000)
-    assert counters["fallbacks"] == 0
-    lab.check_target("failed_calls", int(row[2]), 1)
+    merge = [str(binary), "fleet", "merge", "--expect-no-faults", str(directory)]
+    result = subprocess.run(merge, capture_output=True, text=True, check=False)
+    row = next(line for line in result.stdout.splitlines() if line.startswith("framed_short")).split()
+    lab.figures.update(calls=int(row[1]), failed=int(row[2]), replied_p99_ms=int(row[-1]) / 1000)
+    assert result.returncode == 0, result.stderr

@@ -24,9 +24,12 @@ def test_repeated_pauses_cause_no_fallback(lab: Lab, paused: str, pause_s: float
     lab.check_all_framed()
 
 
-@pytest.mark.parametrize("fault", ["pause", "partition", "partition_and_flush", "flush_without_pings"])
+@pytest.mark.parametrize(
+    "fault",
+    ["pause", "partition", "partition_and_flush", "flush_without_pings", "flush_without_pings_or_first_peer"],
+)
 def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str) -> None:
-    """Of six flows that stall together, one is always replaced."""
+    """Of six flows that stall together, one per second is always replaced."""
     network, cluster = lab.create_network(), lab.cluster
     client = cluster.spawn_process("client", network.hosts[0])
     servers = [cluster.spawn_process(f"server{i}", network.hosts[1], port=PORT + 10 * i) for i in range(6)]
@@ -34,7 +37,7 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     for server in servers:
         lab.check_delivery(client, by_address(server), server)
     rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists add @dialled {{ tcp dport }} accept"]
-    rules += [f"{SYN_ONLY} drop"] * (fault == "flush_without_pings")
+    rules += [f"{SYN_ONLY} drop"] * ("without_pings" in fault)
     network.set_rules("dials", *rules, objects="set dialled { typeof tcp dport; flags dynamic; }")
     network.set_rules("outage", "drop" if "partition" in fault else "")
     paused_servers = servers if fault == "pause" else []
@@ -42,17 +45,23 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
         server.stop()
     if "flush" in fault:
         network.router.run_command("conntrack --flush")
-    indices = cluster.send_all([(client, by_address(server)) for server in servers], 5000)
-    cluster.run_for(0 if fault == "flush_without_pings" else 1.5)
+    has_dead_peer = fault.endswith("first_peer")
+    if has_dead_peer:
+        servers[0].stop()
+        cluster.send(client, by_address(servers[0]), 100, 2000)
+        cluster.run_for(0.05)
+    indices = cluster.send_all([(client, by_address(server)) for server in servers[has_dead_peer:]], 5000)
+    cluster.run_for(0 if "without_pings" in fault else 1.5)
     network.clear_rules("outage")
     start = time.monotonic()
     for server in paused_servers:
         server.resume()
-    cluster.check_promises()
+    cluster.check_promises(allow_failures=has_dead_peer)
+    cluster.check_confirmed(indices)
     lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
-    assert recovery_s < 1
+    assert recovery_s < 1 + has_dead_peer
     listing = network.router.run_command("nft list set ip dials dialled")
-    assert sum(str(server.port) in listing for server in servers) == (6 if "flush" in fault else 1)
+    assert sum(str(server.port) in listing for server in servers) in ([6] if "flush" in fault else [1, 2])
 
 
 @pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])

@@ -95,6 +95,15 @@ impl StallWait {
         (now < self.continues_until).then_some(self.started_at)
     }
 
+    /// Returns the time whose evidence applies to the flow. After a long wait, an outage may have ended
+    /// just now, so the evidence must precede the flow's last retransmission.
+    pub fn get_evidence_time(&self, now: Nanos) -> Nanos {
+        match self.get_start(now) {
+            Some(start) if now >= start + STALL_NS / 2 => self.continues_until - STALL_NS,
+            _ => now,
+        }
+    }
+
     /// Makes the flow end if it is or becomes stalled, because another connection needs its resources.
     pub fn forbid(&mut self, now: Nanos) {
         self.forbidden_until = now + 2 * STALL_NS;

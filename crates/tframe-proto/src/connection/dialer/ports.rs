@@ -10,7 +10,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use rustc_hash::FxHashMap;
 
 use crate::Nanos;
-use crate::timeouts::{FRESH_PORT_INTERVAL_NS, HALF_OPEN_ENTRY_NS, MAX_FIRST_CONNECT_TIMEOUT_NS};
+use crate::timeouts::{
+    FRESH_PORT_INTERVAL_NS, HALF_OPEN_ENTRY_NS, MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_PROBE_INTERVAL_NS,
+};
 
 /// Dial ports to try once the peer is known to be reachable, before settling for a stream.
 const MAX_UNANSWERED_PORTS: u8 = 3;
@@ -102,10 +104,13 @@ impl PortSelector {
             .retain(|&(port, until)| now < until && !is_free(port));
         marks.unanswered_ports.retain(|&(_, until)| now < until);
         let unanswered_ports = marks.unanswered_ports.iter().map(|&(port, _)| port);
-        let limit = if self.is_reachable {
-            MAX_UNANSWERED_PORTS
-        } else {
-            u8::from(2 * (unanswered_ports.len() + marks.pending_ports.len()) < dial_ports.len())
+        let has_spare_ports =
+            2 * (unanswered_ports.len() + marks.pending_ports.len()) < dial_ports.len();
+        // Another outage may have begun since the peer was reachable.
+        let limit = match (self.is_reachable, has_spare_ports) {
+            (true, true) => MAX_UNANSWERED_PORTS,
+            (false, false) => 0,
+            _ => 1,
         };
         let next = (self.index..self.index + dial_ports.len())
             .map(|index| (index, dial_ports[index % dial_ports.len()]))
@@ -119,10 +124,20 @@ impl PortSelector {
             .clone()
             .skip(skipped_count)
             .find(|&port| is_free(port));
+        // A recent outage may have left entries on unmarked ports too, through probes or another address.
+        let is_searching = next.is_some()
+            && marks.unanswered_ports.first().is_some_and(|&(_, until)| {
+                now + HALF_OPEN_ENTRY_NS < until + 2 * FRESH_PORT_INTERVAL_NS
+            });
+        let interval_ns = if is_searching {
+            MAX_PROBE_INTERVAL_NS
+        } else {
+            FRESH_PORT_INTERVAL_NS
+        };
         // Lasting loss would otherwise use up the ports faster than their entries expire.
         let is_rationed = is_probe
             && 2 * unanswered_ports.len() >= dial_ports.len()
-            && now < marks.marked_at + FRESH_PORT_INTERVAL_NS;
+            && now < marks.marked_at + interval_ns;
         let newest = unanswered_ports
             .clone()
             .next_back()

@@ -105,11 +105,12 @@ impl Registry {
 
     /// Ends the probe of `address`, which got no answer.
     pub fn abandon_claim_probe(&mut self, address: SocketAddr) -> Notices {
-        let claim = self.claims.remote.get_mut(&address);
-        Notices::from_iter(claim.map(|claim| {
+        let waiting = self.find_waiting_subflow(address).zip(Some(Notice::Redial));
+        let renewal = self.claims.remote.get_mut(&address).map(|claim| {
             (claim.probe, claim.was_unanswered) = (None, true);
             (claim.claimant, Notice::RenewClaim)
-        }))
+        });
+        renewal.into_iter().chain(waiting).collect()
     }
 
     /// Returns whether a probe of `address` is likely to make a dial unnecessary.

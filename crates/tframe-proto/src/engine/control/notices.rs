@@ -34,12 +34,13 @@ impl Engine {
             return;
         };
         match notice {
-            Notice::Challenge if subflow.session.get_path().is_some() => {
-                subflow.session.send_urgent_token(now)
-            }
             Notice::Challenge => {
+                // The path may close before the echo arrives, and then a dial must ask instead.
                 subflow.dialer.request_path(now, LEASE_NS);
-                subflow.dialer.skip_backoff(now);
+                match subflow.session.get_path() {
+                    Some(_) => subflow.session.send_urgent_token(now),
+                    None => subflow.dialer.skip_backoff(now),
+                }
             }
             Notice::Revoke { is_superseded } => self.revoke_subflow(now, id, is_superseded),
             Notice::Probe => {

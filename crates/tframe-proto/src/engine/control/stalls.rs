@@ -27,7 +27,8 @@ impl Engine {
 
     /// Returns `None` if the path must end.
     fn postpone_stall(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<()> {
-        let is_replacing = self.is_replacing_flows(now);
+        let stall_wait = &self.data.subflows.get(index)?.dialer.stall_wait;
+        let is_replacing = self.is_replacing_flows(stall_wait.get_evidence_time(now));
         let subflow = self.data.subflows.get_mut(index)?;
         let (path, address) = (subflow.session.get_path()?, subflow.dialer.address?);
         let (rtt_ns, wait_start) = (path.get_rtt(), subflow.dialer.stall_wait.get_start(now));
@@ -43,7 +44,8 @@ impl Engine {
         // A responder's RST may be lost, so it is the canary only if no initiator's flow has stalled too.
         let may_be_canary = match wait_start {
             None => path.is_initiator(),
-            Some(start) => now < start + STALL_NS / 2,
+            // The last canary's peer may be dead.
+            Some(_) => !self.group.lock_directory().pings.is_reliable(now, address),
         };
         if !can_wait
             || (wait_start.is_none() && !is_silent)
