@@ -87,3 +87,62 @@ Complete replies left the receive budget, and each peer had one exempt reply, so
 3.1 GiB against a limit of 256 MiB. A plain limit would deadlock a program that starts many calls and awaits
 them in order, because replies to later calls can fill it. So the reserve above the limit goes to a reply
 whose call is older than those of all replies in memory.
+
+A reserve for any older call failed its first test: a server that answers newest first fills it in
+descending order. Half of it is therefore for the oldest open call to a peer. Replies of a dead peer, held
+for its lease, blocked live peers for 10 s in one fault seed; they now go after 2 s while memory is scarce.
+
+## Refusing by delay
+
+Budgets count messages, so at 1.2 times an engine's capacity short p99 was 864 ms with no refusal
+(wall-clock). The figures below are simulated, one run each.
+
+| Signal | Verdict |
+| --- | --- |
+| The sender's time to a receipt | Rejected on paper: a deferred receipt looks like a queue |
+| Refuse while the oldest message is old | Rejected on paper: the queue empties in every cycle |
+| Each queue's length times its measured service time; a receiver sends `Throttle` | Chosen. 16 senders just above one core's capacity: p99 from 392 to 105 ms |
+
+The hard part is when to start.
+
+| Start | Result |
+| --- | --- |
+| The queue has grown by a quarter over its minimum | Refused 2% of a test's messages after a fallback |
+| Also 80 ms of standing, and not within 0.5 s of an outage | Refused 18,750 messages in one of three wall-clock runs at 80% load, probably after a machine stall |
+| 400 ms, at a new peak, and not within 1 s of an outage or the sender's own pause | Refusals were still reported for a closed loop of 2,000 messages on contended cores |
+| Growth counted from the peak of the first 200 ms | Chosen. An overload's first 0.4 s are queued |
+
+Two wrong guesses about queues that cannot meet their deadlines. Throttling a sender's own such queue left it
+only old messages, which expired in the switch: goodput 0.86 instead of 0.965 with 200 senders at ten times
+the link. And a receiver's throttle must end before its queue expires.
+
+A scan for late messages took 30% of an overloaded server at 200 ns per queued message. Spacing all scans by
+4 µs per message made refusals late for 50 ms timeouts, so only full scans are spaced.
+
+## Many long senders
+
+100 senders offer 1 MiB at ten times 1 Gb/s, with 50 ms timeouts.
+
+| Change, cumulative | Goodput |
+| --- | --- |
+| None | 0.07 |
+| A message starts only with time to spare behind the started ones, and is recent for a quarter of its time | 0.72 |
+| The link's engines share their commitments, and the best message is the first that has none ahead | 0.95 |
+
+This replaces the estimate from the measured service rate, which refused messages at half of their timeout.
+
+## A window below one packet
+
+180 senders offer 600 bytes at twice 10 Mb/s, with 50 ms timeouts. One packet each is 100 ms of queue, and
+goodput was 0. Frames and acknowledgments limit it to 0.82. Spacing packets from the first late round trip
+still gave 0, probably because retransmitted packets give no sample; that run also began before the handshakes
+had ended. Spacing now starts when a sent message times out.
+
+| Target share of the timeout; gain (90 senders, 5 Mb/s) | Goodput |
+| --- | --- |
+| 0.5; 0.06 or 0.25 | 0.54 to 0.62 |
+| 0.25; 0.06 | 0.64 to 0.67 |
+| **0.25; 0.25** | 0.72 to 0.74 |
+
+The full case has 0.66, and only 76% of its excess is refused: about a second passes before the gaps settle.
+Streams have no such gap.

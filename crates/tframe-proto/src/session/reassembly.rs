@@ -536,3 +536,37 @@ fn reserve_memory(message: &mut Incoming, budget: &mut ReceiveBudget) -> usize {
     budget.add_reservation(message.get_reservation());
     message.length
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::session::Announcement;
+
+    #[test]
+    fn a_message_that_waited_behind_its_peers_backlog_yields_to_a_later_one() {
+        const LENGTH: u64 = 1 << 20;
+        let mut budget = ReceiveBudget::new(&Default::default(), Default::default());
+        let [greedy, other] = [(100, 0), (1, 100 * LENGTH / 160)].map(|(count, age_priority)| {
+            let mut reassembly = Reassembly::default();
+            for number in 0..count {
+                let announcement = Announcement {
+                    number,
+                    role: crate::wire::frame::Role::Probe,
+                    length: LENGTH,
+                    is_unscheduled: false,
+                };
+                let message = Incoming::new(
+                    announcement,
+                    None,
+                    QueueTimes::default(),
+                    age_priority,
+                    None,
+                );
+                reassembly.add_message(0, number, message, &Outbox::default(), &mut budget);
+            }
+            reassembly.discard_messages(0..count - 1, 0, &mut budget);
+            reassembly.get_priority().unwrap()
+        });
+        assert!(other < greedy);
+    }
+}
