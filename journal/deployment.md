@@ -73,7 +73,7 @@ The fallback used to blame the network ("get no answer"), and now names `setuid`
 
 ## Engines that wait for the kernel
 
-One fault run on loaded cores reported 1,107 `unreachable` outcomes up to 1.55 s late. The route thread held its mutex while it dumped interfaces and neighbours, which waits for the RTNL lock, and an engine takes that mutex for each new flow. Delaying one dump by 3 s with `strace` gave the same symptom: a send with a timeout of 1 s failed `unreachable` after 1.9 s. With the change below it was confirmed after 5 ms. The original run left no trace that proves this cause.
+One fault run on loaded cores reported 1,107 `unreachable` outcomes up to 1.55 s late. The route thread held its mutex while it dumped interfaces and neighbours, which waits for the RTNL lock, and an engine takes that mutex for each new flow. Delaying one dump by 3 s with `strace` gave the same symptom: a send with a timeout of 1 s failed `unreachable` after 1.9 s. With the change below it was confirmed after 5 ms. That was not the only cause, if it was one: with the change, another run had 1,972 late outcomes, the first of them by 0.57 s.
 
 Dumps now use their own socket, outside the mutex. Engines go on reading notifications, so the neighbour changes during a dump are applied again to its result. Moving the route query to the thread too would send each flow's first packets through the kernel, and that query takes no RTNL lock. The first dump of the routing rules moved from the first handshake to the bind. After a rule changes, an engine still dumps the rules, which takes the RTNL lock on older kernels.
 
