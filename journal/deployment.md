@@ -77,6 +77,8 @@ One fault run on loaded cores reported 1,107 `unreachable` outcomes up to 1.55 s
 
 Dumps now use their own socket, outside the mutex. Engines go on reading notifications, so the neighbour changes during a dump are applied again to its result. Moving the route query to the thread too would send each flow's first packets through the kernel, and that query takes no RTNL lock. The first dump of the routing rules moved from the first handshake to the bind. After a rule changes, an engine still dumps the rules, which takes the RTNL lock on older kernels.
 
+The late outcomes were the checker's error. Four concurrent runs sampled each thread's kernel stack. No engine was blocked for 120 ms, but the port's thread waited up to 11.7 s for the RTNL lock, which all namespaces share. That wait is uninterruptible, so SIGSTOP stopped the engine at once and `waitid` returned much later, and the checker counted the pause only from then. Three runs failed, by 7.47, 1.96 and 2.61 s, with stops that took 7.14, 1.65 and 2.32 s. For late outcomes, a pause now counts from its signal. The same lock would explain the slow device below.
+
 ## Resets and bound sockets
 
 The RST for an unanswered SYN had sequence number 0, which only Linux's tracker is known to accept. Repair mode discloses the real one, given `CAP_NET_ADMIN`.

@@ -74,6 +74,13 @@ def test_late_delivery_is_excused_only_by_a_pause_after_the_send(
     assert history.list_broken_promises() == expected
 
 
+@pytest.mark.parametrize(("stop_delay_s", "expected"), [(0.1, ["outcome by timeout"]), (0.5, [])])
+def test_pause_excuses_a_late_outcome_from_its_signal(stop_delay_s: float, expected: list[str]) -> None:
+    history = History().deliver().resolve(now=2.7)
+    history.sender.pauses.append(Pause(2.6, 2.7, stop_delay_s=stop_delay_s))
+    assert history.list_broken_promises() == expected
+
+
 @pytest.mark.parametrize(("delay_end", "expected"), [(0.9, ["outcome by timeout"]), (2.5, [])])
 def test_late_outcome_is_excused_only_by_a_delay_after_the_send(
     delay_end: float, expected: list[str]

@@ -128,7 +128,8 @@ class PipeProcess:
         self.incarnation.pauses.append(pause)
         self.child.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        pause.start = time.monotonic()
+        now = time.monotonic()
+        pause.start, pause.stop_delay_s = now, now - pause.start
 
     def resume(self) -> None:
         self.incarnation.pauses[-1].end = time.monotonic()

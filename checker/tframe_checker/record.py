@@ -32,6 +32,9 @@ class Pause:
     end: float = math.inf
     # The process ran, and the checker did not read its output.
     is_output_blocked: bool = False
+    # How long before start the signal was sent. It stops all threads at once, except one in an
+    # uninterruptible system call.
+    stop_delay_s: float = 0.0
 
 
 class DelayLog:
@@ -79,7 +82,10 @@ class Incarnation:
         return f"{self.name}#{self.identifier} at {self.location}"
 
     def get_paused_seconds(self, start: float, end: float) -> float:
-        return sum(max(0.0, min(end, pause.end) - max(start, pause.start)) for pause in self.pauses)
+        return sum(
+            max(0.0, min(end, pause.end) - max(start, pause.start - pause.stop_delay_s))
+            for pause in self.pauses
+        )
 
     def get_supersession_time(self, peer: "Incarnation") -> float:
         """Returns the time by which this process had delivered a message from a successor of peer."""
