@@ -66,7 +66,12 @@ impl<K: Copy + PartialEq> StallCanary<K> {
             .iter()
             .any(|&(other, time)| other == key && now < time + CANARY_DIAL_NS)
         {
-            self.replacing = now..now + CANARY_INTERVAL_NS;
+            let start = if self.is_replacing(now) {
+                self.replacing.start
+            } else {
+                now
+            };
+            self.replacing = start..now + CANARY_INTERVAL_NS;
         } else if self.canary == Some(key) && !self.is_replacing(now) {
             // The outage has ended, so a flow that does not resume soon is broken.
             self.replacing = now + STALL_NS..now + CANARY_INTERVAL_NS;

@@ -40,8 +40,8 @@ pub(super) struct RemoteClaim {
 /// Indexes the claims of all connections. A later claim replaces one with the same key.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ClaimIndex {
-    /// Each token by its `id`, and the earliest time of its next answer.
-    pub local: FxHashMap<u32, (ClaimToken, Nanos)>,
+    /// Each token by its `id`, with the last port that it answered and the earliest time of the next answer to it.
+    pub local: FxHashMap<u32, (ClaimToken, (u16, Nanos))>,
     pub remote: FxHashMap<SocketAddr, RemoteClaim>,
     /// When the last probe was scheduled, and within which time.
     pub last_probe_window: (Nanos, Nanos),
@@ -59,7 +59,7 @@ impl ClaimIndex {
             _ => {}
         }
         match next {
-            Some(Claim::Local(token)) => _ = self.local.insert(token.id, (token, 0)),
+            Some(Claim::Local(token)) => _ = self.local.insert(token.id, (token, (0, 0))),
             Some(Claim::Remote(address, token)) => {
                 let claim = RemoteClaim {
                     claimant: id,

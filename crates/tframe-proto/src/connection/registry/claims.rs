@@ -27,10 +27,12 @@ impl Registry {
     }
 
     /// Returns whether to answer a probe, which is false for a copy of one that was just answered.
-    pub fn begin_claim_answer(&mut self, now: Nanos, token_id: u32) -> bool {
+    pub fn begin_claim_answer(&mut self, now: Nanos, token_id: u32, source_port: u16) -> bool {
         match self.claims.local.get_mut(&token_id) {
-            Some((_, earliest_at)) if now < *earliest_at => return false,
-            Some((_, earliest_at)) => *earliest_at = now + CLAIM_ANSWER_INTERVAL_NS,
+            Some((_, (port, earliest_at))) if *port == source_port && now < *earliest_at => {
+                return false;
+            }
+            Some((_, last_answer)) => *last_answer = (source_port, now + CLAIM_ANSWER_INTERVAL_NS),
             None => {}
         }
         true

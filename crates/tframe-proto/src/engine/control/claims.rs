@@ -134,14 +134,25 @@ impl Engine {
     }
 
     /// Sends a probe that still awaits its answer, or abandons it.
-    fn send_claim_probe(&mut self, now: Nanos, probe: ClaimProbe, sent_count: u64) -> Notices {
+    fn send_claim_probe(&mut self, now: Nanos, mut probe: ClaimProbe, sent_count: u64) -> Notices {
         let address = probe.key.get_remote();
         if self
             .group
             .with_registry(|registry| registry.find_claim_probe(address))
-            != Some(probe)
+            .is_none_or(|current| current.sequence != probe.sequence)
         {
             return Notices::new();
+        }
+        // The peer or a firewall may still have an old connection on the 4-tuple. A slow peer needs no other.
+        if sent_count == 2 && probe.interval_ns == CLAIM_PROBE_INTERVAL_NS {
+            let ports = &self.config.dial_ports;
+            let index = ports.iter().position(|&port| port == probe.key.local_port);
+            let other_key = self
+                .group
+                .lock_directory()
+                .find_probe_key(address, &ports[..index.unwrap_or(0)]);
+            self.reset_claim_probe(probe);
+            probe.key = other_key.unwrap_or(probe.key);
         }
         if sent_count == CLAIM_PROBE_COUNT || !self.is_key_free(probe.key) {
             self.reset_claim_probe(probe);
@@ -220,7 +231,7 @@ impl Engine {
             && self.is_key_free(key)
             && let (true, token) = self.group.with_registry(|registry| {
                 (
-                    registry.begin_claim_answer(now, token_id),
+                    registry.begin_claim_answer(now, token_id, key.remote_port),
                     registry.find_local_claim(token_id),
                 )
             })
@@ -239,15 +250,15 @@ impl Engine {
             segment.header.acknowledgment.wrapping_sub(1),
         );
         let Some((probe, notices)) = self.group.with_registry(|registry| {
-            let probe = (registry.find_claim_probe(address))
-                .filter(|probe| (probe.key, probe.sequence) == (key, sequence))?;
+            let probe =
+                (registry.find_claim_probe(address)).filter(|probe| probe.sequence == sequence)?;
             let is_proven = probe.token.is_proven_by(segment);
             Some((probe, registry.finish_claim_probe(address, is_proven)))
         }) else {
             return false;
         };
         if !segment.has_flag(RST) {
-            self.reset_claim_probe(probe);
+            self.reset_claim_probe(ClaimProbe { key, ..probe });
         }
         self.route_notices(now, notices);
         true

@@ -130,3 +130,24 @@ fn transmitting_before_the_timers_run_uses_no_expired_proof() {
     });
     assert_eq!(packet_counts, [1, 0]);
 }
+
+#[test]
+fn probe_leaves_a_port_that_gets_no_answer() {
+    let (mut pair, mut blocked_port) = (Pair::new(), None);
+    pair.send_to(1, 1, 10);
+    pair.run(10 * MILLISECOND);
+    pair.engines[1]
+        .send(
+            pair.now,
+            Destination::Address(get_address(0)),
+            b"data"[..].into(),
+            SendOptions::default(),
+        )
+        .unwrap();
+    pair.run_with(CLAIM_WAIT_NS / 4, |packet| {
+        let port = [packet[20], packet[21]];
+        let is_blocked = packet[FLAGS_OFFSET] == SYN && *blocked_port.get_or_insert(port) == port;
+        Vec::from_iter((!is_blocked).then_some(packet))
+    });
+    assert_eq!(pair.list_payloads(0), [b"data"]);
+}
