@@ -67,4 +67,5 @@ A device sees a probe before the host's netfilter rules, so a claimant answered 
 | Ask conntrack over netlink | On paper: needs `CAP_NET_ADMIN` after `drop_capabilities`, and races with the packet |
 | A raw TCP socket, which receives after NAT and the input chain | Right, but the kernel clones every TCP packet to the address for each such socket |
 | The same, connected elsewhere until the first probe | Failed: `connect(AF_UNSPEC)` unhashes a raw socket, so it received nothing |
-| **The same, bound to a multicast address until the first probe** | An endpoint that is never probed pays nothing. The first probe of its life needs a retransmission, 5 to 10 ms |
+| The same, bound to a multicast address until the first probe | An endpoint that is never probed pays nothing. But the first probe of its life needs a retransmission, 5 to 10 ms. In `bench --link-gbps 10 --attach vhost --cores 3`, the backlog from that wait overloaded the cores until sends were refused, in 6 of 24 runs against 0 of 15 for 3d62bdc. We first blamed refusal by delay, and then the 160 ms wait for an unanswered probe |
+| **The same, until the first probe or, on a fixed port, the first dial** | A client on port 0 pays nothing, and a server's first probe is answered |

@@ -19,6 +19,13 @@ use crate::wire::packet::{ACK, Options, RST, Segment};
 use crate::{Action, Config, Nanos};
 
 impl ControlPlane {
+    /// Makes the driver pass on the probes that the host delivers, if it does not yet.
+    pub(super) fn receive_probes(&mut self, config: &Config) {
+        if config.has_raw_sockets && !std::mem::replace(&mut self.claims.is_receiving, true) {
+            self.actions.push_back(Action::ReceiveProbes);
+        }
+    }
+
     /// Sends a segment of a probe's exchange, through the host's firewall and NAT if there are any.
     pub(super) fn send_claim_packet(
         &mut self,
@@ -205,9 +212,9 @@ impl Engine {
             self.answer_ping(segment, token_id);
         } else if !self.config.has_raw_sockets {
             self.answer_claim_probe(now, segment, token_id);
-        } else if !std::mem::replace(&mut self.control.claims.is_receiving, true) {
+        } else {
             // The host may redirect this probe. If it does not, the next copy gets the answer.
-            self.control.actions.push_back(Action::ReceiveProbes);
+            self.control.receive_probes(&self.config);
         }
         true
     }

@@ -151,3 +151,20 @@ fn probe_leaves_a_port_that_gets_no_answer() {
     });
     assert_eq!(pair.list_payloads(0), [b"data"]);
 }
+
+#[test]
+fn endpoint_on_a_fixed_port_receives_probes_from_its_first_dial() {
+    for has_ephemeral_port in [false, true] {
+        let mut config = Config::new("side0".into(), get_address(0), 1, 1);
+        config.has_raw_sockets = true;
+        config.has_ephemeral_port = has_ephemeral_port;
+        let mut engine = Engine::create_group(config, 0).remove(0);
+        let now = engine.get_ready_time();
+        engine.connect(now, get_address(1)).unwrap();
+        engine.handle_timers(now + 100 * MILLISECOND);
+        assert_eq!(engine.get_counters().syns_sent, 1);
+        let is_receiving = std::iter::from_fn(|| engine.poll_action())
+            .any(|action| matches!(action, Action::ReceiveProbes));
+        assert_eq!(is_receiving, !has_ephemeral_port);
+    }
+}

@@ -123,6 +123,10 @@ impl Engine {
             local_port: plan.local_port,
         });
         self.counters.syns_sent += 1;
+        if !self.config.has_ephemeral_port {
+            // The peer's first message to this address waits for the answer to its probe.
+            self.control.receive_probes(&self.config);
+        }
         let settings = self.build_framing_settings(plan.segment_limit);
         let handshake = Handshake::connect(now, path, settings, plan.connect_timeout_ns);
         self.insert_opening(
