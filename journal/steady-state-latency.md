@@ -21,10 +21,14 @@ to count as busy. Counting work instead raised their utilization from 0.37 to 0.
 | Priority logarithmic in the length; a peer's backlog ages later | 2 to 64 KiB p99 from 4,400 to 790 on 16 hosts. With linear aging, 134 ms of waiting outranked every length |
 | A new flow's window uses the round trip of the last measured path, if lower | Not measured alone. A prototype that capped the handshake's 85 µs gained 4.2 at 800 hosts, and nothing at 64. The kernel's SYN round trip was rejected, because a SYN proxy would make it too low for good |
 | Interrupt moderation needs gaps in the input | Four processes without shared memory: from 210 to 49, against 19.6 for one. Real moderation delivers 0.79 instead of 0.80 |
-| No doubled grants in a lasting backlog | 64 hosts: from 26.9 to 24.4, worst receiver from 34 to 27. At 90% load: from 32.5 to 25.1, utilization from 0.902 to 0.891 |
-| The first 4 µs of host delay lengthen nothing | Ignoring all of it gave 23.2 instead of 24.4 on 64 hosts. Under moderation, utilization falls from 0.734 to 0.72 |
+| No doubled grants in a lasting backlog (reverted) | 64 hosts: from 26.9 to 24.4, worst receiver from 34 to 27. At 90% load: from 32.5 to 25.1, utilization from 0.902 to 0.891 |
+| The first 4 µs of host delay lengthen nothing (reverted) | Ignoring all of it gave 23.2 instead of 24.4 on 64 hosts. Under moderation, utilization falls from 0.734 to 0.72. With its commit, wall-clock utilization at 15 Gb/s on three cores fell from 0.75–0.80 to 0.66–0.72 |
 | Capacity probes of 1.12 instead of 1.25 | Unknown 1 Gb/s link, three seeds, with 1.1: from 287–330 to 252–266. Four times rarer probes did as well, but recover too slowly |
 | A capacity belongs to the hosts that it was measured with, and expires after 5 s | A peer behind 50 Mb/s had slowed calls to a fast one for 48 s. Checked only by a unit test |
+
+The simulator misled here. On real cores at 15 Gb/s, utilization was 0.61 to 0.69 with both reverted changes and a rule
+that split a peer only after three consecutive intervals above the mean engine's work. Undoing any one of the three gave
+0.57 to 0.71, and undoing all gave 0.76 to 0.77. A peer is now split after twelve intervals that need not be consecutive.
 
 Engines that only forward must still add their input to the link's meter. Without that, p99 at 1 Gb/s was 355 instead of 255.
 

@@ -9,9 +9,6 @@ use crate::{MICROSECOND, MILLISECOND, Nanos};
 /// process says nothing about the next delay.
 const SAMPLE_LIMIT_NS: RangeInclusive<Nanos> = 100 * MICROSECOND..=20 * MILLISECOND;
 
-/// This much delay is a wait behind the engine's own work, which sending less does shorten.
-const CORE_QUEUE_NS: Nanos = 4 * MICROSECOND;
-
 /// Windows cover at most two intervals of common interrupt moderation, one in each host.
 const MAX_INTERRUPT_DELAY_NS: Nanos = 100 * MICROSECOND;
 const INTERRUPT_SAMPLE_COUNT: usize = 32;
@@ -23,9 +20,8 @@ pub struct HostDelay {
 }
 
 impl HostDelay {
-    /// Returns the mean above `CORE_QUEUE_NS`.
     pub fn get_mean(&self) -> Nanos {
-        self.mean_ns.saturating_sub(CORE_QUEUE_NS)
+        self.mean_ns
     }
 
     #[inline]
@@ -132,13 +128,6 @@ mod tests {
         assert!(delay.get_mean() < 20 * MICROSECOND);
         (0..50).for_each(|_| delay.add_sample(3 * MILLISECOND));
         assert!(delay.get_mean() > 2900 * MICROSECOND);
-    }
-
-    #[test]
-    fn a_wait_behind_the_engines_own_work_is_not_covered() {
-        let mut delay = HostDelay::default();
-        (0..50).for_each(|_| delay.add_sample(3 * MICROSECOND));
-        assert_eq!(delay.get_mean(), 0);
     }
 
     #[test]

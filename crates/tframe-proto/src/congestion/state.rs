@@ -100,6 +100,7 @@ pub struct LinkState {
     interrupt_delay: InterruptDelay,
     /// The minimum round trip of the path that was measured last.
     min_rtt_ns: Nanos,
+    has_double_grants: bool,
     short_traffic_until: Nanos,
     short_traffic_timeout_ns: Nanos,
     /// The downlink's, over the last round trip and over a longer time.
@@ -122,6 +123,7 @@ impl LinkState {
             pending_host_delay: None,
             interrupt_delay: InterruptDelay::default(),
             min_rtt_ns: 0,
+            has_double_grants: false,
             short_traffic_until: 0,
             short_traffic_timeout_ns: compute_short_traffic_timeout(&uplink.rates),
             utilization: [0.0; 2],
@@ -162,7 +164,16 @@ impl LinkState {
     }
 
     pub fn get_receive_burst(&self) -> Burst {
-        self.downlink.burst
+        // Larger grants cost less of the link, and more slack leaves it idle less often.
+        let shift = u32::from(self.has_double_grants);
+        Burst {
+            bytes: self.downlink.burst.bytes << shift,
+            duration_ns: self.downlink.burst.duration_ns << shift,
+        }
+    }
+
+    pub(super) fn set_double_grants(&mut self, has_double_grants: bool) {
+        self.has_double_grants = has_double_grants;
     }
 
     /// Returns the largest packet of long data at `now`.

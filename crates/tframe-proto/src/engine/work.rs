@@ -15,7 +15,11 @@ const MIN_BUSY_WORK: u64 = 320 * PACKET_WORK;
 const BURST_WORK: u64 = 8 * PACKET_WORK;
 
 /// A peak of fewer check intervals is not worth a firewall entry.
-const MIN_DOMINATED_INTERVALS: u8 = 3;
+const MIN_DOMINATED_INTERVALS: u8 = 12;
+/// An interval counts this many times if the peer has over twice the mean engine's work.
+const GROSS_DOMINANCE_WEIGHT: u8 = 4;
+/// A peak has ended after this many intervals without a dominant peer.
+const MAX_QUIET_INTERVALS: u8 = 200;
 
 /// Consecutive polls with at least this many packets indicate a backlog of input.
 const BACKLOG_PACKETS: u64 = 16;
@@ -62,8 +66,9 @@ pub(crate) struct Balancer {
     /// `total_work` at the last poll and at the last check.
     polled_work: u64,
     checked_work: u64,
-    /// Consecutive checks that found the engine busy with a dominant peer.
+    /// Checks that found the engine busy with a dominant peer, and the checks since the last of them.
     dominated_count: u8,
+    quiet_count: u8,
     pub(crate) backlog_time: BatchTime<BACKLOG_PACKETS>,
     pub(crate) busy_time: BatchTime<BUSY_PACKETS>,
 }
@@ -95,12 +100,20 @@ impl Balancer {
 
     /// Starts the next check interval, and returns a peer that needs another subflow.
     pub(crate) fn find_peer_to_split(&mut self, mean_work: u64) -> Option<u32> {
-        let index = self
+        self.quiet_count = self.quiet_count.saturating_add(1);
+        let (index, work) = self
             .finish_busy_interval()
-            .then(|| self.find_dominant_peer(mean_work))
-            .flatten();
-        self.dominated_count = index.map_or(0, |_| self.dominated_count.saturating_add(1));
-        index.filter(|_| self.dominated_count >= MIN_DOMINATED_INTERVALS)
+            .then(|| self.find_dominant_peer())??;
+        if std::mem::take(&mut self.quiet_count) > MAX_QUIET_INTERVALS {
+            self.dominated_count = 0;
+        }
+        let weight = if work > 2 * mean_work {
+            GROSS_DOMINANCE_WEIGHT
+        } else {
+            1
+        };
+        self.dominated_count = self.dominated_count.saturating_add(weight);
+        (self.dominated_count >= MIN_DOMINATED_INTERVALS).then_some(index)
     }
 
     fn finish_busy_interval(&mut self) -> bool {
@@ -108,11 +121,11 @@ impl Balancer {
         self.busy_time.finish_interval() && work >= MIN_BUSY_WORK
     }
 
-    /// Returns the peer that causes most of this engine's work and more than `mean_work`, which no
-    /// move can then relieve.
-    fn find_dominant_peer(&self, mean_work: u64) -> Option<u32> {
+    /// Returns the peer that causes most of this engine's work, which no move can then relieve,
+    /// and its work.
+    fn find_dominant_peer(&self) -> Option<(u32, u64)> {
         let (index, &work) = (0..).zip(&self.peer_work).max_by_key(|&(_, work)| work)?;
-        (work > mean_work && 2 * work > self.peer_work.iter().sum()).then_some(index)
+        (2 * work > self.peer_work.iter().sum()).then_some((index, work))
     }
 
     pub fn add_forwarding_work(&mut self, bytes: usize) {
