@@ -161,7 +161,10 @@ fn endpoint_on_a_fixed_port_receives_probes_from_its_first_dial() {
         let mut engine = Engine::create_group(config, 0).remove(0);
         let now = engine.get_ready_time();
         engine.connect(now, get_address(1)).unwrap();
-        engine.handle_timers(now + 100 * MILLISECOND);
+        for step in 0..30 {
+            engine.handle_timers(now + step * MILLISECOND);
+            engine.transmit(now + step * MILLISECOND, &mut Packets::default());
+        }
         assert_eq!(engine.get_counters().syns_sent, 1);
         let is_receiving = std::iter::from_fn(|| engine.poll_action())
             .any(|action| matches!(action, Action::ReceiveProbes));
