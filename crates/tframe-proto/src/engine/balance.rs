@@ -77,10 +77,12 @@ impl Engine {
             self.balancer
                 .record_poll(now, self.counters.packets_received);
             if now >= self.balancer.check_at {
-                if self.balancer.backlog_time.finish_interval() {
+                let is_saturated = self.balancer.backlog_time.finish_interval();
+                if is_saturated {
                     self.group.set_saturated_until(now + SATURATION_NS);
                 }
-                if let Some(index) = self.balancer.find_peer_to_split(self.compute_mean_work()) {
+                let mean_work = self.compute_mean_work();
+                if let Some(index) = self.balancer.find_peer_to_split(mean_work, is_saturated) {
                     self.group.activate_all_until(now + ACTIVATION_NS);
                     self.split_subflow(now, index);
                 }

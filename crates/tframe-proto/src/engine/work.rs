@@ -98,8 +98,9 @@ impl Balancer {
             .record_poll(now, batch_length.max(work / BURST_WORK));
     }
 
-    /// Starts the next check interval, and returns a peer that needs another subflow.
-    pub(crate) fn find_peer_to_split(&mut self, mean_work: u64) -> Option<u32> {
+    /// Starts the next check interval, and returns a peer that needs another subflow. A saturated
+    /// engine needs it at once, because its backlog grows meanwhile.
+    pub(crate) fn find_peer_to_split(&mut self, mean_work: u64, is_saturated: bool) -> Option<u32> {
         self.quiet_count = self.quiet_count.saturating_add(1);
         let (index, work) = self
             .finish_busy_interval()
@@ -113,7 +114,7 @@ impl Balancer {
             1
         };
         self.dominated_count = self.dominated_count.saturating_add(weight);
-        (self.dominated_count >= MIN_DOMINATED_INTERVALS).then_some(index)
+        (is_saturated || self.dominated_count >= MIN_DOMINATED_INTERVALS).then_some(index)
     }
 
     fn finish_busy_interval(&mut self) -> bool {
