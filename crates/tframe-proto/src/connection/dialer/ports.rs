@@ -109,8 +109,10 @@ impl PortSelector {
         // Another outage may have begun since the peer was reachable.
         let limit = match (self.is_reachable, has_spare_ports) {
             (true, true) => MAX_UNANSWERED_PORTS,
+            (false, true) => 1,
+            // One subflow at a time, so that such an outage costs one port.
+            (true, false) => u8::from(marks.pending_ports.is_empty()),
             (false, false) => 0,
-            _ => 1,
         };
         let next = (self.index..self.index + dial_ports.len())
             .map(|index| (index, dial_ports[index % dial_ports.len()]))
