@@ -51,7 +51,15 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
         cluster.send(client, by_address(servers[0]), 100, 2000)
         cluster.run_for(0.05)
     indices = cluster.send_all([(client, by_address(server)) for server in servers[has_dead_peer:]], 5000)
-    cluster.run_for(0 if "without_pings" in fault else 1.5)
+
+    def count_redialled_servers() -> int:
+        listing = network.router.run_command("nft list set ip dials dialled")
+        return sum(str(server.port) in listing for server in servers)
+
+    if "without_pings" not in fault:
+        cluster.run_for(1)
+        assert count_redialled_servers() <= 1
+        cluster.run_for(0.5)
     network.clear_rules("outage")
     start = time.monotonic()
     for server in paused_servers:
@@ -60,8 +68,7 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     cluster.check_confirmed(indices)
     lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
     assert recovery_s < 1 + has_dead_peer
-    listing = network.router.run_command("nft list set ip dials dialled")
-    assert sum(str(server.port) in listing for server in servers) in ([6] if "flush" in fault else [1, 2])
+    assert count_redialled_servers() in ([6] if "flush" in fault else [1, 2])
 
 
 @pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])
