@@ -28,10 +28,13 @@ fn seeded_schedules_keep_every_promise() {
     // 44735: LRO merges the probes of a record and of the tagged segment behind it.
     // 54709: forced TCP ends through another subflow, and the peer restarts.
     // 62130: the flow budget closes the path on which an incumbent is challenged.
+    // 98991: LRO merges most tagged segments of small messages, and the flow never stalls.
     // 116614: two subflows try several dial ports each during a second outage.
     // 119735: a flush breaks several idle subflows of one pair.
     // 169236: the peer still has an old flow on the 4-tuple of a ping.
-    let mixed_seeds = (300..500).chain([18_868, 44_735, 54_709, 62_130, 116_614, 119_735, 169_236]);
+    let mixed_seeds = (300..500).chain([
+        18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236,
+    ]);
     let runs = unmixed_seeds
         .map(|seed| (seed, true))
         .chain(mixed_seeds.map(|seed| (seed, false)));

@@ -291,7 +291,7 @@ impl Subflow {
             flow.is_some_and(|flow| flow.receives_tags()) && self.dialer.fallback.allows_tags(now);
         let tag_degradation = match flow {
             Some(flow) if !flow.receives_tags() => {
-                Some("tags are off, or the path rewrites the TCP window field")
+                Some("tags are off, or the path rewrites the TCP window field or merges segments")
             }
             Some(_) if !tagged => Some("tagged segments were dropped, merged or damaged"),
             _ => None,

@@ -18,6 +18,11 @@ const RECEIVE_WINDOW_BYTES: u64 = 0x8000 << WINDOW_SCALE;
 
 /// How far a RST may trail the flow. A blind one matches with a probability of about 2^-17.
 const RESET_TOLERANCE_BYTES: u64 = 32 << 10;
+/// A rejected tagged packet counts as much as this many accepted ones.
+const TAG_REJECTION_WEIGHT: u16 = 16;
+/// At this score the flow grants no more tags. LRO can merge tagged segments so often that the flow
+/// advances only through timeouts, without ever stalling.
+const MAX_TAG_REJECTION_SCORE: u16 = 32 * TAG_REJECTION_WEIGHT;
 
 impl Flow {
     /// Like `handle_header`, if `segment` is this flow's, starts at the cumulative position, and has an
@@ -255,8 +260,13 @@ impl Flow {
                 bytes,
             }) {
                 counters.dropped_bad_tag += 1;
+                self.tag_rejection_score = self
+                    .tag_rejection_score
+                    .saturating_add(TAG_REJECTION_WEIGHT);
+                self.receives_tags &= self.tag_rejection_score < MAX_TAG_REJECTION_SCORE;
                 return;
             }
+            self.tag_rejection_score = self.tag_rejection_score.saturating_sub(1);
             rest.start = gap.end;
             // Long data overtakes nothing by design, so a hole that it opens is probably a loss.
             let sack_deadline = if gap.start > self.receiver.get_received_end() {

@@ -68,6 +68,8 @@ pub struct Flow {
     receive_segment_size: u16,
     /// Whether the peer's window field arrives unchanged, so that slots may be bound.
     receives_tags: bool,
+    /// Rises with each rejected tagged packet, and falls with each accepted one.
+    tag_rejection_score: u16,
     /// The engine at which the device delivers this flow's packets.
     arrival_engine: u16,
 }
@@ -101,6 +103,7 @@ impl Flow {
             tagged_bursts: VecDeque::new(),
             receive_segment_size: setup.receive_segment_size as u16,
             receives_tags: setup.receives_tags,
+            tag_rejection_score: 0,
             arrival_engine: setup.arrival_engine as u16,
         }
     }
