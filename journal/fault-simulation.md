@@ -59,6 +59,18 @@ After later changes, seed 29215 stalled all long messages of a pair for 10 s. Th
 
 Seeds 0 to 199,999 then passed, except 165145. It reports a 53 µs timeout 52 µs early, where the check allows 50, just after a process with three engines resumes. It passes with `--engines 1`, so the likely cause is the skew between simulated cores. The check was left as it is; [identity-faults.md](identity-faults.md) has the fix.
 
+## Tags that fail without a stall
+
+Seed 98991 has LRO and a segment size of 524 bytes, so an 800-byte message is announced and tagged. LRO merged most
+tagged segments with the record before them. Each was repaired alone after a timeout of up to 50 ms, so the flow never
+stalled, kept its tags, and delivered 60 messages a second for 9 s. We first suspected the grant order and the resend
+rounds. The receiver now stops granting tags on a flow once rejected packets, at 16 times the weight of accepted ones,
+lead by 32. A plain count was rejected on paper: rare damage would end the tags of every old flow. Only these weights were tried.
+
+Failures among seeds 0 to 199,999 with mixed operations: 9 at 11aab3d, 3 at 96485d1, 3 at 99736a3, 1 at eebbf67 and
+none with this fix (2.4 million faults, 157 million accepted messages). A change of timing exposed other seeds each
+time, so expect about one failure per 200,000 new seeds.
+
 ## Checks that were wrong
 
 - An early timeout by a few microseconds was the skew between simulated cores. The check allows 50 µs.

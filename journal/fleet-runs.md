@@ -129,3 +129,14 @@ were inspected, and in the second the one bad `tcp-tuned` phase also followed a 
 closing of the baseline's connections, 1 to 2 s earlier, probably starts the overload. That was not tested.
 
 The limit does not remove the cost. Next: fewer packets per handshake, and a longer gap between phases.
+
+## With slow handshakes kept (96485d1)
+
+One run each on 16 four-core machines. Neither broke a promise.
+
+| Run | tframe | `tcp-tuned` |
+| --- | --- | --- |
+| `--endpoints 20 --rate 50 --long-share 0 --warm-up-s 0` on two cores: p50, p99; failed of 320,516 | 5.9, 47.6 ms; 0 | 1.8, 11.2 ms; 0 |
+| `--rate 4000 --long-share 0.0021` at 100 Mb/s: short p99; failed of 2,063 long calls | 17.3 ms; 52 | 946 ms; 1 |
+
+In the first, 2 of 95,860 session ends used kernel TCP.
