@@ -54,3 +54,11 @@ Three alternated runs. During the first run of 98244c7, the virtual CPUs waited 
 | 10 Gb/s, three cores: p99 in µs; refused | 174, 135, 283; none | 3,621, 139, 147; 22,681, 0, 0 |
 | 15 Gb/s, three cores: utilization; refused | 0.80, 0.80, 0.75; none | 0.54, 0.76, 0.80; 72,852, 7,850, 1,763 |
 | 25 Gb/s, four cores: utilization | 0.67, 0.61, 0.58 | 0.35, 0.46, 0.66 |
+
+Twelve more runs at 10 Gb/s had a p99 of 97–185 µs. Two refused 417 and 1,375 sends; the p99 of their first 20 ms was
+20 and 26 ms, and that of the others 4–17. So the regression is smaller, but not gone. By reading: `bench` connects
+each pair in one direction, and the first messages in the other wait for a probe that `reserve_probe_window` delays by
+up to 8 ms. Untried: probe at once when messages pile up behind it. Connecting both ways in `bench` would only hide it.
+
+Alternated with the baseline, 9fbb554: the ring made 1.41, 1.97 and 1.94 million calls/s against 0.96, 1.10 and 0.77,
+and `packet` 273, 299 and 246 thousand against 97, 278 and 204.
