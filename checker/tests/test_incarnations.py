@@ -116,7 +116,7 @@ def test_old_process_resumes_at_another_address(lab: Lab, path: str) -> None:
     # The old process stays rejected even after its successor has died.
     index = cluster.send(pair.server, by_name(old), 100)
     assert cluster.wait_for_outcome(index).event == "confirmed"
-    assert cluster.record.receivers[index] is successor.incarnation
+    assert cluster.wait_for_receiver(index) is successor.incarnation
     successor.kill()
     cluster.run_for(1.5)
     lab.check_undelivered(indices + load.indices)

@@ -125,7 +125,7 @@ def test_backend_change_never_delivers_twice(lab: Lab) -> None:
         cluster.run_for(1.2)
         index = cluster.send(client, balancer.destination, 100)
         assert cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
-        assert cluster.record.receivers[index] is backend.incarnation
+        assert cluster.wait_for_receiver(index) is backend.incarnation
         network.set_rules("receipts", f"iifname {backend.host.router_interface} drop")
     cluster.check_promises(allow_failures=True)
     record = cluster.record

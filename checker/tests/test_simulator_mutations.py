@@ -14,7 +14,8 @@ from typing import NamedTuple
 import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-TARGET_DIRECTORY = REPOSITORY / "target/mutants"
+# Not shared with test_mutations.py, whose artifacts cargo would take for those of this source.
+TARGET_DIRECTORY = REPOSITORY / "target/simulator-mutants"
 SOURCE_DIRECTORY = "crates/tframe-proto/src"
 SEEDS_PER_BATCH = 200
 MAX_SEED_COUNT = 6000

@@ -166,6 +166,11 @@ class Cluster:
         self.wait_until(lambda: self.record.outcomes[index] is not PENDING, timeout_s, f"outcome of {index}")
         return self.record.outcomes[index]
 
+    def wait_for_receiver(self, index: int) -> Incarnation | None:
+        """Returns who delivered a confirmed message. Its `received` line may be read after its outcome."""
+        self.wait_until(lambda: self.record.receivers[index], 5, "received line")
+        return self.record.receivers[index]
+
     def close_input(self, process: PipeProcess) -> None:
         with self._lock:
             process.is_closing = True

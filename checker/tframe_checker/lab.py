@@ -147,9 +147,8 @@ class Lab:
         index = self.cluster.send(sender, destination, 100)
         self.cluster.wait_for_outcome(index)
         self.cluster.check_confirmed([index])
-        record = self.cluster.record
-        self.cluster.wait_until(lambda: record.receivers[index], 5, "received line")
-        assert record.receivers[index] is receiver.incarnation, record.describe_message(index)
+        incarnation = self.cluster.wait_for_receiver(index)
+        assert incarnation is receiver.incarnation, self.cluster.record.describe_message(index)
 
     def check_undelivered(self, indices: Sequence[int]) -> None:
         """Ends the run and checks that none of these messages was delivered."""
