@@ -168,7 +168,7 @@ impl AttachedPoller {
             .is_some_and(|connection| connection.has_backlog())
     }
 
-    /// `read_time` returns the current time or a later one.
+    /// It may poll, which sends the receipts of all dequeued messages, so the application must have them.
     #[inline(always)]
     fn dequeue_event(
         &mut self,
@@ -176,15 +176,26 @@ impl AttachedPoller {
         mut read_time: impl FnMut() -> Nanos,
     ) -> Option<Event> {
         loop {
-            let message = match self.events.pop_front() {
-                Some((Event::Message(message), _)) => message,
-                Some((event, _)) => return Some(event),
-                None if (self.requeued_count > 0 || self.has_backlog())
-                    && self.wait_for_messages() =>
-                {
-                    continue;
-                }
-                None => return None,
+            if let Some(event) = self.dequeue_ready_event(is_confirmed, &mut read_time) {
+                return Some(event);
+            }
+            if !((self.requeued_count > 0 || self.has_backlog()) && self.wait_for_messages()) {
+                return None;
+            }
+        }
+    }
+
+    /// Never polls. `read_time` returns the current time or a later one.
+    #[inline(always)]
+    fn dequeue_ready_event(
+        &mut self,
+        is_confirmed: bool,
+        mut read_time: impl FnMut() -> Nanos,
+    ) -> Option<Event> {
+        loop {
+            let message = match self.events.pop_front()? {
+                (Event::Message(message), _) => message,
+                (event, _) => return Some(event),
             };
             self.requeued_count = self.requeued_count.saturating_sub(1);
             if read_time() >= message.valid_until && read_clock() >= message.valid_until {
@@ -227,10 +238,15 @@ impl AttachedPoller {
 
     pub(crate) fn poll_events(&mut self, events: &mut Vec<Event>, limit: usize) -> usize {
         let (start_length, mut clock) = (events.len(), CachedClock::default());
-        events.extend(
-            std::iter::from_fn(|| self.dequeue_event(true, || clock.read_upper_bound()))
-                .take(limit),
-        );
+        if limit > 0
+            && let Some(first) = self.dequeue_event(true, || clock.read_upper_bound())
+        {
+            events.push(first);
+            events.extend(
+                std::iter::from_fn(|| self.dequeue_ready_event(true, || clock.read_upper_bound()))
+                    .take(limit - 1),
+            );
+        }
         events.len() - start_length
     }
 
@@ -252,13 +268,14 @@ impl AttachedPoller {
 
     #[inline(never)]
     fn dispatch_events(&mut self, handler: &mut impl Handler) {
-        let mut clock = CachedClock::default();
-        while let Some(event) =
-            self.dequeue_event(!handler.defers_receipts(), || clock.read_upper_bound())
-        {
+        // A reply's timeout counts from this time, and the previous handler may have taken long.
+        let mut now = 0;
+        while let Some(event) = self.dequeue_event(!handler.defers_receipts(), || {
+            now = read_clock();
+            now
+        }) {
             match event {
                 Event::Message(message) => {
-                    let now = self.driver.get_pass_time();
                     handler.handle_message(MessageView::from_message(now, &message, self))
                 }
                 event => handler.handle_event(event),

@@ -1,0 +1,189 @@
+//! The rules of delivery, checked by the same tests on every back end of the library.
+
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::task::{Context, Waker};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tframe::{
+    Config, Endpoint, Event, Handler, MemoryNetwork, Message, MessageView, Nanos, Poller,
+    read_clock,
+};
+use tframe_daemon::Daemon;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+enum BackEnd {
+    /// Embedded engines on framed flows, with the last byte of the next address.
+    Framed(MemoryNetwork, AtomicU8),
+    /// Embedded engines on kernel TCP.
+    Tcp,
+    Attached {
+        _daemon: Daemon,
+        directory: tempfile::TempDir,
+    },
+}
+
+fn create_tcp_config() -> Config {
+    Config {
+        tcp_only: true,
+        ..Config::default()
+    }
+}
+
+impl BackEnd {
+    fn create_framed() -> Self {
+        Self::Framed(MemoryNetwork::new(), 1.into())
+    }
+
+    fn start_daemon() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        Self::Attached {
+            _daemon: Daemon::start(&directory.path().join("socket"), &create_tcp_config()).unwrap(),
+            directory,
+        }
+    }
+
+    fn bind_poller(&self) -> Poller {
+        let pollers = match self {
+            Self::Framed(network, next_byte) => {
+                let byte = next_byte.fetch_add(1, Ordering::Relaxed);
+                let address = SocketAddr::from(([192, 0, 2, byte], 7000));
+                network.bind(address, &Config::default())
+            }
+            Self::Tcp => Poller::bind("127.0.0.1:0", &create_tcp_config()),
+            Self::Attached { directory, .. } => {
+                let config = Config {
+                    daemon: Some(directory.path().join("socket")),
+                    ..Config::default()
+                };
+                Poller::bind("127.0.0.1:0", &config)
+            }
+        };
+        pollers.unwrap().remove(0)
+    }
+
+    fn bind_endpoint(&self) -> Endpoint {
+        let endpoint = Endpoint::start(vec![self.bind_poller()]).unwrap();
+        endpoint.with_timeout(TIMEOUT)
+    }
+
+    /// Returns a sender, and a receiver that has confirmed one of its messages.
+    fn connect_to_poller(&self) -> (Endpoint, Poller) {
+        let (sender, mut receiver) = (self.bind_endpoint(), self.bind_poller());
+        let mut receipt = sender.send(receiver.get_info().address, b"first").unwrap();
+        wait_for_message(&mut receiver);
+        while is_pending(&mut receipt) {
+            receiver.wait(Some(Duration::from_millis(1)));
+        }
+        (sender, receiver)
+    }
+}
+
+macro_rules! test_back_ends {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            use super::BackEnd;
+
+            #[test]
+            fn framed() {
+                super::$name(&BackEnd::create_framed());
+            }
+
+            #[test]
+            fn tcp() {
+                super::$name(&BackEnd::Tcp);
+            }
+
+            #[test]
+            fn attached() {
+                super::$name(&BackEnd::start_daemon());
+            }
+        }
+    )*};
+}
+
+test_back_ends!(
+    receipts_of_a_batch_leave_after_its_return,
+    reply_timeout_excludes_the_handlers_of_earlier_requests,
+);
+
+fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
+    let mut context = Context::from_waker(Waker::noop());
+    Pin::new(future).poll(&mut context).is_pending()
+}
+
+/// Returns the next event that is not about a peer.
+fn wait_for_event(poller: &mut Poller) -> Event {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        assert!(Instant::now() < deadline, "no event within {TIMEOUT:?}");
+        match poller.poll_event() {
+            Some(Event::Peer { .. }) => {}
+            Some(event) => return event,
+            None => _ = poller.wait(Some(TIMEOUT)),
+        }
+    }
+}
+
+fn wait_for_message(poller: &mut Poller) -> Message {
+    match wait_for_event(poller) {
+        Event::Message(message) => message,
+        event => panic!("expected a message, got {event:?}"),
+    }
+}
+
+fn receipts_of_a_batch_leave_after_its_return(back_end: &BackEnd) {
+    let (sender, mut receiver) = back_end.connect_to_poller();
+    let address = receiver.get_info().address;
+    let mut receipt = sender.send(address, b"valid").unwrap();
+    let expiring_sender = sender.with_timeout(Duration::from_millis(40));
+    let _expiring = expiring_sender.send(address, b"expiring").unwrap();
+    sleep(Duration::from_millis(80));
+    let is_valid =
+        |event: &Event| matches!(event, Event::Message(message) if message.data == "valid");
+    let mut events = Vec::new();
+    while !events.iter().any(is_valid) {
+        assert!(is_pending(&mut receipt), "the message was not returned");
+        receiver.poll();
+        receiver.poll_events(&mut events, 16);
+    }
+    sleep(Duration::from_millis(30));
+    assert!(is_pending(&mut receipt), "poll_events sent the receipt");
+    while is_pending(&mut receipt) {
+        receiver.wait(Some(Duration::from_millis(1)));
+    }
+}
+
+/// Records each message's delivery time, and when its slow handler returned.
+#[derive(Default)]
+struct SlowHandler(Vec<(Nanos, Nanos)>);
+
+impl Handler for SlowHandler {
+    fn handle_message(&mut self, message: MessageView<'_>) {
+        sleep(Duration::from_millis(30));
+        self.0.push((message.get_delivery_time(), read_clock()));
+    }
+
+    fn handle_event(&mut self, _: Event) {}
+}
+
+fn reply_timeout_excludes_the_handlers_of_earlier_requests(back_end: &BackEnd) {
+    let (sender, mut receiver) = back_end.connect_to_poller();
+    let address = receiver.get_info().address;
+    let _calls = [(); 3].map(|()| sender.call(address, b"request").unwrap());
+    sleep(Duration::from_millis(20));
+    let mut handler = SlowHandler::default();
+    while handler.0.len() < 3 {
+        assert!(receiver.wait_with(Some(TIMEOUT), &mut handler));
+    }
+    for [(_, previous_end), (delivery_time, _)] in handler.0.array_windows() {
+        assert!(
+            delivery_time >= previous_end,
+            "the timeout starts {} ns before the previous handler's return",
+            previous_end - delivery_time
+        );
+    }
+}
