@@ -1,0 +1,13 @@
+# Tests that failed only now and then
+
+Found by CI, and by model-run repetitions of the suites under CPU load. In each case below the cause was in the test.
+
+| Test | How it showed | Cause | Change |
+| --- | --- | --- | --- |
+| `merged_packets_equal_the_kernels` | The kernel flushed a burst that the model merged | GRO flushes when `jiffies` changes, and the guard read the coarse clock, which can lag a whole tick. An IPv6 frame on the link flushes too | The guard reads `jiffies` through `TCP_INFO`, and IPv6 is off. Seeds and comparisons are the same. With late ticks or IPv6 frames provoked, 120 of 186 runs failed before and none after |
+| `test_backend_change_never_delivers_twice`, `test_old_process_resumes_at_another_address` | A confirmed message had no receiver, in 1 of 13 full-size runs | The checker reads two pipes, and read the outcome up to 11 ms before the `received` line | `Cluster.wait_for_receiver` |
+| `test_short_messages_pass_a_hole` | A median of 26 to 40 ms against a limit of 37.5 | The sample is 75 ms long, and includes each wait of five processes for a core. The median was 0.5 to 2.2 ms on two cores, and 1.3 to 9.2 ms beside six busy loops | The file's tests run at niceness -20, with the same limits and load. Beside 24 busy loops on two cores, 9 of 14 cases failed before, because a send failed, and the others had medians up to 29 ms. Afterwards none of 16 failed, and the worst median was 4 ms |
+| `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
+| Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
+
+Subtracting the measured scheduling delay from the hole's latencies was rejected: it does not cover the middlebox process, and would excuse real waiting.
