@@ -8,8 +8,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tframe::{
-    Config, Endpoint, Event, Handler, MemoryNetwork, Message, MessageView, Nanos, Poller,
-    read_clock,
+    BindError, Config, Delivery, Endpoint, Event, FailureReason, Handler, MemoryNetwork, Message,
+    MessageView, Nanos, Poller, SendOptions, read_clock,
 };
 use tframe_daemon::Daemon;
 
@@ -108,6 +108,9 @@ macro_rules! test_back_ends {
 test_back_ends!(
     receipts_of_a_batch_leave_after_its_return,
     reply_timeout_excludes_the_handlers_of_earlier_requests,
+    message_of_another_endpoint_completes_no_send,
+    start_refuses_a_poller_with_an_undequeued_outcome,
+    reply_is_not_delivered_after_the_timeout_of_its_call,
 );
 
 fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
@@ -185,5 +188,118 @@ fn reply_timeout_excludes_the_handlers_of_earlier_requests(back_end: &BackEnd) {
             "the timeout starts {} ns before the previous handler's return",
             previous_end - delivery_time
         );
+    }
+}
+
+fn message_of_another_endpoint_completes_no_send(back_end: &BackEnd) {
+    let [old, new] = [(); 2].map(|()| {
+        let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
+        let address = server.get_info().address;
+        let call = client.call(address, b"request").unwrap();
+        let request = tframe::block_on(server.recv_deferred()).unwrap();
+        let receipt = client.send(address, b"message").unwrap();
+        let message = tframe::block_on(server.recv_deferred()).unwrap();
+        (client, server, (call, receipt), (request, message))
+    });
+    let (_, _, _, (old_request, old_message)) = &old;
+    let (_client, server, (call, mut receipt), (request, _)) = new;
+    server.confirm(old_message);
+    let failure = server
+        .reply(old_request, b"old")
+        .unwrap()
+        .wait()
+        .unwrap_err();
+    assert_eq!(
+        (failure.reason, failure.delivery),
+        (FailureReason::Unreachable, Delivery::No)
+    );
+    server.reply(&request, b"new").unwrap();
+    assert_eq!(call.wait().unwrap(), "new");
+    assert!(is_pending(&mut receipt), "another message confirmed it");
+}
+
+fn start_refuses_a_poller_with_an_undequeued_outcome(back_end: &BackEnd) {
+    let server = back_end.bind_endpoint();
+    let options = SendOptions {
+        tag: 0,
+        timeout_ns: TIMEOUT.as_nanos() as Nanos,
+    };
+    // The steps after the call: the reply, its dequeue and requeue, and a final dequeue instead.
+    for step_count in 0..4 {
+        let mut poller = back_end.bind_poller();
+        poller
+            .call(server.get_info().address, b"request", options)
+            .unwrap();
+        let request = loop {
+            poller.wait(Some(Duration::from_millis(1)));
+            if let Some(request) = server.try_recv() {
+                break request;
+            }
+        };
+        if step_count > 0 {
+            server.reply(&request, b"reply").unwrap();
+            poller.wait(Some(Duration::from_millis(20)));
+        }
+        if step_count > 1 {
+            let reply = loop {
+                match poller.poll_event_deferred() {
+                    Some(Event::Message(reply)) => break reply,
+                    Some(_) => {}
+                    None => assert!(poller.wait(Some(TIMEOUT))),
+                }
+            };
+            match step_count {
+                2 => poller.requeue(reply),
+                _ => poller.confirm(reply.id),
+            }
+        }
+        match Endpoint::start(vec![poller]) {
+            Ok(_) => assert_eq!(step_count, 3),
+            Err(error) => assert!(step_count < 3 && matches!(error, BindError::OpenSends)),
+        }
+    }
+}
+
+fn reply_is_not_delivered_after_the_timeout_of_its_call(back_end: &BackEnd) {
+    const CALL_TIMEOUT: Duration = Duration::from_millis(150);
+    let (endpoint, mut poller) = back_end.connect_to_poller();
+    let options = SendOptions {
+        tag: 1,
+        timeout_ns: CALL_TIMEOUT.as_nanos() as Nanos,
+    };
+    let is_late = |start: Instant| start.elapsed() > CALL_TIMEOUT;
+
+    let caller = endpoint.with_timeout(CALL_TIMEOUT);
+    let call = caller.call(poller.get_info().address, b"request").unwrap();
+    let start = Instant::now();
+    while !is_late(start) {
+        poller.wait(Some(Duration::from_millis(1)));
+        while let Some(event) = poller.poll_event() {
+            if let Event::Message(request) = event {
+                poller
+                    .reply(request.id, b"reply", SendOptions::default())
+                    .unwrap();
+            }
+        }
+    }
+    call.wait()
+        .expect_err("the reply follows the timeout of its call");
+
+    poller
+        .call(endpoint.get_info().address, b"request", options)
+        .unwrap();
+    let start = Instant::now();
+    while !is_late(start) {
+        poller.poll();
+        if let Some(request) = endpoint.recv_timeout(Duration::from_millis(1)) {
+            endpoint.reply(&request, b"reply").unwrap();
+        }
+    }
+    loop {
+        match wait_for_event(&mut poller) {
+            Event::Message(reply) => panic!("{reply:?} follows the timeout of its call"),
+            Event::Failed { tag: 1, .. } => break,
+            _ => {}
+        }
     }
 }

@@ -17,8 +17,8 @@ pub struct Config {
     pub incarnation: u64,
     /// Orders the incarnations of `name` ahead of their start times. `None` counts as 0.
     pub fencing_token: Option<u64>,
-    /// Where the generations of peer and message identifiers start. An application that outlives its
-    /// engine gives the next one a distant value, so that old identifiers match nothing.
+    /// Where the generations of peer and message identifiers start. Each endpoint, and each later
+    /// engine of one, gets a distant value, so that the identifiers of another match nothing.
     pub first_generation: u32,
     /// When the application bound its address, if that was before this engine started.
     pub process_start_time: Option<crate::Nanos>,

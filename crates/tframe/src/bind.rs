@@ -80,6 +80,12 @@ pub enum BindError {
         /// The cause.
         error: io::Error,
     },
+    /// A poller that was passed to [`Endpoint::start`](crate::Endpoint::start) has an open send.
+    #[error(
+        "a poller has a send, call or reply whose outcome has not been dequeued; \
+         dequeue every outcome before Endpoint::start"
+    )]
+    OpenSends,
     /// A descriptor or a thread could not be created.
     #[error(
         "cannot create a descriptor or a thread: {0}; check the process's limits with `ulimit -a`"
@@ -413,8 +419,8 @@ pub(crate) fn create_embedded_pollers(
     };
     let engine_config = tframe_proto::Config {
         fencing_token: config.fencing_token,
-        // Successive values are as far apart as possible.
-        first_generation: history.attach_count.reverse_bits(),
+        // It is random per endpoint, and those of its successive engines are as far apart as possible.
+        first_generation: (history.key as u32).wrapping_add(history.attach_count.reverse_bits()),
         process_start_time: Some(history.start_time),
         entropy: draw_random()?,
         advertised_address: config.advertised_address,

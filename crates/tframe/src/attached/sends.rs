@@ -98,6 +98,13 @@ impl OpenSends {
             .collect()
     }
 
+    /// Returns whether a send has no outcome.
+    pub(super) fn has_open_sends(&self) -> bool {
+        self.table
+            .iter()
+            .any(|entry| !matches!(entry.state.state, SendState::Expired))
+    }
+
     /// Returns when [`expire_sends`](Self::expire_sends) is due.
     pub(super) fn get_next_deadline(&self) -> Nanos {
         self.scan_at

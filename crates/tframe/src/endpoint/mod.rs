@@ -112,10 +112,13 @@ impl Endpoint {
 
     /// Starts one thread for each poller. The threads inherit the caller's capabilities.
     ///
+    /// It fails with [`BindError::OpenSends`] unless the outcome of each poller's every send, call and
+    /// reply has been dequeued.
+    ///
     /// # Panics
     ///
     /// If `pollers` is not the whole result of one bind, in its order.
-    pub fn start(pollers: Vec<Poller>) -> Result<Self, BindError> {
+    pub fn start(mut pollers: Vec<Poller>) -> Result<Self, BindError> {
         let config = pollers
             .first()
             .expect("pollers is empty")
@@ -126,6 +129,10 @@ impl Endpoint {
             "pollers must hold all {} engines of the endpoint, in order",
             config.engines
         );
+        // Their tags could be those of the endpoint's own sends.
+        if pollers.iter_mut().any(|poller| poller.0.has_open_sends()) {
+            return Err(BindError::OpenSends);
+        }
         let (shared, adapters) = Shared::new(&pollers).map_err(BindError::System)?;
         let shared = Arc::new(shared);
         let mut threads = Threads {
@@ -257,7 +264,7 @@ impl Endpoint {
         request: &Received,
         payload: impl Into<Payload<'a>>,
     ) -> Result<Receipt, SendError> {
-        let channel = &self.get_shared().channels[request.engine_index];
+        let channel = self.get_shared().get_receiving_channel(request);
         let target = Target::Peer(request.get_peer());
         self.submit_to(
             channel,
@@ -300,7 +307,7 @@ impl Endpoint {
         request: &Received,
         payload: impl Into<Payload<'a>>,
     ) -> Result<Receipt, SendError> {
-        let channel = &self.get_shared().channels[request.engine_index];
+        let channel = self.get_shared().get_receiving_channel(request);
         let (operation, target) = (
             Operation::Reply(request.header.id),
             Target::Peer(request.get_peer()),
@@ -397,7 +404,9 @@ impl Endpoint {
 
     /// Sends the receipt of a message from [`recv_deferred`](Self::recv_deferred).
     pub fn confirm(&self, message: &Received) {
-        self.get_shared().channels[message.engine_index].push(Command::Confirm(message.header.id));
+        self.get_shared()
+            .get_receiving_channel(message)
+            .push(Command::Confirm(message.header.id));
     }
 
     /// The blocking form of [`recv`](Self::recv).

@@ -125,6 +125,13 @@ impl Shared {
         }
     }
 
+    /// Returns the channel that delivered `message`. Every engine refuses a message of another
+    /// endpoint, which may have more engines.
+    #[inline]
+    pub(super) fn get_receiving_channel(&self, message: &Received) -> &Arc<Channel> {
+        &self.channels[message.engine_index.min(self.channels.len() - 1)]
+    }
+
     /// Dequeues from the channels in rotation.
     #[inline]
     pub(super) fn pop_message(&self, is_confirmed: bool) -> Option<Received> {

@@ -47,6 +47,11 @@ impl PollerKind {
         dispatch!(self, get_wake_time())
     }
 
+    /// Returns whether an outcome is still to be dequeued.
+    pub(crate) fn has_open_sends(&mut self) -> bool {
+        dispatch!(self, has_open_sends())
+    }
+
     pub(crate) fn may_sleep(&mut self) -> bool {
         dispatch!(self, may_sleep())
     }

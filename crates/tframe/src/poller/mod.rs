@@ -56,6 +56,8 @@ pub(crate) struct EmbeddedPoller {
     has_extra_pass: bool,
     /// The earliest time of the next such pass.
     extra_pass_at: Nanos,
+    /// Whether a reply has been requeued. Its call no longer counts against the send limits.
+    has_requeued_reply: bool,
     /// When unused buffers are next freed.
     trim_at: Nanos,
 }
@@ -81,6 +83,7 @@ impl EmbeddedPoller {
             batch_end: 0,
             has_extra_pass: false,
             extra_pass_at: 0,
+            has_requeued_reply: false,
             trim_at: 0,
         };
         poller.publish_snapshot(false);
@@ -320,7 +323,16 @@ impl EmbeddedPoller {
 
     pub(crate) fn requeue(&mut self, message: Message) {
         let now = self.get_send_time();
+        self.has_requeued_reply |= message.id.is_reply();
         self.engine.requeue(now, message);
+    }
+
+    pub(crate) fn has_open_sends(&mut self) -> bool {
+        let status = self.get_status();
+        status.queued_short_messages > 0
+            || status.queued_long_bytes > 0
+            || (self.has_requeued_reply
+                && (self.engine.has_events() || self.engine.has_held_messages()))
     }
 
     pub(crate) fn probe<'a>(

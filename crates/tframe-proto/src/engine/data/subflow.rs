@@ -21,7 +21,7 @@ use crate::wire::record::AckPolicy;
 /// What a valid lease says about a received message.
 pub struct Validity {
     pub kind: MessageKind,
-    /// When its sender stops waiting, on this endpoint's clock.
+    /// When its sender stops waiting or, if earlier, its call times out, on this endpoint's clock.
     pub deadline: Nanos,
     /// It may be delivered before this time.
     pub valid_until: Nanos,
@@ -150,7 +150,7 @@ impl Subflow {
         if now >= lease.get_end() {
             return None;
         }
-        let deadline = lease.convert_peer_time(id.deadline)?;
+        let deadline = lease.convert_peer_time(id.deadline)?.min(id.call_deadline);
         let valid_until = deadline
             .min(lease.get_end())
             .min(lease.bound_peer_time(id.deadline));

@@ -436,6 +436,14 @@ impl AttachedPoller {
         self.shutdown_deadline.is_some() && self.connection.is_none() && self.events.is_empty()
     }
 
+    pub(crate) fn has_open_sends(&mut self) -> bool {
+        self.sends.has_open_sends()
+            || self.events.iter().any(|(event, _)| match event {
+                Event::Message(message) => message.id.is_reply(),
+                event => matches!(event, Event::Confirmed { .. } | Event::Failed { .. }),
+            })
+    }
+
     pub(crate) fn get_ready_time(&self) -> Nanos {
         self.ready_time
     }

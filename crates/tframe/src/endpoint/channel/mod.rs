@@ -560,7 +560,11 @@ impl Channel {
     /// Fails every send that has no outcome once the engine has stopped, and discards the messages,
     /// which it can no longer confirm. `drain_queues` runs when no more commands are accepted.
     pub(super) fn close(&self, drain_queues: impl FnOnce()) {
-        self.state.lock().phase = Phase::Closed;
+        let mut state = self.state.lock();
+        state.phase = Phase::Closed;
+        // A panic may have interrupted a batch, and the engine's side waits until the queue is empty.
+        state.completions.queue.release_entries();
+        drop(state);
         drain_queues();
         let mut state = self.state.lock();
         state.inbox = Inbox::default();
