@@ -54,6 +54,7 @@ local frame_layouts = {
         "Offer", "body_length", "lowest_version", "highest_version", "offer_flags", "window_scale",
         "segment_size", "nonce", "echoed_nonce",
     },
+    [129] = { "ResolvedRange", "body_length", "number", "count" },
 }
 local extension_layout = { "Extension", "data" }
 

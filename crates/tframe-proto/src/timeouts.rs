@@ -154,6 +154,10 @@ pub const MIN_QUERY_INTERVAL_NS: Nanos = 20 * MILLISECOND;
 pub const MAX_QUERY_INTERVAL_NS: Nanos = 160 * MILLISECOND;
 /// After a `Missing` frame, a stream is queried as often as a flow for this long.
 pub const MISSING_LIFETIME_NS: Nanos = SECOND;
+/// An overdue receipt waits this long for room in a record of a backlog.
+pub const MAX_RECEIPT_OVERDUE_NS: Nanos = 200 * MICROSECOND;
+/// The interval between attempts to queue cancellations for the application.
+pub const CANCELLATION_RETRY_NS: Nanos = MILLISECOND;
 /// A peer may hold scarce reassembly memory for this long without sending.
 pub const RESERVATION_TIMEOUT_NS: Nanos = SECOND;
 // A sender repeats a lost announcement several times before it loses its reservation.

@@ -106,12 +106,17 @@ impl Engine {
             Command::Connect => {}
             Command::Notify(notice) => self.handle_notice(now, id, notice),
             Command::Evict => self.evict_subflow(now, id),
-            Command::Cancel { tag, engine } => {
-                let failures = peer.session.fail_messages(
-                    FailureReason::Cancelled,
-                    &mut self.data.records,
-                    |submission| (submission.ticket.tag, submission.ticket.engine) == (tag, engine),
-                );
+            Command::Cancel {
+                tag,
+                engine,
+                includes_replies,
+            } => {
+                let failures =
+                    peer.session
+                        .cancel_messages(now, tag, &mut self.data.records, |submission| {
+                            submission.ticket.engine == engine
+                                && (includes_replies || !submission.is_reply())
+                        });
                 self.delivery
                     .events
                     .report_failures(failures, &mut self.counters);

@@ -165,6 +165,7 @@ impl Engine {
                 subflow.held.postpone_scan(now);
             }
         }
+        self.report_cancellations(now, index);
         let Some(subflow) = self.data.subflows.mark_ready(index) else {
             return;
         };

@@ -6,8 +6,8 @@ use crate::collections::{RecordId, RecordStore};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
 use crate::wire::record::AckPolicy;
 
-/// Frames beyond this number are dropped. Queries and repeated announcements recover from that, and
-/// a peer that stops acknowledging cannot claim more memory.
+/// Frames beyond this number are dropped, so that a peer that stops acknowledging cannot claim more
+/// memory. `session/resync.rs` lists how each type recovers from that.
 const MAX_QUEUED_FRAMES: usize = 16_384;
 
 enum Packing {
@@ -18,23 +18,45 @@ enum Packing {
 }
 
 #[derive(Default)]
-pub struct ControlQueue(VecDeque<(Frame<'static>, Packing)>);
+pub struct ControlQueue {
+    frames: VecDeque<(Frame<'static>, Packing)>,
+    pub has_dropped: bool,
+}
 
 impl ControlQueue {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.frames.is_empty()
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.frames.len()
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.frames.len() >= MAX_QUEUED_FRAMES
     }
 
     #[inline]
     pub fn push_shared(&mut self, frame: Frame<'static>, ack_policy: AckPolicy) {
-        if self.0.len() < MAX_QUEUED_FRAMES {
-            self.0.push_back((frame, Packing::Shared(ack_policy)));
+        // Nothing repeats these frames on the same path, and a peer cannot multiply them.
+        if !self.is_full()
+            || matches!(
+                frame,
+                Frame::Finish { .. } | Frame::Closing | Frame::Drained
+            )
+        {
+            self.frames.push_back((frame, Packing::Shared(ack_policy)));
+        } else {
+            self.has_dropped = true;
         }
     }
 
     pub fn push_alone(&mut self, frame: Frame<'static>, record_length: u16) {
-        self.0.push_back((frame, Packing::Alone(record_length)));
+        self.frames
+            .push_back((frame, Packing::Alone(record_length)));
     }
 
     /// Moves the first frames into a new record of at most `capacity` bytes.
@@ -42,7 +64,7 @@ impl ControlQueue {
         let id = records.allocate(AckPolicy::Background);
         let record = &mut records[id];
         if let Some((frame, Packing::Alone(length))) = self
-            .0
+            .frames
             .pop_front_if(|(_, packing)| matches!(packing, Packing::Alone(_)))
         {
             frame.encode(&mut record.bytes);
@@ -54,16 +76,16 @@ impl ControlQueue {
             record.is_open = false;
         }
         while record.has_room(MAX_CONTROL_BYTES, capacity)
-            && let Some((frame, Packing::Shared(ack_policy))) = self.0.front()
+            && let Some((frame, Packing::Shared(ack_policy))) = self.frames.front()
         {
             frame.encode(&mut record.bytes);
             record.ack_policy = record.ack_policy.min(*ack_policy);
-            self.0.pop_front();
+            self.frames.pop_front();
         }
         id
     }
 
     pub fn shrink_to_fit(&mut self) {
-        self.0.shrink_to_fit();
+        self.frames.shrink_to_fit();
     }
 }

@@ -277,6 +277,25 @@ impl Path {
     }
 
     #[inline]
+    pub fn get_control_count(&self) -> usize {
+        self.control.len()
+    }
+
+    pub fn is_control_full(&self) -> bool {
+        self.control.is_full()
+    }
+
+    /// Returns whether a control frame was dropped since the last `take_dropped_control`.
+    #[inline]
+    pub fn has_dropped_control(&self) -> bool {
+        self.control.has_dropped
+    }
+
+    pub fn take_dropped_control(&mut self) -> bool {
+        std::mem::take(&mut self.control.has_dropped)
+    }
+
+    #[inline]
     pub fn get_deadline(&self) -> Nanos {
         self.get_flow().map_or(Nanos::MAX, Flow::get_deadline)
     }

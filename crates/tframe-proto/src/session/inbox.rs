@@ -1,16 +1,20 @@
 //! Deduplication of received messages, and their receipts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::outgoing::Confirmation;
 use crate::Nanos;
-use crate::collections::{RangeSet, StoredRecord};
-use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, Refusal};
+use crate::collections::{NumberSet, StoredRecord};
+use crate::timeouts::MAX_RECEIPT_OVERDUE_NS;
+use crate::wire::frame::{Frame, MAX_CONTROL_BYTES, Refusal, Role};
 use crate::wire::record::AckPolicy;
 
 /// Bounds the deduplication sets and the unsent receipts of a session.
 const MAX_RANGES: usize = 1 << 16;
+/// Bounds the gaps that accepted messages leave until their receipt or reply. It is about twice the
+/// open calls that a peer's default limits allow.
+const MAX_OPEN_RANGES: usize = 4 * MAX_RANGES;
 /// Bounds the refusals that a session can repeat. It is a peer's default budget for replies.
 const MAX_REFUSALS: usize = 1 << 14;
 /// This many consecutive receipts are sent without delay, because each holds budget at its sender.
@@ -35,11 +39,19 @@ pub enum Arrival {
 
 pub struct Inbox {
     /// Numbers that are never accepted again.
-    accepted: RangeSet,
+    accepted: NumberSet,
     /// Numbers that the application has dequeued, or that the sender has resolved.
-    confirmed: RangeSet,
+    confirmed: NumberSet,
+    /// The accepted numbers, except those of requests whose caller may still wait for a reply.
+    answered: NumberSet,
+    /// Requests whose caller has stopped waiting, until the application is told.
+    cancelled: VecDeque<Range<u64>>,
+    /// On the sender's clock, when it stops waiting for any accepted message.
+    last_deadline_us: u64,
     /// The refusals that the sender has not resolved.
     refusals: BTreeMap<u64, Refusal>,
+    /// The refusals from this number on are sent again.
+    sweep_number: Option<u64>,
     /// The newest unsent receipts. It is empty only if there are none.
     last_receipt: Range<u64>,
     earlier_receipts: Vec<Range<u64>>,
@@ -51,9 +63,13 @@ pub struct Inbox {
 impl Default for Inbox {
     fn default() -> Self {
         Self {
-            accepted: RangeSet::default(),
-            confirmed: RangeSet::default(),
+            accepted: NumberSet::default(),
+            confirmed: NumberSet::default(),
+            answered: NumberSet::default(),
+            cancelled: VecDeque::new(),
+            last_deadline_us: 0,
             refusals: BTreeMap::new(),
+            sweep_number: None,
             last_receipt: 0..0,
             earlier_receipts: Vec::new(),
             receipt_deadline: Nanos::MAX,
@@ -78,29 +94,65 @@ impl Inbox {
         self.accepted.contains(number)
     }
 
-    /// Returns whether `number` can be recorded without exceeding the bound on ranges.
+    pub fn is_open_request(&self, number: u64) -> bool {
+        self.accepted.contains(number) && !self.answered.contains(number)
+    }
+
+    /// Records that the sender waits for none of the messages accepted so far.
+    pub fn clear_deadline(&mut self) {
+        self.last_deadline_us = 0;
+    }
+
+    /// Returns whether `number` can be accepted without exceeding the bounds on ranges. A sender always
+    /// makes progress: the lowest absent number adds no range to `accepted`, and the further gaps of
+    /// the other sets close when an accepted message ends.
     #[inline]
     pub fn has_room(&self, number: u64) -> bool {
-        self.accepted
-            .get_ranges()
-            .len()
-            .max(self.confirmed.get_ranges().len())
-            < MAX_RANGES
-            || number <= self.accepted.get_prefix_end()
+        self.confirmed
+            .get_range_count()
+            .max(self.answered.get_range_count())
+            < MAX_OPEN_RANGES
+            && self.accepted.has_room(number..number + 1, MAX_RANGES)
     }
 
     #[inline(always)]
-    pub fn accept_number(&mut self, number: u64) {
+    pub fn accept_number(&mut self, number: u64, role: Role) {
         self.accepted.insert(number..number + 1);
+        if !matches!(role, Role::Request { .. }) {
+            self.answered.insert(number..number + 1);
+        }
+        if let Role::OneWay { deadline_us }
+        | Role::Request { deadline_us }
+        | Role::Reply { deadline_us, .. } = role
+        {
+            self.last_deadline_us = self.last_deadline_us.max(deadline_us);
+        }
     }
 
     /// Records that a message is never accepted again, and what to answer a query for it.
     pub fn refuse_number(&mut self, number: u64, refusal: Refusal) {
-        self.accept_number(number);
+        self.accepted.insert(number..number + 1);
+        self.answered.insert(number..number + 1);
         self.refusals.insert(number, refusal);
         if self.refusals.len() > MAX_REFUSALS {
             self.refusals.pop_first();
         }
+    }
+
+    pub fn begin_refusal_sweep(&mut self) {
+        self.sweep_number = self.refusals.keys().next().copied();
+    }
+
+    #[inline(always)]
+    pub fn is_sweeping(&self) -> bool {
+        self.sweep_number.is_some()
+    }
+
+    /// Returns the next refusal of the sweep.
+    pub fn take_repeated_refusal(&mut self) -> Option<Frame<'static>> {
+        let (&number, &refusal) = self.refusals.range(self.sweep_number.take()?..).next()?;
+        self.sweep_number = Some(number + 1);
+        Some(Frame::Refuse { number, refusal })
     }
 
     /// Records that the application has a message, whose receipt must leave by `deadline`.
@@ -111,12 +163,17 @@ impl Inbox {
     }
 
     #[inline(always)]
+    pub fn is_receipt_list_full(&self) -> bool {
+        self.earlier_receipts.len() + 1 >= MAX_RANGES
+    }
+
+    #[inline(always)]
     fn add_receipt(&mut self, numbers: Range<u64>, policy: AckPolicy, deadline: Nanos) {
         if !self.has_receipts() {
             self.last_receipt = numbers;
         } else if self.last_receipt.end == numbers.start {
             self.last_receipt.end = numbers.end;
-        } else if self.earlier_receipts.len() + 1 < MAX_RANGES {
+        } else if !self.is_receipt_list_full() {
             std::hint::cold_path();
             self.earlier_receipts
                 .push(std::mem::replace(&mut self.last_receipt, numbers));
@@ -133,6 +190,7 @@ impl Inbox {
     #[inline(always)]
     pub fn confirm_by_reply(&mut self, request: u64) {
         self.confirmed.insert(request..request + 1);
+        self.answered.insert(request..request + 1);
         if self.has_receipts() {
             let last = &mut self.last_receipt;
             if last.end == request + 1 {
@@ -176,19 +234,60 @@ impl Inbox {
     }
 
     /// Returns the policy of a record for the receipts, if they can wait no longer. If
-    /// `has_more_messages`, their records can carry a few overdue receipts.
+    /// `has_more_messages`, their records have a little longer to carry the receipts, if they have room.
     #[inline(always)]
     pub fn get_due_policy(&self, now: Nanos, has_more_messages: bool) -> Option<AckPolicy> {
         let has_many = self.last_receipt.end - self.last_receipt.start >= MAX_DELAYED_RECEIPTS;
-        (has_many || (!has_more_messages && now >= self.receipt_deadline))
+        let grace_ns = MAX_RECEIPT_OVERDUE_NS * Nanos::from(has_more_messages);
+        (has_many || now >= self.receipt_deadline.saturating_add(grace_ns))
             .then_some(self.receipt_ack_policy)
     }
 
-    /// Closes the gaps that failed messages left below `end`.
-    pub fn handle_resolved(&mut self, end: u64) {
-        self.accepted.insert(0..end);
-        self.confirmed.insert(0..end);
-        self.refusals = self.refusals.split_off(&end);
+    /// Records that the sender has an outcome for `numbers`, which closes the gaps of failed messages.
+    /// Numbers without room are left to a later frame that covers them.
+    pub fn resolve_numbers(&mut self, numbers: Range<u64>) {
+        let has_room = self.accepted.has_room(numbers.clone(), MAX_RANGES)
+            && self.confirmed.has_room(numbers.clone(), MAX_OPEN_RANGES)
+            && self.answered.has_room(numbers.clone(), MAX_OPEN_RANGES);
+        if !has_room {
+            return;
+        }
+        let mut start = numbers.start;
+        while let Some(unanswered) = self.answered.find_gap(start..numbers.end) {
+            start = unanswered.end;
+            self.queue_cancellations(unanswered);
+        }
+        for set in [&mut self.accepted, &mut self.confirmed, &mut self.answered] {
+            set.insert(numbers.clone());
+        }
+        self.refusals
+            .extract_if(numbers, |_, _| true)
+            .for_each(drop);
+    }
+
+    /// Queues the accepted numbers among `unanswered`.
+    fn queue_cancellations(&mut self, mut unanswered: Range<u64>) {
+        while !unanswered.is_empty() && self.cancelled.len() < MAX_OPEN_RANGES {
+            let unseen = self
+                .accepted
+                .find_gap(unanswered.clone())
+                .unwrap_or(unanswered.end..unanswered.end);
+            if unanswered.start < unseen.start {
+                self.cancelled.push_back(unanswered.start..unseen.start);
+            }
+            unanswered.start = unseen.end;
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_cancellations(&self) -> bool {
+        !self.cancelled.is_empty()
+    }
+
+    pub fn pop_cancellation(&mut self) -> Option<u64> {
+        let number = self.cancelled.front_mut()?.next();
+        self.cancelled.pop_front_if(|numbers| numbers.is_empty());
+        number
     }
 
     /// Repeats the receipts in `numbers`, and passes the other answers to `push_answer`. Messages
@@ -228,8 +327,8 @@ mod tests {
     #[test]
     fn a_query_gets_no_answer_for_a_message_that_waits_for_the_application() {
         let mut inbox = Inbox::default();
-        inbox.accept_number(0);
-        inbox.accept_number(1);
+        inbox.accept_number(0, Role::Probe);
+        inbox.accept_number(1, Role::Probe);
         inbox.confirm_number(0, AckPolicy::Immediate, 5);
         inbox.pop_receipt();
         let mut answers = Vec::new();
@@ -239,6 +338,27 @@ mod tests {
             (inbox.pop_receipt(), inbox.pop_receipt()),
             (Some(0..1), None)
         );
+    }
+
+    #[test]
+    fn alternating_numbers_leave_a_bounded_number_of_ranges() {
+        let creators: [fn(&mut Inbox, u64); 2] = [
+            |inbox, number| inbox.resolve_numbers(number..number + 1),
+            |inbox, number| inbox.refuse_number(number, Refusal::TooLarge),
+        ];
+        for create_gap in creators {
+            let mut inbox = Inbox::default();
+            for number in (0..4 * MAX_OPEN_RANGES as u64).step_by(2) {
+                if inbox.has_room(number) {
+                    create_gap(&mut inbox, number);
+                    inbox.accept_number(number + 1, Role::Probe);
+                    inbox.confirm_number(number + 1, AckPolicy::Immediate, 0);
+                }
+            }
+            assert!(inbox.confirmed.get_range_count() <= MAX_OPEN_RANGES);
+            inbox.resolve_numbers(0..1 << 40);
+            assert!(inbox.has_room(1 << 41));
+        }
     }
 
     #[test]

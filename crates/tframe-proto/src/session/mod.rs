@@ -4,6 +4,7 @@
 mod backlog;
 mod budget;
 mod drain;
+mod failed_replies;
 mod fair_queue;
 mod inbox;
 mod incoming;
@@ -16,12 +17,14 @@ mod reassembly;
 mod receive;
 mod redirect;
 mod repair;
+mod resync;
 mod scheduling;
 mod send;
 mod send_gap;
 mod shared_lease;
 mod slots;
 mod state;
+mod tag_index;
 
 pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
 pub use budget::{Charge, ReceiveBudget, Reservation, SendBudget, Usage, is_within_share};

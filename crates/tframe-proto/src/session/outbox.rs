@@ -7,8 +7,9 @@ use super::budget::CallOrder;
 use super::long_message::LongMessage;
 use super::outgoing::{Body, Confirmation, Outgoing, Submission};
 use super::send_gap::{GapVerdict, SendGap};
+use super::tag_index::TagIndex;
 use crate::Nanos;
-use crate::collections::{NumberTable, Queue, RecordId, RecordStore, StoredRecord};
+use crate::collections::{NumberSet, NumberTable, Queue, RecordId, RecordStore, StoredRecord};
 use crate::driver::Output;
 use crate::event::{Delivery, Payload};
 use crate::path::{Class, Flow, MAX_SHORT_RECORD_BYTES, PacketWriter, Path, RecordBatch};
@@ -18,6 +19,14 @@ use crate::wire::record::{self, AckPolicy};
 
 /// A scan for expired messages is repeated no sooner than this time per message.
 const EXPIRY_SCAN_NS_PER_MESSAGE: Nanos = 50;
+
+/// Failures above an open message are reported once there are this many, or a quarter as many as
+/// open messages. Until then each is a gap in the receiver's sets.
+const MIN_SWEPT_FAILURES: usize = 1024;
+/// A receipt for at most this many numbers is applied without a check for repetition.
+const MAX_UNCHECKED_RECEIPT_LENGTH: u64 = 8;
+/// `receipted` may have this many ranges more than twice the open messages.
+const MAX_EXCESS_RECEIPT_RANGES: usize = 64;
 
 /// How records of short messages may be joined into one burst on a flow.
 #[derive(Clone, Copy)]
@@ -45,6 +54,15 @@ pub struct Outbox {
     uncovered_failure: Option<u64>,
     /// The value of the last `Resolved` frame.
     reported_end: u64,
+    /// Failures since the last `Resolved` frame that covered all, or the start of the last sweep.
+    unreported_failure_count: usize,
+    /// The resolved numbers from this one on are reported in `ResolvedRange` frames.
+    sweep_number: Option<u64>,
+    /// Numbers that a long receipt has covered, so that its repetition visits no message again.
+    receipted: NumberSet,
+    tags: TagIndex,
+    /// Whether a record in `unsent` may have lost its last message.
+    has_empty_records: bool,
 }
 
 impl Default for Outbox {
@@ -61,6 +79,11 @@ impl Default for Outbox {
             expiry_at: Nanos::MAX,
             uncovered_failure: None,
             reported_end: 0,
+            unreported_failure_count: 0,
+            sweep_number: None,
+            receipted: NumberSet::default(),
+            tags: TagIndex::default(),
+            has_empty_records: false,
         }
     }
 }
@@ -155,6 +178,10 @@ impl Outbox {
             .find_map(|(_, message)| message.submission.get_call_order())
     }
 
+    pub fn list_tagged_numbers(&mut self, tag: u64) -> Vec<u64> {
+        self.tags.list_numbers(tag, &mut self.messages)
+    }
+
     pub fn select_numbers(&self, predicate: impl Fn(&Outgoing) -> bool) -> Vec<u64> {
         self.iter()
             .filter(|(_, message)| predicate(message))
@@ -238,6 +265,7 @@ impl Outbox {
         }
         let (submission, data) = (message.submission, message.body.copy_data(records));
         message.body.release(records);
+        self.has_empty_records = true;
         let body = self.build_body(number, &submission, Payload::Shared(&data), records);
         if let Some(message) = self.messages.get_mut(number) {
             message.body = body;
@@ -259,6 +287,7 @@ impl Outbox {
                 .iter()
                 .for_each(|&(id, _)| records[id].is_open = false);
         }
+        self.has_empty_records = true;
         let is_sent = |message: &Outgoing| message.get_delivery(records) == Delivery::Unknown;
         for number in self.select_numbers(is_sent) {
             if let Some(message) = self.messages.get_mut(number) {
@@ -274,6 +303,25 @@ impl Outbox {
                 || (must_repack && matches!(message.body, Body::Inline { .. }));
             is_affected && message.get_sent_time(records).is_none()
         })
+    }
+
+    /// Removes from a receipt's `numbers` the first run that must be applied. A confirmed call stays
+    /// in the table, so the work would otherwise grow with each repetition.
+    #[inline(always)]
+    pub fn take_receipt_run(&mut self, numbers: &mut Range<u64>) -> Option<Range<u64>> {
+        if numbers.end - numbers.start <= MAX_UNCHECKED_RECEIPT_LENGTH {
+            return Some(std::mem::take(numbers)).filter(|run| !run.is_empty());
+        }
+        if self.receipted.get_range_count() > 2 * self.len() + MAX_EXCESS_RECEIPT_RANGES {
+            self.receipted = NumberSet::default();
+        }
+        self.receipted.insert(0..self.get_resolved_end());
+        let run = self
+            .receipted
+            .find_gap(numbers.start..numbers.end.min(self.next_number))?;
+        self.receipted.insert(run.clone());
+        numbers.start = run.end;
+        Some(run)
     }
 
     /// Confirms the first message in `numbers`, and advances `numbers` past it. A call stays.
@@ -320,6 +368,13 @@ impl Outbox {
     pub fn remove_failed(&mut self, number: u64) -> Option<Outgoing> {
         let message = self.messages.remove(number)?;
         self.uncovered_failure = self.uncovered_failure.max(Some(number));
+        self.has_empty_records = true;
+        self.unreported_failure_count += 1;
+        if self.unreported_failure_count >= MIN_SWEPT_FAILURES.max(self.len() / 4)
+            && !self.is_sweeping()
+        {
+            self.begin_sweep();
+        }
         Some(message)
     }
 
@@ -339,9 +394,38 @@ impl Outbox {
 
     pub fn build_resolved_frame(&mut self) -> Option<Frame<'static>> {
         let end = self.get_resolved_end();
-        self.uncovered_failure.take_if(|number| *number < end);
+        if self
+            .uncovered_failure
+            .take_if(|number| *number < end)
+            .is_some()
+        {
+            self.unreported_failure_count = 0;
+        }
         self.reported_end = end;
         (end > 0).then_some(Frame::Resolved(end))
+    }
+
+    /// Starts to report the resolved numbers above the oldest open message.
+    pub fn begin_sweep(&mut self) {
+        (self.sweep_number, self.unreported_failure_count) = (Some(0), 0);
+    }
+
+    #[inline(always)]
+    pub fn is_sweeping(&self) -> bool {
+        self.sweep_number.is_some()
+    }
+
+    /// Returns the next frame of the sweep.
+    pub fn take_resolved_range(&mut self) -> Option<Frame<'static>> {
+        let mut start = self.sweep_number.take()?.max(self.get_resolved_end());
+        while self.messages.get_mut(start).is_some() {
+            start += 1;
+        }
+        let end = self.messages.find_first(start..u64::MAX);
+        self.sweep_number = end;
+        Some(start..end.unwrap_or(self.next_number))
+            .filter(|numbers| !numbers.is_empty())
+            .map(Frame::ResolvedRange)
     }
 
     /// Recomputes the expiry time after expired messages have been removed.
@@ -356,7 +440,11 @@ impl Outbox {
     }
 
     /// Drops unsent records that no longer hold a message.
+    #[inline(always)]
     pub fn drop_empty_records(&mut self, records: &mut RecordStore) {
+        if !std::mem::take(&mut self.has_empty_records) {
+            return;
+        }
         self.unsent.retain(|&(id, _)| {
             let has_message = records[id].reference_count > 1;
             if !has_message {
@@ -476,5 +564,6 @@ impl Outbox {
     pub fn shrink_to_fit(&mut self) {
         self.messages.shrink_to_fit();
         self.unsent.shrink_to_fit();
+        (self.receipted, self.tags) = Default::default();
     }
 }

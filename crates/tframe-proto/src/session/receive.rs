@@ -12,7 +12,7 @@ use crate::collections::RecordStore;
 use crate::congestion::{LinkShare, LinkState};
 use crate::path::{Cursor, PathLoss};
 use crate::stats::Counters;
-use crate::timeouts::{MAX_QUERY_INTERVAL_NS, REPLY_REPLACEMENT_NS};
+use crate::timeouts::{CANCELLATION_RETRY_NS, MAX_QUERY_INTERVAL_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
 use crate::wire::record::AckPolicy;
 use crate::wire::tag;
@@ -54,9 +54,9 @@ impl Session {
 
     /// Schedules the failure of a call whose reply exceeded this endpoint's limit.
     pub fn record_oversized_reply(&mut self, now: Nanos, request: u64, serial: u32) {
-        if serial == self.serial {
-            self.oversized_replies
-                .push((now + REPLY_REPLACEMENT_NS, request));
+        if serial == self.serial && self.inbox.is_open_request(request) {
+            self.failed_replies
+                .insert(now, request, Refusal::ReplyTooLarge);
         }
     }
 
@@ -112,7 +112,7 @@ impl Session {
         role: Role,
         records: &mut RecordStore,
     ) -> Option<Arrival> {
-        self.inbox.accept_number(number);
+        self.inbox.accept_number(number, role);
         self.received_count += 1;
         match role {
             Role::OneWay { deadline_us } => Some(Arrival::OneWay { deadline_us }),
@@ -310,19 +310,10 @@ impl Session {
         Ok(message.filter(|_| self.is_acceptable(number, counters)))
     }
 
-    /// Handles a `Cancel` that ends at `position`. Returns whether the message had been accepted.
-    pub fn handle_cancel(
-        &mut self,
-        number: u64,
-        position: u64,
-        budget: &mut ReceiveBudget,
-    ) -> bool {
-        let was_accepted = self.inbox.is_duplicate(number);
-        if !was_accepted && self.inbox.has_room(number) {
-            self.inbox.accept_number(number);
-        }
-        self.discard_incoming(number..number + 1, position, budget);
-        was_accepted
+    /// Returns the next request whose caller has stopped waiting, if `has_room` for its event.
+    pub fn pop_cancellation(&mut self, now: Nanos, has_room: bool) -> Option<u64> {
+        self.report_cancellations_at = now + CANCELLATION_RETRY_NS;
+        has_room.then(|| self.inbox.pop_cancellation())?
     }
 
     pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) {
@@ -344,5 +335,6 @@ impl Session {
 
     pub fn handle_drained(&mut self) {
         self.drain.handle_drained();
+        self.inbox.clear_deadline();
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::budget::ReceiveBudget;
 use super::drain::Drain;
+use super::failed_replies::FailedReplies;
 use super::inbox::Inbox;
 use super::outgoing::{Body, Failure, Outgoing};
 use super::state::Session;
@@ -16,10 +17,10 @@ use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS, MAX_QUEUE_DELAY_NS};
-use crate::wire::frame::{Frame, MAX_QUERY_LENGTH, Refusal};
+use crate::wire::frame::{Frame, MAX_QUERY_LENGTH};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
-/// A `Resolved` frame for fewer messages waits for a record that is sent anyway.
+/// While messages are open, a `Resolved` frame for fewer waits for a record that is sent anyway.
 const MIN_RESOLVED_NUMBERS: u64 = 32;
 
 impl Session {
@@ -28,7 +29,7 @@ impl Session {
     pub fn attach_path(
         &mut self,
         now: Nanos,
-        mut path: Path,
+        path: Path,
         lease_end: Nanos,
         keepalive_ns: Nanos,
         records: &mut RecordStore,
@@ -39,13 +40,11 @@ impl Session {
             // The credentials in `Bind` are the first token, and the rest of its record is not read.
             self.lease.create_token(now, false);
         }
-        if let Some(frame) = self.outbox.build_resolved_frame() {
-            path.push_control(frame);
-        }
         let unsent_numbers = self
             .outbox
             .prepare_restart(path.get_short_capacity(), records);
         self.path = Some(path);
+        self.begin_resync();
         self.outbox.record_pause(now);
         self.queries.start_unlimited_round();
         // The failure of a reply may have been lost too.
@@ -56,7 +55,6 @@ impl Session {
         for number in unsent_numbers {
             self.resend_message(now, number, records);
         }
-        self.outbox.drop_empty_records(records);
     }
 
     /// Removes the path, with the state that refers to its slots and positions.
@@ -74,7 +72,7 @@ impl Session {
         self.inbox = Inbox::default();
         self.lease.forget_peer_clock();
         self.received_count = 0;
-        self.oversized_replies.clear();
+        self.failed_replies = FailedReplies::default();
         self.unconfirmed_replies = 0;
         self.serial = self.serial.wrapping_add(1);
         self.fail_outgoing(records, |message, records| {
@@ -107,18 +105,17 @@ impl Session {
     /// Returns when `expire_messages` and `handle_timers` are due.
     #[inline(always)]
     pub fn get_deadline(&self) -> Nanos {
-        let expiry_at = self.outbox.get_expiry_time();
+        let mut expiry_at = self.outbox.get_expiry_time();
+        if self.inbox.has_cancellations() {
+            expiry_at = expiry_at.min(self.report_cancellations_at);
+        }
         let Some(path) = &self.path else {
             return expiry_at;
         };
         expiry_at
             .min(path.get_deadline())
             .min(self.inbox.get_deadline())
-            .min(
-                self.oversized_replies
-                    .first()
-                    .map_or(Nanos::MAX, |entry| entry.0),
-            )
+            .min(self.failed_replies.get_deadline())
             .min(self.queries.get_deadline())
             .min(self.get_liveness_deadline(path))
             .min(
@@ -146,11 +143,8 @@ impl Session {
         random: &mut fastrand::Rng,
         counters: &mut Counters,
     ) -> Result<(), PathLoss> {
-        for (_, number) in Vec::from_iter(
-            self.oversized_replies
-                .extract_if(.., |entry| now >= entry.0),
-        ) {
-            self.refuse_message(number, Refusal::ReplyTooLarge);
+        for (number, refusal) in self.failed_replies.take_due(now) {
+            self.refuse_message(number, refusal);
         }
         self.query_messages(now, records, random);
         if let Some(reassembly) = &mut self.reassembly {
@@ -228,7 +222,9 @@ impl Session {
                     .is_some_and(|time| time <= cutoff)
             }) | self.repeat_announcements(cutoff);
         }
-        if self.outbox.count_coverable_numbers() >= MIN_RESOLVED_NUMBERS
+        let coverable_count = self.outbox.count_coverable_numbers();
+        if (coverable_count >= MIN_RESOLVED_NUMBERS
+            || (coverable_count > 0 && self.outbox.is_empty()))
             && let Some(frame) = self.outbox.build_resolved_frame()
         {
             self.push_control(frame);
@@ -281,10 +277,15 @@ impl Session {
         has_repeated
     }
 
-    /// Handles a `Resolved` frame that ends at `position`.
-    pub fn handle_resolved(&mut self, end: u64, position: u64, budget: &mut ReceiveBudget) {
-        self.inbox.handle_resolved(end);
-        self.discard_incoming(0..end, position, budget);
+    /// Handles a frame that ends at `position` and says that `numbers` have an outcome.
+    pub fn handle_resolved(
+        &mut self,
+        numbers: Range<u64>,
+        position: u64,
+        budget: &mut ReceiveBudget,
+    ) {
+        self.discard_incoming(numbers.clone(), position, budget);
+        self.inbox.resolve_numbers(numbers);
     }
 
     /// Answers a `Query` that ends at `position`.
@@ -304,7 +305,11 @@ impl Session {
             return Err(PathLoss::TagsFailed);
         }
         self.discard_incoming(numbers.clone(), position, budget);
-        if let Some(path) = &mut self.path {
+        // Answers that would be dropped are not computed, which bounds the work between two writes.
+        if let Some(path) = &mut self.path
+            && !path.is_control_full()
+            && !self.inbox.is_receipt_list_full()
+        {
             self.inbox
                 .answer_query(now, numbers, |frame| path.push_control(frame));
         }

@@ -74,7 +74,7 @@ impl Session {
         }
         if let Role::Reply { request, .. } = submission.role {
             self.inbox.confirm_by_reply(request);
-            self.oversized_replies.retain(|entry| entry.1 != request);
+            self.failed_replies.remove(request);
         }
     }
 
@@ -161,6 +161,10 @@ impl Session {
         writer: &mut PacketWriter<'_, impl Output>,
     ) -> bool {
         self.lease.start_holding_time(now);
+        self.outbox.drop_empty_records(records);
+        if self.is_resync_due() {
+            self.continue_resync();
+        }
         let Some(path) = &mut self.path else {
             return false;
         };
@@ -186,8 +190,15 @@ impl Session {
             #[inline(always)]
             |record| append_frames(now, inbox, lease, record, capacity),
         );
-        if let Some(policy) = inbox.get_due_policy(now, has_more_messages) {
+        // Full records of messages have room for neither receipts nor lease frames.
+        let is_lease_starved =
+            has_more_messages && lease.is_renewal_due(now) && !path.has_control();
+        let due_policy = inbox.get_due_policy(now, has_more_messages);
+        if let Some(policy) = due_policy.or(is_lease_starved.then_some(AckPolicy::Delayed)) {
             std::hint::cold_path();
+            if is_lease_starved {
+                path.push_control_with(Frame::Padding, policy);
+            }
             while let Some(numbers) = inbox.pop_receipt() {
                 path.push_control_with(Frame::Receipt(numbers), policy);
             }
@@ -202,6 +213,7 @@ impl Session {
                     .get_flow()
                     .is_some_and(|flow| flow.has_repairs(Class::Short)))
                 && !writer.has_capacity())
+            || self.is_resync_due()
     }
 
     /// Returns the priority and remaining bytes of the long data that can be sent now. Repairs
@@ -260,6 +272,12 @@ impl Session {
         path.flush(now, writer);
     }
 
+    /// See [`Outbox::take_receipt_run`](super::outbox::Outbox::take_receipt_run).
+    #[inline(always)]
+    pub fn take_receipt_run(&mut self, numbers: &mut Range<u64>) -> Option<Range<u64>> {
+        self.outbox.take_receipt_run(numbers)
+    }
+
     /// Applies a receipt to the first message in `numbers`, and advances `numbers` past it.
     #[inline(always)]
     pub fn confirm_next(
@@ -286,8 +304,7 @@ impl Session {
         {
             self.push_control(Frame::Cancel { number });
         }
-        // An application that cancels a reply may send another. In the other cases of these two
-        // reasons, the call has ended.
+        // With these two reasons the call has ended, or `cancel_messages` ends it.
         if let Role::Reply { request, .. } = message.submission.role
             && message.submission.session == self.serial
             && !matches!(reason, FailureReason::Cancelled | FailureReason::TooLarge)
@@ -313,11 +330,37 @@ impl Session {
             .iter()
             .filter_map(|(number, message)| Some((number, find_reason(message, records)?)))
             .collect();
-        let failures = selected
+        selected
             .into_iter()
             .filter_map(|(number, reason)| self.fail_message(number, reason, records))
-            .collect();
-        self.outbox.drop_empty_records(records);
+            .collect()
+    }
+
+    /// Fails the messages with `tag` that `predicate` selects. The call of a reply among them fails
+    /// too, unless another reply follows.
+    #[must_use]
+    pub fn cancel_messages(
+        &mut self,
+        now: Nanos,
+        tag: u64,
+        records: &mut RecordStore,
+        predicate: impl Fn(&Submission) -> bool,
+    ) -> Vec<Failure> {
+        let mut failures = Vec::new();
+        for number in self.outbox.list_tagged_numbers(tag) {
+            let submission = self
+                .outbox
+                .get_mut(number)
+                .map(|message| message.submission);
+            let Some(submission) = submission.filter(&predicate) else {
+                continue;
+            };
+            if let Role::Reply { request, .. } = submission.role {
+                self.failed_replies
+                    .insert(now, request, Refusal::ReplyFailed);
+            }
+            failures.extend(self.fail_message(number, FailureReason::Cancelled, records));
+        }
         failures
     }
 
@@ -420,7 +463,6 @@ impl Session {
             messages.push((message.submission, message.body.copy_data(records)));
             message.body.release(records);
         }
-        self.outbox.drop_empty_records(records);
         messages
     }
 }

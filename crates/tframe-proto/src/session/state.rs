@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::drain::Drain;
+use super::failed_replies::FailedReplies;
 use super::inbox::Inbox;
 use super::lease::Lease;
 use super::outbox::Outbox;
@@ -42,8 +43,9 @@ pub struct Session {
     pub(super) unconfirmed_replies: u32,
     /// Long messages in progress on the current path.
     pub(super) reassembly: Option<Box<Reassembly>>,
-    /// Requests whose reply was too large, each with the time at which its call fails.
-    pub(super) oversized_replies: Vec<(Nanos, u64)>,
+    pub(super) failed_replies: FailedReplies,
+    /// When the application is next told of cancellations, if there are any.
+    pub(super) report_cancellations_at: Nanos,
     pub(super) lease: Lease,
     pub(super) keepalive_ns: Nanos,
     pub(super) drain: Drain,
@@ -64,7 +66,8 @@ impl Session {
             received_count: 0,
             unconfirmed_replies: 0,
             reassembly: None,
-            oversized_replies: Vec::new(),
+            failed_replies: FailedReplies::default(),
+            report_cancellations_at: 0,
             lease: Lease::default(),
             keepalive_ns: 0,
             drain: Drain::default(),
@@ -152,7 +155,7 @@ impl Session {
     }
 
     /// Queues a control frame on the current path. Without a path the frame is not needed: a new
-    /// path starts from a query.
+    /// path starts with a resync and a query.
     pub fn push_control(&mut self, frame: Frame<'static>) {
         if let Some(path) = &mut self.path {
             path.push_control(frame);

@@ -45,7 +45,8 @@ const REJECT: u8 = 25;
 const HOLDING_TIME: u8 = 48;
 const THROTTLE: u8 = 49;
 /// Types from here on have a length prefix, and are skipped when unknown.
-const FIRST_EXTENSION: u8 = offer::FRAME_TYPE + 1;
+const RESOLVED_RANGE: u8 = offer::FRAME_TYPE + 1;
+const FIRST_UNKNOWN_EXTENSION: u8 = RESOLVED_RANGE + 1;
 
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +140,8 @@ pub enum Frame<'a> {
     },
     /// Every lower message number has an outcome.
     Resolved(u64),
+    /// These message numbers have an outcome, although a lower one has none.
+    ResolvedRange(Range<u64>),
     Token {
         value: u64,
         urgent: bool,
@@ -248,6 +251,13 @@ impl Frame<'_> {
                 write_fields(buffer, REFUSE, [number, refusal as u64])
             }
             Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
+            Self::ResolvedRange(ref range) => {
+                let mut body = Vec::new();
+                write_integer(&mut body, range.start);
+                write_integer(&mut body, range.end - range.start);
+                buffer.push(RESOLVED_RANGE);
+                write_bytes(buffer, &body);
+            }
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
             Self::Echo {
                 value,
@@ -392,7 +402,8 @@ impl<'a> Reader<'a> {
                 _ => Rejection::Denied,
             }),
             offer::FRAME_TYPE => Frame::Offer(Box::new(Offer::decode(self.read_bytes()?)?)),
-            FIRST_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
+            RESOLVED_RANGE => Frame::ResolvedRange(Reader(self.read_bytes()?).read_range()?),
+            FIRST_UNKNOWN_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
             _ => return None,
         })
     }

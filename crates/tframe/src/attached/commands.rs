@@ -91,7 +91,7 @@ impl ClientQueues {
                     self.long_commands.expect_payload(command, 0)
                 }
                 (_, Command::Cancel(target, tag)) if has_waiting => {
-                    engine.cancel(now, target.as_destination(), *tag);
+                    engine.cancel_submission(now, target.as_destination(), *tag);
                     self.long_commands.expect_payload(command, 0);
                 }
                 (Content::Inline(bytes), _) => apply_command(

@@ -309,7 +309,9 @@ impl Reporter {
                 }
             }
             Command::ReportOversizedReply(request) => engine.report_oversized_reply(now, request),
-            Command::Cancel(target, tag) => engine.cancel(now, target.as_destination(), tag),
+            Command::Cancel(target, tag) => {
+                engine.cancel_submission(now, target.as_destination(), tag)
+            }
             // `connect` is a hint: the first send reports an unusable address.
             Command::Connect(address) => _ = engine.connect(now, address),
             Command::SetForcedTcp(target, forced) => engine.set_forced_tcp(

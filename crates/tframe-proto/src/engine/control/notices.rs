@@ -101,6 +101,12 @@ impl Engine {
             .with_registry(|registry| (registry.get_address(id), registry.find_peer_subflow(peer)));
         let released = std::mem::replace(&mut subflow.address, address)
             .filter(|&previous| Some(previous) != address);
+        if let Some(released) = released {
+            self.group
+                .lock_directory()
+                .former_holders
+                .insert(id, released);
+        }
         if address.is_some() || released.is_some() {
             subflow.released_address = released.map(Box::new);
         }

@@ -220,6 +220,10 @@ impl Engine {
         self.discard_held_messages(id.index, reason);
         self.group
             .with_registry(|registry| registry.remove_subflow(id));
+        self.group
+            .lock_directory()
+            .former_holders
+            .remove_subflow(id);
         self.delivery.events.reset_sender(id.index);
         self.detach_peer(id.index);
         self.control.moved_subflows.remove(&id.index);

@@ -8,13 +8,16 @@ use crate::Nanos;
 use crate::congestion::LinkState;
 use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
-use crate::path::{Cursor, Flow, Path, PathLoss};
+use crate::path::{Cursor, Flow, MAX_SHORT_RECORD_BYTES, Path, PathLoss};
 use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
 
 use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
+
+/// One frame or timer tells the application of at most this many cancellations.
+const MAX_CANCELLATIONS_PER_CALL: usize = 1024;
 
 /// Passes on the round trip that `flow` has measured at `now`, if any.
 #[inline(always)]
@@ -148,11 +151,17 @@ impl Engine {
     ) -> Option<Reader<'a>> {
         // These frames own nothing, and dropping a frame is a call.
         match *ManuallyDrop::new(reader.read_frame_fields(FRAME_TYPE)?) {
-            Frame::Message { number, role, data } => {
+            Frame::Message { number, role, data } if data.len() <= MAX_SHORT_RECORD_BYTES => {
                 self.handle_message(now, index, number, role, data, recipient)
             }
             Frame::Receipt(ref numbers) => {
-                self.handle_receipt(now, index, numbers.clone(), recipient)
+                let mut numbers = numbers.clone();
+                while !numbers.is_empty()
+                    && let Some(subflow) = self.data.subflows.get_mut(index)
+                    && let Some(run) = subflow.session.take_receipt_run(&mut numbers)
+                {
+                    self.handle_receipt(now, index, run, recipient)
+                }
             }
             _ => return None,
         }
@@ -199,7 +208,7 @@ impl Engine {
         // Replies are bounded by the calls that this endpoint has made.
         if !matches!(role, Role::Reply { .. })
             && !self.delivery.receive_budget.has_room(data.len(), 0)
-            && !self.make_inbound_room(now, index)
+            && !self.make_inbound_room(now, index, data.len())
         {
             if let Some(subflow) = self.data.subflows.get_mut(index) {
                 subflow.session.handle_full_queue(
@@ -413,6 +422,53 @@ impl Engine {
         Ok(())
     }
 
+    /// Handles a frame that ends at `position` and says that the peer has an outcome for `numbers`.
+    fn handle_resolved(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        numbers: std::ops::Range<u64>,
+        position: u64,
+    ) -> Result<(), PathLoss> {
+        let Some(subflow) = self.data.subflows.get_mut(index) else {
+            return Ok(());
+        };
+        subflow
+            .session
+            .handle_resolved(numbers, position, &mut self.delivery.receive_budget);
+        self.bulk.grants.check_update(index, &mut subflow.session);
+        self.report_cancellations(now, index);
+        Ok(())
+    }
+
+    /// Queues the events of requests whose caller has stopped waiting. Those without room wait for a timer.
+    pub(crate) fn report_cancellations(&mut self, now: Nanos, index: u32) {
+        let budget = &mut self.delivery.receive_budget;
+        for _ in 0..MAX_CANCELLATIONS_PER_CALL {
+            let Some(subflow) = self.data.subflows.get_mut(index) else {
+                return;
+            };
+            let Some(number) = subflow.session.pop_cancellation(now, budget.has_room(0, 0)) else {
+                return;
+            };
+            let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);
+            self.delivery.events.push_inbound(
+                index,
+                QueueTimes::new(now, Nanos::MAX),
+                Event::Cancelled(id),
+                budget,
+            );
+        }
+    }
+
+    /// Offers the held messages after a lease frame, or soon if the last scan was too recent.
+    fn request_held_scan(&mut self, now: Nanos, index: u32) {
+        let subflow = self.data.subflows.get_mut(index);
+        if subflow.is_some_and(|subflow| subflow.held.request_scan(now)) {
+            self.offer_held_messages(now, index);
+        }
+    }
+
     /// Processes any frame off the short-message path. Its record ends at `position`.
     #[inline(never)]
     fn handle_control_frame(
@@ -490,15 +546,7 @@ impl Engine {
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Throttle(duration)) => session.handle_throttle(now, duration),
             Some(Frame::Cancel { number }) => {
-                if session.handle_cancel(number, position, budget) && budget.has_room(0, 0) {
-                    let id = subflow.build_message_id(number, AckPolicy::Prompt, 0);
-                    self.delivery.events.push_inbound(
-                        index,
-                        QueueTimes::new(now, Nanos::MAX),
-                        Event::Cancelled(id),
-                        budget,
-                    );
-                }
+                return self.handle_resolved(now, index, number..number + 1, position);
             }
             Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,
             Some(Frame::Missing(numbers)) if numbers.is_empty() => {}
@@ -519,12 +567,17 @@ impl Engine {
                     &mut self.counters,
                 );
             }
-            Some(Frame::Resolved(end)) => session.handle_resolved(end, position, budget),
+            Some(Frame::Resolved(end)) => {
+                return self.handle_resolved(now, index, 0..end, position);
+            }
+            Some(Frame::ResolvedRange(numbers)) => {
+                return self.handle_resolved(now, index, numbers, position);
+            }
             Some(Frame::Token { value, urgent }) => {
                 let is_first = session.get_lease().convert_peer_time(0).is_none();
                 session.handle_token(now, value, urgent);
                 if is_first {
-                    self.offer_held_messages(now, index);
+                    self.request_held_scan(now, index);
                 }
                 return Ok(());
             }
@@ -534,7 +587,7 @@ impl Engine {
                 earliest,
             }) => {
                 session.handle_echo(now, value, clock, earliest);
-                self.offer_held_messages(now, index);
+                self.request_held_scan(now, index);
                 return Ok(());
             }
             Some(Frame::Closing) => {

@@ -208,7 +208,7 @@ impl Engine {
             is_for_address: matches!(destination, Destination::Address(_)),
             accepted_at: now,
             deadline: now.saturating_add(options.timeout_ns),
-            is_fail_fast: self.is_fail_fast,
+            is_fail_fast: self.is_fail_fast && !is_reply,
             is_refusable: is_refusable && subflow.is_none(),
         };
         match subflow {
@@ -238,10 +238,46 @@ impl Engine {
     /// Fails the sends and calls to `destination` that have this tag and no outcome yet, and tells
     /// the receiver. Call it on the engine that accepted them.
     pub fn cancel(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
-        if let Ok(target) = self.convert_destination(destination) {
-            let engine = self.index as u32;
-            self.broadcast_command(now, target, || Command::Cancel { tag, engine });
+        self.route_cancellation(now, destination, tag, false);
+    }
+
+    /// Like [`cancel`](Self::cancel), for a layer that gives each submission its own tag. A reply is
+    /// cancelled too, and its call fails unless another reply follows within 20 ms.
+    pub fn cancel_submission(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
+        self.route_cancellation(now, destination, tag, true);
+    }
+
+    fn route_cancellation(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+        tag: u64,
+        includes_replies: bool,
+    ) {
+        let engine = self.index as u32;
+        let create_command = || Command::Cancel {
+            tag,
+            engine,
+            includes_replies,
+        };
+        let Ok(target) = self.convert_destination(destination) else {
+            return;
+        };
+        if let Target::Address(address) = target {
+            // Sent messages stay with a subflow that has lost the address.
+            let former_holders = self
+                .group
+                .lock_directory()
+                .former_holders
+                .list_subflows(address);
+            for id in former_holders {
+                self.broadcast_command(now, Target::Subflow(id), create_command);
+            }
+            if self.group.find_address(address).is_none() {
+                return;
+            }
         }
+        self.broadcast_command(now, target, create_command);
     }
 
     /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.

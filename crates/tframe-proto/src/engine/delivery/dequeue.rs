@@ -142,10 +142,10 @@ impl Engine {
         }
     }
 
-    /// Returns whether a short message of the subflow at `index` may enter the full inbound queue. A peer
+    /// Returns whether `length` bytes of the subflow at `index` may enter the full inbound queue. A peer
     /// with nothing queued always may, so that others cannot lock it out.
     #[cold]
-    pub(crate) fn make_inbound_room(&mut self, now: Nanos, index: u32) -> bool {
+    pub(crate) fn make_inbound_room(&mut self, now: Nanos, index: u32, length: usize) -> bool {
         let Some(evicted) =
             self.delivery
                 .events
@@ -161,7 +161,7 @@ impl Engine {
         if let Event::Message(message) = evicted {
             self.refuse_late_message(now, message.id);
         }
-        true
+        self.delivery.receive_budget.has_room(length, 0)
     }
 
     /// Sends the receipt of a message from `poll_event_deferred`.

@@ -6,6 +6,9 @@ use crate::session::{Failure, ReceiveBudget, Ticket};
 use crate::timeouts::{MAX_HOLD_NS, SCARCE_HOLD_NS};
 use crate::{MICROSECOND, Nanos};
 
+/// Up to this many messages are scanned at every lease frame.
+const MAX_UNLIMITED_SCAN_LENGTH: usize = 8;
+
 /// A message that the application has not seen.
 pub struct HeldMessage {
     pub message: Message,
@@ -46,6 +49,8 @@ impl HeldMessage {
 pub struct HeldMessages {
     messages: Vec<HeldMessage>,
     expiry_at: Nanos,
+    /// No lease frame causes a scan before this time.
+    requested_scan_at: Nanos,
 }
 
 impl Default for HeldMessages {
@@ -53,6 +58,7 @@ impl Default for HeldMessages {
         Self {
             messages: Vec::new(),
             expiry_at: Nanos::MAX,
+            requested_scan_at: 0,
         }
     }
 }
@@ -84,7 +90,22 @@ impl HeldMessages {
     pub fn take_all(&mut self, budget: &mut ReceiveBudget) -> Vec<HeldMessage> {
         self.iter_lengths()
             .for_each(|length| budget.remove_held_message(length));
-        std::mem::take(self).messages
+        self.expiry_at = Nanos::MAX;
+        std::mem::take(&mut self.messages)
+    }
+
+    /// Returns whether a lease frame may cause a scan now, and otherwise schedules one. A peer can send
+    /// such frames much faster than many messages are scanned.
+    pub fn request_scan(&mut self, now: Nanos) -> bool {
+        if self.messages.len() <= MAX_UNLIMITED_SCAN_LENGTH {
+            return true;
+        }
+        if now < self.requested_scan_at {
+            self.expiry_at = self.expiry_at.min(self.requested_scan_at);
+            return false;
+        }
+        self.requested_scan_at = now + self.messages.len() as u64 * MICROSECOND;
+        true
     }
 
     /// Bounds the number of scans when many messages expire one after another.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
+use super::former_holders::FormerHolders;
 use crate::connection::{PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
@@ -25,6 +26,7 @@ pub struct Directory {
     pub fallback_count: usize,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
+    pub former_holders: FormerHolders,
     last_stream: u64,
     probes_blocked_until: Nanos,
     /// The only peer that may probe before `probes_blocked_until`.
@@ -42,6 +44,7 @@ impl Directory {
             fallback_count: 0,
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
+            former_holders: FormerHolders::default(),
             last_stream: 0,
             probes_blocked_until: 0,
             probing_peer: None,

@@ -2,6 +2,7 @@
 
 mod directory;
 mod flow_cache;
+mod former_holders;
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -45,6 +46,7 @@ pub enum Command {
     Cancel {
         tag: u64,
         engine: u32,
+        includes_replies: bool,
     },
     Confirm(MessageId),
     Refuse(MessageId, Refusal),

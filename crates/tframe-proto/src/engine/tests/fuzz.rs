@@ -86,7 +86,8 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
             number,
             refusal: Refusal::TooLarge,
         },
-        31 => Frame::Resolved(number),
+        31 if random.bool() => Frame::Resolved(number),
+        31 => Frame::ResolvedRange(range),
         32 | 33 => Frame::Token {
             value,
             urgent: random.bool(),

@@ -5,12 +5,14 @@ use crate::{MILLISECOND, SECOND};
 #[test]
 fn cancellations_are_bounded_while_delivery_is_paused() {
     let mut pair = Pair::new();
-    pair.send_to(1, 1, 100);
+    super::cancellation::start_calls(&mut pair, 0..100_000, 1100);
     pair.run(SECOND);
     pair.engines[1].set_delivery_paused(true);
-    for _ in 0..100 {
+    for batch in 0..100 {
         let session = &mut pair.engines[0].data.subflows.mark_ready(0).unwrap().session;
-        (0..1000).for_each(|_| session.push_control(Frame::Cancel { number: 0 }));
+        (batch * 1000..)
+            .take(1000)
+            .for_each(|number| session.push_control(Frame::Cancel { number }));
         for side in 0..2 {
             pair.now += MILLISECOND;
             let mut packets = Packets::default();

@@ -1,8 +1,10 @@
 //! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
 
+mod cancellation;
 mod claims;
 mod deadlines;
 mod fast_path;
+mod frame_cost;
 mod fuzz;
 mod handler;
 mod handshake;
@@ -10,6 +12,7 @@ mod lease;
 mod limits;
 mod messages;
 mod overload;
+mod receipts;
 mod replies;
 mod shutdown;
 
@@ -74,6 +77,8 @@ struct Pair {
     events: [Vec<Event>; 2],
     /// The side and the identifier of both ends of each connection, in both orders.
     connections: Vec<[(usize, StreamId); 2]>,
+    /// Whether connection attempts get no answer.
+    is_disconnected: bool,
 }
 
 impl Pair {
@@ -83,6 +88,7 @@ impl Pair {
             now: engines[0].get_ready_time(),
             engines,
             connections: Vec::new(),
+            is_disconnected: false,
             events: [Vec::new(), Vec::new()],
         }
     }
@@ -149,6 +155,7 @@ impl Pair {
 
     fn run_action(&mut self, side: usize, action: Action) {
         match action {
+            _ if self.is_disconnected => {}
             Action::Connect {
                 stream,
                 remote,
@@ -182,6 +189,13 @@ impl Pair {
 
     fn run(&mut self, duration: Nanos) {
         self.run_with(duration, |packet| vec![packet]);
+    }
+
+    /// Runs for `duration` with a link that carries no packet and no connection attempt.
+    fn run_disconnected(&mut self, duration: Nanos) {
+        self.is_disconnected = true;
+        self.run_with(duration, |_| Vec::new());
+        self.is_disconnected = false;
     }
 
     fn list_payloads(&self, side: usize) -> Vec<&[u8]> {

@@ -1,0 +1,139 @@
+//! A set of message numbers whose operations take logarithmic time, in whatever order a peer sends them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::RangeSet;
+
+/// Above this many ranges, an insertion at the front of an array costs more than one in a tree.
+const MAX_ARRAY_RANGES: usize = 512;
+/// Below this many, the ranges return to the array, which does not allocate.
+const MIN_TREE_RANGES: usize = MAX_ARRAY_RANGES / 4;
+
+/// Either `array` or `tree` is empty.
+#[derive(Default)]
+pub struct NumberSet {
+    array: RangeSet,
+    /// The start of each range, by its end.
+    tree: BTreeMap<u64, u64>,
+    number_count: u64,
+}
+
+impl NumberSet {
+    #[inline(always)]
+    pub fn get_number_count(&self) -> u64 {
+        self.number_count
+    }
+
+    #[inline(always)]
+    pub fn get_range_count(&self) -> usize {
+        self.array.get_ranges().len() + self.tree.len()
+    }
+
+    #[inline(always)]
+    pub fn contains(&self, number: u64) -> bool {
+        self.array.contains(number)
+            || (!self.tree.is_empty() && self.find_gap(number..number + 1).is_none())
+    }
+
+    /// Returns whether the set has fewer than `max_ranges`, or inserting `numbers` would add none.
+    #[inline(always)]
+    pub fn has_room(&self, numbers: Range<u64>, max_ranges: usize) -> bool {
+        self.get_range_count() < max_ranges || numbers.start == 0 || {
+            let neighbours = numbers.start - 1..numbers.end + 1;
+            self.find_gap(neighbours.clone()) != Some(neighbours)
+        }
+    }
+
+    /// Returns the first run of absent numbers in `numbers`.
+    #[inline(never)]
+    pub fn find_gap(&self, mut numbers: Range<u64>) -> Option<Range<u64>> {
+        for (&end, &start) in self.tree.range(numbers.start..) {
+            if start > numbers.start {
+                numbers.end = numbers.end.min(start);
+                break;
+            }
+            numbers.start = end;
+        }
+        self.array.find_gap(numbers)
+    }
+
+    #[inline(always)]
+    pub fn insert(&mut self, numbers: Range<u64>) {
+        if numbers.start == self.array.get_end() && self.tree.is_empty() {
+            self.number_count += numbers.end - numbers.start;
+            self.array.insert(numbers);
+        } else {
+            self.merge_range(numbers);
+        }
+    }
+
+    #[inline(never)]
+    fn merge_range(&mut self, numbers: Range<u64>) {
+        let (previous_count, mut start) = (self.get_number_count(), numbers.start);
+        while let Some(gap) = self.find_gap(start..numbers.end) {
+            self.number_count += gap.end - gap.start;
+            start = gap.end;
+        }
+        if self.number_count == previous_count {
+            return;
+        }
+        if !self.tree.is_empty() {
+            return self.merge_into_tree(numbers);
+        }
+        self.array.insert(numbers);
+        if self.array.get_ranges().len() > MAX_ARRAY_RANGES {
+            let array = std::mem::take(&mut self.array);
+            let prefix = Some(0..array.get_prefix_end()).filter(|prefix| !prefix.is_empty());
+            let ranges = prefix.iter().chain(array.get_ranges());
+            self.tree = ranges.map(|range| (range.end, range.start)).collect();
+        }
+    }
+
+    fn merge_into_tree(&mut self, mut numbers: Range<u64>) {
+        while let Some((&end, &start)) = self.tree.range(numbers.start..).next()
+            && start <= numbers.end
+        {
+            self.tree.remove(&end);
+            numbers = numbers.start.min(start)..numbers.end.max(end);
+        }
+        self.tree.insert(numbers.end, numbers.start);
+        if self.tree.len() < MIN_TREE_RANGES {
+            for (end, start) in std::mem::take(&mut self.tree) {
+                self.array.insert(start..end);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_bitmap_in_both_representations() {
+        const END: u64 = 20_000;
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut set, mut expected) = (NumberSet::default(), vec![false; END as usize]);
+        let mut has_used_tree = false;
+        for step in 0..6000 {
+            let start = random.u64(..END);
+            let end = END.min(start + random.u64(0..3 + step / 100));
+            set.insert(start..end);
+            expected[start as usize..end as usize].fill(true);
+
+            let start = random.u64(..END - 50);
+            let is_absent = |number: &u64| !expected[*number as usize];
+            let gap = (start..start + 50).find(is_absent).map(|first| {
+                first..first + (first..start + 50).take_while(is_absent).count() as u64
+            });
+            assert_eq!(set.find_gap(start..start + 50), gap);
+            assert_eq!(set.contains(start), expected[start as usize]);
+            assert!(set.array.get_ranges().len() <= MAX_ARRAY_RANGES);
+            has_used_tree |= !set.tree.is_empty();
+        }
+        let expected_count = expected.iter().filter(|is_present| **is_present).count();
+        assert_eq!(set.get_number_count(), expected_count as u64);
+        assert!(has_used_tree && set.tree.is_empty());
+    }
+}
