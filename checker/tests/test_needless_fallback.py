@@ -1,0 +1,141 @@
+"""Sessions are framed whenever nothing blocks framing."""
+
+import time
+
+from tframe_checker.daemon import Daemon
+from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.lab import Lab
+from tframe_checker.load import Destination, Load, by_address
+from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, PORT, SYN_ONLY
+from tframe_checker.process import PipeProcess
+from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP, Ownership
+
+
+def require_framing(lab: Lab, senders: list[PipeProcess], destination: Destination, timeout_s: float) -> None:
+    """Sends until each sender has a message confirmed on a framed flow."""
+    deadline = time.monotonic() + timeout_s
+    while senders and time.monotonic() < deadline:
+        senders = [
+            each for each in senders if lab.cluster.send_and_wait(each, destination) != CONFIRMED_FRAMED
+        ]
+        lab.cluster.run_for(0.05)
+    require_promise(not senders, f"{len(senders)} senders are not framed after {timeout_s} s")
+
+
+def require_no_fallback(lab: Lab) -> None:
+    lab.cluster.check_promises()
+    tcp_count = lab.cluster.record.outcome_counts[CONFIRMED_TCP]
+    require_promise(not tcp_count, f"{tcp_count} messages were confirmed on kernel TCP")
+
+
+@expect_failure("framing-never-resumes-behind-hashing-balancer", is_race=True)
+def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab) -> None:
+    network, cluster = lab.create_network(5), lab.cluster
+    backends = cluster.start_processes(network.hosts[1:])
+    entries = ", ".join(f"{index} : {backend.host.address}" for index, backend in enumerate(backends))
+    rule = f"ip daddr 10.88.100.1 dnat to jhash tcp sport mod {len(backends)} seed 7 map {{ {entries} }}"
+    network.set_rules("balancer", rule, hook=DESTINATION_NAT_HOOK)
+    service = Destination(f"10.88.100.1:{PORT}", Ownership(*(backend.address for backend in backends)))
+    network.set_rules("block", f"{FRAMED} drop")
+    clients = [
+        cluster.spawn_process(f"client{port}", network.hosts[0], port=port) for port in range(7000, 7006)
+    ]
+    cluster.wait_for_ready(*clients)
+    for index in cluster.send_all([(client, service) for client in clients], 5000):
+        assert cluster.wait_for_outcome(index) == CONFIRMED_TCP
+    network.clear_rules("block")
+    require_framing(lab, clients, service, 10)
+    cluster.check_promises()
+
+
+@expect_failure("daemon-device-ignores-former-bridge-port")
+def test_daemon_frames_after_its_address_moves_from_a_bridge_to_the_port(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    host = network.hosts[0]
+
+    def move_address(interface: str, *commands: str) -> None:
+        address, route = (
+            f"address add {host.address}/24 dev {interface}",
+            f"route add default via {host.gateway}",
+        )
+        host.namespace.run_ip(*commands, address, route)
+        network.router.run_ip(f"neighbour flush dev {host.router_interface}")
+
+    host.namespace.run_ip(f"address flush dev {HOST_INTERFACE}", "link add bridge0 up type bridge")
+    move_address("bridge0", f"link set {HOST_INTERFACE} master bridge0")
+    daemon, server = Daemon(lab, host), cluster.start_process("server", network.hosts[1])
+    first = daemon.start_client("first")
+    cluster.wait_until(
+        lambda: cluster.send_and_wait(first, by_address(server)) == CONFIRMED_FRAMED, 10, "flow"
+    )
+    assert cluster.terminate_process(first) == 0
+    move_address(HOST_INTERFACE, "link delete bridge0")
+    require_framing(lab, [daemon.start_client("second", PORT + 1)], by_address(server), 5)
+    cluster.check_promises()
+
+
+@expect_failure("reused-tuple-refused", is_race=True)
+def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    key = "ip saddr . tcp sport . tcp dport"
+    network.set_rules(
+        "recent",
+        f"{SYN_ONLY} {key} @tuples drop",
+        f"tcp flags & (syn | ack | rst) == ack update @tuples {{ {key} }}",
+        objects=f"set tuples {{ typeof {key}; flags dynamic, timeout; timeout 120s; }}",
+    )
+    pair = lab.start_pair(network)
+    server = pair.server
+    for _ in range(10):
+        assert cluster.send_and_wait(pair.client, by_address(server)).event == "confirmed"
+        assert cluster.terminate_process(server) == 0
+        server = cluster.start_process(server.name, server.host)
+    require_framing(lab, [pair.client], by_address(server), 3)
+
+
+@expect_failure("one-way-window-rewrite-fallback", is_race=True)
+def test_window_rewriting_in_one_direction_causes_no_fallback(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    server = cluster.start_process("server", network.hosts[1])
+    network.set_rules(
+        "rewriting", f"ip saddr {server.host.address} tcp flags & syn == 0 tcp window set 20000"
+    )
+    clients = [
+        cluster.spawn_process(f"client{port}", network.hosts[0], port=port) for port in range(7000, 7030)
+    ]
+    cluster.wait_for_ready(*clients)
+    for client in clients:
+        cluster.send_and_wait(client, by_address(server))
+    require_no_fallback(lab)
+
+
+@expect_failure("loss-and-outages-cause-fallback", is_race=True)
+def test_outages_on_a_lossy_link_cause_no_fallback(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    pairs = [
+        [cluster.spawn_process(f"node{host.index}-{port}", host, port=port) for host in network.hosts]
+        for port in range(7000, 7008)
+    ]
+    cluster.wait_for_ready(*cluster.processes)
+    for client, server in pairs:
+        cluster.add_load(Load(client, [by_address(server)], 20, timeouts_ms=(30_000,)))
+    network.set_rules("loss", "numgen random mod 100 < 5 drop")
+    for _ in range(8):
+        cluster.run_for(1.2)
+        network.set_rules("outage", "drop")
+        network.router.run_command("conntrack --flush")
+        cluster.run_for(1.5)
+        network.clear_rules("outage")
+    require_no_fallback(lab)
+
+
+@expect_failure("setuid-embedded")
+def test_embedded_endpoint_frames_after_setuid(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    config = "# example: endpoint_pipe\nengines = 1"
+    server = cluster.start_process("server", network.hosts[1], config=config)
+    client = cluster.start_process(
+        "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
+    )
+    require_framing(lab, [client], by_address(server), 3)
+    cluster.check_promises()

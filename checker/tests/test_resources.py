@@ -1,0 +1,97 @@
+"""Flows, devices and listeners are released, and one client's load stays its own."""
+
+import time
+
+from tframe_checker.daemon import Daemon
+from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.lab import Lab
+from tframe_checker.load import Load, by_address
+from tframe_checker.network import PORT
+from tframe_checker.payload import MAX_BYTES
+from tframe_checker.record import CONFIRMED_FRAMED
+
+
+@expect_failure("flow-budget-stays-exceeded")
+def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    client = cluster.start_process("client", network.hosts[0], config="[limits]\nflow_budget = 2")
+    servers = [
+        cluster.spawn_process(f"server{port}", network.hosts[1], port=port) for port in range(7000, 7006)
+    ]
+    cluster.wait_for_ready(*servers)
+
+    def count_flows() -> int:
+        return sum(bool(peer["path"]) for peer in cluster.run_pipe_command(client, command="status")["peers"])
+
+    # A message is not confirmed while its line is longer than the unread output can hold.
+    for server in servers:
+        server.stop_reading()
+    indices = [cluster.send(client, by_address(server), 1 << 20, 20_000) for server in servers]
+    cluster.wait_until(lambda: count_flows() == len(servers), 10, "flow to each server")
+    for server in servers:
+        server.resume_reading()
+    assert {cluster.wait_for_outcome(index).event for index in indices} == {"confirmed"}
+    deadline = time.monotonic() + 5
+    while count_flows() > 2 and time.monotonic() < deadline:
+        cluster.run_for(0.1)
+    require_promise(count_flows() <= 2, f"{count_flows()} idle flows with a flow_budget of 2")
+    cluster.check_promises()
+
+
+@expect_failure("slow-route-blocks-other-clients", is_race=True)
+def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    host, sink_host = network.hosts[0], network.hosts[2]
+    _, gateway = network.add_second_interface(host)
+    host.namespace.run_ip(f"route add {sink_host.address} via {gateway}")
+    daemon = Daemon(lab, host)
+    bulk_sender, client = daemon.start_client("bulk"), daemon.start_client("client", PORT + 1)
+    server = cluster.start_process("server", network.hosts[1])
+    sinks = [cluster.spawn_process(f"sink{port}", sink_host, port=port) for port in range(7000, 7048)]
+    cluster.wait_for_ready(*sinks)
+    for sink in sinks:
+        assert cluster.send_and_wait(bulk_sender, by_address(sink), 1 << 20).event == "confirmed"
+    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
+    host.namespace.run_command("tc qdisc add dev second root tbf rate 200kbit burst 100k limit 20m")
+    for sink in sinks:
+        cluster.send(bulk_sender, by_address(sink), MAX_BYTES, 30_000)
+    load = cluster.add_load(Load(client, [by_address(server)], 10, timeouts_ms=(1000,)))
+    cluster.run_for(10)
+    load.stop()
+    outcomes = {cluster.wait_for_outcome(index) for index in load.indices}
+    require_promise(outcomes == {CONFIRMED_FRAMED}, f"outcomes on the idle interface: {outcomes}")
+
+
+@expect_failure("listener-open-while-successor-stopped")
+def test_health_checks_fail_while_a_daemons_successor_is_stopped(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    daemon = Daemon(lab, network.hosts[0])
+    client = daemon.start_client("client")
+    client.stop()
+    daemon.kill()
+    daemon.start()
+    stat_command = f"{cluster.binary} stat --json --daemon {daemon.socket_path}"
+    cluster.wait_until(lambda: client.host.namespace.run_command(stat_command, statuses=(0, 1)), 10, "status")
+    daemon.stop()
+    client.resume()
+    cluster.run_for(2.5)
+    is_open = network.router.can_connect(client.host.address, PORT, 1)
+    require_promise(not is_open, "the port accepts connections 2.5 s after the daemon stopped")
+
+
+@expect_failure("reset-bypasses-host-firewall")
+def test_host_that_the_firewall_denies_gets_no_reset(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    host, denied_address = pair.server.host, pair.client.host.address
+    host.namespace.set_rules("incoming", f"ip saddr {denied_address} drop", hook="input priority 0")
+    host.namespace.set_rules("outgoing", f"ip daddr {denied_address} drop", hook="output priority 0")
+    pair.server.kill()
+    network.set_rules(
+        "answers", f"ip saddr {host.address} counter name hits", hook="prerouting priority -300"
+    )
+    cluster.start_process(pair.server.name, host)
+    assert cluster.send_and_wait(pair.client, pair.to_server, timeout_ms=1000).event == "failed"
+    packet_count = network.get_hit_count("answers")
+    require_promise(packet_count == 0, f"{packet_count} packets passed the host's firewall")
