@@ -105,7 +105,7 @@ class FleetCheck:
         return is_skipped
 
     def _check_sends(self, run: EndpointRun) -> None:
-        now_ms, is_complete = 0, False
+        now_ms = 0
         for record_type, now_ms, fields in run.read_records():
             if record_type in (SENT_SHORT, SENT_LONG):
                 run.destinations.append(fields[1])
@@ -124,12 +124,10 @@ class FleetCheck:
                 self._report("integrity", f"{fields[1]} bytes at {now_ms} ms in {run.path}")
             elif record_type == RESUMED:
                 run.pauses_ms.append((now_ms - fields[0], now_ms))
-            elif record_type == SESSIONS:
-                is_complete = True
         run.is_received = bytearray(len(run.deliveries))
         self.counts["sent"] += len(run.deliveries)
         for sequence, delivery in enumerate(run.deliveries):
-            if delivery == NO_OUTCOME and (is_complete or run.is_overdue(sequence, now_ms)):
+            if delivery == NO_OUTCOME and run.is_overdue(sequence, now_ms):
                 self._report("outcome by timeout", f"no outcome for {run.describe_send(sequence)}")
 
     def _check_receptions(self, run: EndpointRun, senders: dict[tuple[int, int], EndpointRun]) -> None:

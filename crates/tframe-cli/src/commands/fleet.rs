@@ -72,7 +72,7 @@ struct MergeArgs {
     /// Skip the checks that need the records of lost machines
     #[arg(long)]
     allow_missing: bool,
-    /// Acceptance test: also fail if a call failed or a session left framing
+    /// Acceptance test: also fail if a call failed, a session left framing or a framed phase is incomplete
     #[arg(long)]
     expect_no_faults: bool,
 }
@@ -132,6 +132,13 @@ fn print_report(args: &MergeArgs) -> anyhow::Result<()> {
         "the records break {} promises",
         report.violations.len()
     );
+    if let Some(endpoint) = report.incomplete_endpoints.first() {
+        ensure!(
+            !args.expect_no_faults,
+            "the records of {} endpoints do not cover a framed phase, such as endpoint {endpoint}; start every machine before --start, and copy the records after the run has ended",
+            report.incomplete_endpoints.len()
+        );
+    }
     ensure!(
         report.calls.replied > 0,
         "no call got a reply; check the path with `tframe doctor PEER`"

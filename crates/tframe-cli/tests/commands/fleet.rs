@@ -140,3 +140,27 @@ fn merges_the_records_of_version_0_1_0() {
         serde_json::from_str(include_str!("fleet_records_0.1.0/report.json")).unwrap();
     assert_eq!(report, expected);
 }
+
+#[test]
+fn acceptance_test_fails_a_run_that_a_signal_interrupted() {
+    if !isolate_test() {
+        return;
+    }
+    let fleet = Fleet::new("--no-baseline --duration-s 600 --rate 5 --long-share 0");
+    let machines = [0, 1, 2].map(|index| fleet.start_machine(index));
+    fleet.sleep_until(2000);
+    for mut machine in machines {
+        send_signal(&machine, Signal::INT);
+        machine.wait().unwrap();
+    }
+    let directory = fleet.directory.path().display();
+    let (_, error) = run_command(&format!("fleet merge --expect-no-faults {directory}"), 1);
+    assert_contains(&error, &["do not cover a framed phase"]);
+}
+
+#[test]
+fn acceptance_test_names_the_restarted_endpoint_of_version_0_1_0() {
+    let command = "fleet merge --expect-no-faults tests/commands/fleet_records_0.1.0";
+    let (_, error) = run_command(command, 1);
+    assert_contains(&error, &["records of 1 endpoints", "such as endpoint 1"]);
+}

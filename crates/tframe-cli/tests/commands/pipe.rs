@@ -1,13 +1,16 @@
 //! `tframe pipe`.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tframe_lab::namespace::isolate_test;
 
-use crate::process::{Pipe, create_command, encode_data, send_signal};
+use crate::process::{Pipe, create_command, encode_data, run_command, send_signal};
 
 /// Its `received` line exceeds the capacity of a kernel pipe.
 const BLOCKING_MESSAGE: &[u8] = &[7; 2 << 20];
@@ -258,4 +261,71 @@ fn sigterm_drains_accepted_sends() {
         [json!({"event": "confirmed", "id": 0, "path": "framed"})]
     );
     assert!(status.success());
+}
+
+/// Starts a `pipe` whose output and errors go to `writer`, and returns it with its address.
+fn start_with_shared_output(
+    reader: &std::io::PipeReader,
+    writer: &std::io::PipeWriter,
+) -> (Child, String) {
+    let child = create_command("pipe --bind 127.0.0.1:0 --tcp-only --drain-ms 100")
+        .stdin(Stdio::piped())
+        .stdout(writer.try_clone().unwrap())
+        .stderr(writer.try_clone().unwrap())
+        .spawn()
+        .unwrap();
+    let mut line = String::new();
+    BufReader::new(reader).read_line(&mut line).unwrap();
+    let event: Value = serde_json::from_str(&line).unwrap();
+    (child, event["address"].as_str().unwrap().into())
+}
+
+fn block_shared_output(sender: &mut Pipe, address: &str, reader: &std::io::PipeReader) {
+    sender.send_message(0, address, BLOCKING_MESSAGE);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while rustix::io::ioctl_fionread(reader).unwrap() < 1024 {
+        assert!(Instant::now() < deadline, "the message was not written");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn shared_output_stays_blocking_for_other_processes() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let (mut child, _) = start_with_shared_output(&reader, &writer);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(!fcntl_getfl(&writer).unwrap().contains(OFlags::NONBLOCK));
+}
+
+#[test]
+fn blocked_output_keeps_the_engine_running_after_another_writer_exits() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let (mut first, _) = start_with_shared_output(&reader, &writer);
+    let (mut second, address) = start_with_shared_output(&reader, &writer);
+    drop(first.stdin.take());
+    assert!(first.wait().unwrap().success());
+    let mut sender = Pipe::start("--tcp-only");
+    block_shared_output(&mut sender, &address, &reader);
+    run_command(
+        &format!("ping {address} --tcp-only --count 1 --timeout-ms 10000"),
+        0,
+    );
+    second.kill().unwrap();
+    second.wait().unwrap();
+}
+
+#[test]
+fn exits_after_a_signal_although_errors_share_the_blocked_output() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let (mut child, address) = start_with_shared_output(&reader, &writer);
+    let mut sender = Pipe::start("--tcp-only");
+    block_shared_output(&mut sender, &address, &reader);
+    send_signal(&child, Signal::TERM);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while child.try_wait().unwrap().is_none() {
+        assert!(Instant::now() < deadline, "the process has not exited");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(child.wait().unwrap().code(), Some(1));
 }

@@ -118,6 +118,9 @@ pub struct Report {
     pub endpoints: u32,
     /// Endpoints without a record file.
     pub missing_endpoints: Vec<u32>,
+    /// The other endpoints that lack, for some framed phase, one file from its start to its end.
+    #[serde(skip)]
+    pub incomplete_endpoints: Vec<u32>,
     /// Incarnations after the first of each endpoint.
     pub restarts: u64,
     /// Pauses that endpoints detected.
@@ -158,6 +161,13 @@ impl fmt::Display for Report {
             self.pauses,
             if self.emulator { "with" } else { "without" }
         )?;
+        if !self.incomplete_endpoints.is_empty() {
+            writeln!(
+                f,
+                "{} endpoints did not record every framed phase from its start to its end",
+                self.incomplete_endpoints.len()
+            )?;
+        }
         writeln!(
             f,
             "Framed calls: {} sent, {} received, {} replied, {} failed, {} interrupted at the sender",

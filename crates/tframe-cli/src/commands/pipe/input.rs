@@ -122,7 +122,7 @@ pub fn spawn_reader(max_message_bytes: usize, waker: Waker) -> io::Result<(Batch
     Ok((receiver, stop_writer))
 }
 
-/// Blocking reads of standard input. A terminal or socket shares `O_NONBLOCK` with standard output.
+/// Blocking reads of standard input. Another process may have set `O_NONBLOCK` on it.
 struct StandardInput {
     /// Reads fail once the other end of this pipe is closed.
     stop_reader: PipeReader,

@@ -8,6 +8,7 @@ mod input;
 mod output;
 mod resolver;
 mod waiting;
+mod writer;
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustc_hash::FxHashMap;
+use rustix::stdio::{stderr, stdout};
 use serde_json::value::RawValue;
 use tframe::{
     Delivery, Destination, Event, FailureReason, PeerEvent, Poller, SendError, SendOptions,
@@ -27,6 +29,7 @@ use self::input::{Batches, Id, Line, Request, Target};
 use self::output::{Output, Report};
 use self::resolver::Resolver;
 use self::waiting::WaitingSends;
+use self::writer::{NonBlockingWriter, is_same_file};
 use crate::endpoint::{ConfigOptions, StopFlag, bind_poller, wait_until_ready};
 use crate::text::escape_text;
 
@@ -108,15 +111,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         input_error: None,
         invalid_line_count: 0,
     };
-    while !stop.is_set() && (args.keep_open || !pipe.is_finished()) {
-        pipe.run_step()?;
+    let result = pipe.run_to_end(
+        args.keep_open,
+        Duration::from_millis(args.drain_ms.into()),
+        &stop,
+    );
+    if let Err(error) = &result
+        && stop.is_set()
+    {
+        let has_unwritten_lines = !pipe.output.is_empty();
+        drop(pipe);
+        exit_without_blocking(error, has_unwritten_lines);
     }
-    pipe.drain(Duration::from_millis(args.drain_ms.into()), &stop)?;
-    match (pipe.input_error, pipe.invalid_line_count) {
-        (None, _) => Ok(()),
-        (Some(error), 0 | 1) => bail!(error),
-        (Some(error), count) => bail!("{error} ({count} invalid lines in total)"),
+    result
+}
+
+/// Reports `error` as `main` would, unless that would wait for a reader or continue an event's line.
+fn exit_without_blocking(error: &anyhow::Error, has_unwritten_lines: bool) -> ! {
+    if !(has_unwritten_lines && is_same_file(stdout(), stderr()))
+        && let Ok(writer) = NonBlockingWriter::open(stderr())
+    {
+        // The exit status reports the failure in any case.
+        _ = writer.write_bytes(format!("error: {error:#}\n").as_bytes());
     }
+    std::process::exit(1)
 }
 
 struct Pipe {
@@ -141,6 +159,23 @@ struct Pipe {
 }
 
 impl Pipe {
+    fn run_to_end(
+        &mut self,
+        keep_open: bool,
+        drain_timeout: Duration,
+        stop: &StopFlag,
+    ) -> anyhow::Result<()> {
+        while !stop.is_set() && (keep_open || !self.is_finished()) {
+            self.run_step()?;
+        }
+        self.drain(drain_timeout, stop)?;
+        match (self.input_error.take(), self.invalid_line_count) {
+            (None, _) => Ok(()),
+            (Some(error), 0 | 1) => bail!(error),
+            (Some(error), count) => bail!("{error} ({count} invalid lines in total)"),
+        }
+    }
+
     fn is_finished(&self) -> bool {
         self.batches.is_none()
             && self.lines.is_empty()

@@ -9,12 +9,13 @@ use std::task::Waker;
 use std::thread::Thread;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use tframe::{EngineStatus, Message, PeerStatus, Poller, read_clock};
+
+use super::writer::NonBlockingWriter;
 
 /// No more events are dequeued once this much output is buffered.
 const BATCH_BYTES: usize = 64 << 10;
@@ -66,7 +67,7 @@ pub enum Report<'a> {
     },
 }
 
-/// Buffered standard output, which is non-blocking for the lifetime of this value.
+/// Buffered standard output, which never blocks.
 ///
 /// A message is delivered when the first byte of its line is written, which happens only within
 /// its sender's lease. Its receipt is sent after the last byte.
@@ -78,14 +79,13 @@ pub struct Output {
     /// Set after `EAGAIN`; cleared by the `watcher` thread when a write can proceed.
     is_blocked: Arc<AtomicBool>,
     watcher: Thread,
-    original_flags: OFlags,
+    writer: NonBlockingWriter,
 }
 
 impl Output {
     /// Takes over standard output. `waker` is called when it is writable after having blocked.
     pub fn open(waker: Waker) -> io::Result<Self> {
-        let original_flags = fcntl_getfl(stdout())?;
-        fcntl_setfl(stdout(), original_flags | OFlags::NONBLOCK)?;
+        let writer = NonBlockingWriter::open(stdout())?;
         let is_blocked = Arc::new(AtomicBool::new(false));
         let shared = is_blocked.clone();
         let watcher = std::thread::spawn(move || {
@@ -103,7 +103,7 @@ impl Output {
             messages: VecDeque::new(),
             is_blocked,
             watcher: watcher.thread().clone(),
-            original_flags,
+            writer,
         })
     }
 
@@ -149,7 +149,7 @@ impl Output {
     pub fn write_lines(&mut self, poller: &mut Poller) -> io::Result<()> {
         self.requeue_expired(poller);
         if self.written_bytes < self.buffer.len() && !self.is_blocked() {
-            match rustix::io::write(stdout(), &self.buffer[self.written_bytes..]) {
+            match self.writer.write_bytes(&self.buffer[self.written_bytes..]) {
                 Ok(count) => self.written_bytes += count,
                 Err(Errno::INTR) => {}
                 Err(Errno::AGAIN) => {
@@ -190,12 +190,5 @@ impl Output {
             self.buffer.drain(range);
             poller.requeue(message);
         }
-    }
-}
-
-impl Drop for Output {
-    fn drop(&mut self) {
-        // The flags are shared with the other users of this descriptor, such as the shell.
-        let _ = fcntl_setfl(stdout(), self.original_flags);
     }
 }

@@ -11,6 +11,7 @@ use super::MAX_ENDPOINTS;
 use super::record::{EXTENSION, Header, Reader, Record};
 use super::recorder::MILLISECOND;
 use super::report::{Report, RoundTrips};
+use crate::transport::TransportKind;
 
 /// Time past its timeout, not counting pauses, by which a call must have its outcome.
 const OUTCOME_SLACK_MS: u64 = 1000;
@@ -65,6 +66,8 @@ struct Merger<'a> {
     options: &'a MergeOptions,
     /// By endpoint and epoch.
     incarnations: BTreeMap<(u32, u32), Incarnation>,
+    /// The endpoint and phase of each file that covers a whole framed phase.
+    complete_phases: BTreeSet<(u32, u32)>,
     /// Short, then long.
     framed: [RoundTrips; 2],
     baseline: [RoundTrips; 2],
@@ -78,6 +81,7 @@ pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
     let mut merger = Merger {
         options,
         incarnations: BTreeMap::new(),
+        complete_phases: BTreeSet::new(),
         framed: Default::default(),
         baseline: Default::default(),
         report: Report::default(),
@@ -94,6 +98,7 @@ pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
 
     let Merger {
         mut report,
+        complete_phases,
         framed,
         baseline,
         ..
@@ -106,6 +111,13 @@ pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
     report.missing_endpoints = (0..first.endpoint_count)
         .filter(|e| !recorded.contains(e))
         .collect();
+    let plans = first.workload.list_phases();
+    let is_incomplete = |&endpoint: &u32| {
+        plans.iter().zip(0..).any(|(plan, phase)| {
+            plan.transport == TransportKind::Framed && !complete_phases.contains(&(endpoint, phase))
+        })
+    };
+    report.incomplete_endpoints = recorded.into_iter().filter(is_incomplete).collect();
     let phases: BTreeSet<_> = files
         .iter()
         .map(|(_, header)| (header.endpoint, header.phase))
@@ -182,12 +194,10 @@ impl Merger<'_> {
             timeout_ms,
             ..
         } = reader.header;
-        let Header {
-            phase, workload, ..
-        } = &reader.header;
+        let (phase_index, workload) = (reader.header.phase, &reader.header.workload);
         let phases = workload.list_phases();
-        let phase = (phases.get(*phase as usize))
-            .with_context(|| format!("the run has no phase {phase}"))?;
+        let phase = (phases.get(phase_index as usize))
+            .with_context(|| format!("the run has no phase {phase_index}"))?;
         let warm_up_ms = phase.start / MILLISECOND + workload.get_warm_up_ms();
         let incarnation = self.incarnations.entry((source, epoch)).or_default();
         ensure!(
@@ -216,6 +226,14 @@ impl Merger<'_> {
                         delivery: None,
                         is_received: false,
                     });
+                    continue;
+                }
+                // A signal also ends a phase with this record.
+                Record::Sessions { .. }
+                    if incarnation.ready_ms <= phase.start / MILLISECOND
+                        && time_ms >= phase.end / MILLISECOND =>
+                {
+                    self.complete_phases.insert((source, phase_index));
                     continue;
                 }
                 Record::Resumed => {

@@ -163,3 +163,23 @@ fn failed_calls_count_as_infinite_latency() {
         (Some(70), None, Some(70))
     );
 }
+
+#[test]
+fn only_a_file_from_the_start_to_the_end_of_a_framed_phase_is_complete() {
+    let end_ms = parse_workload("").list_phases()[0].end / MILLISECOND;
+    let sessions = Record::Sessions {
+        stayed_framed: 1,
+        used_tcp: 0,
+        ended_on_tcp: 0,
+    };
+    let complete = [(end_ms, sessions.clone())];
+    for (ready_ms, records, expected) in [
+        (-300, &complete[..], &[][..]),
+        (100, &complete, &[1]),
+        (0, &[(end_ms - 1, sessions)], &[1]),
+        (0, &[(end_ms, Record::Alive)], &[1]),
+    ] {
+        let report = merge_files(&[(0, 0, &complete), (1, ready_ms, records)], false);
+        assert_eq!(report.incomplete_endpoints, expected, "{records:?}");
+    }
+}
