@@ -46,7 +46,9 @@ impl Engine {
         if !is_needed || subflow.dialer.address.is_none() {
             let is_unused =
                 subflow.dialer.is_idle() && !has_path && !subflow.session.has_unresolved_messages();
-            if is_unused && !subflow.dialer.is_forced_tcp {
+            // The subflow of a peer's failed handshake is no destination, so it has no setting to keep.
+            let is_destination = subflow.identity.is_some() || subflow.address.is_some();
+            if is_unused && !(subflow.dialer.is_forced_tcp && is_destination) {
                 self.forget_subflow(id, FailureReason::Unreachable);
             } else {
                 subflow.dialer.set_idle(now, has_path);

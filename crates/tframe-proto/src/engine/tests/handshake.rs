@@ -112,3 +112,34 @@ fn only_a_default_name_on_an_ephemeral_port_is_ready_at_once() {
     });
     assert_eq!(is_ready, [true, false, false]);
 }
+
+/// The sweep reaches each step of the extra subflow's handshake.
+#[test]
+fn forced_tcp_during_an_extra_handshake_leaves_no_subflow_without_a_path() {
+    for (opening_side, destination) in [0, 1].into_iter().flat_map(|side| {
+        [Some(Destination::Address(get_address(1))), None].map(|peer| (side, peer))
+    }) {
+        for step_count in 0..12 {
+            let mut pair = Pair::new();
+            pair.send_to(1, 0, 10);
+            pair.run(crate::SECOND);
+            let engine = &mut pair.engines[opening_side];
+            std::sync::Arc::make_mut(&mut engine.config).min_parallel_subflows = 2;
+            let peer = Destination::Name(["side1", "side0"][opening_side]);
+            engine
+                .send(pair.now, peer, b"open"[..].into(), Default::default())
+                .unwrap();
+            let id = engine.data.subflows.iter().next().unwrap().id;
+            engine.open_configured_extra(pair.now, id);
+            assert_eq!(engine.list_peers().len(), 2);
+            pair.run(step_count * 5 * MICROSECOND);
+            pair.engines[0].set_forced_tcp(pair.now, destination, true);
+            pair.run(2 * crate::timeouts::EXTRA_LINGER_NS);
+            let peers = pair.engines[0].list_peers();
+            assert!(
+                !peers.is_empty() && peers.iter().all(|peer| peer.path == Some(PathKind::Tcp)),
+                "opening_side = {opening_side}, step_count = {step_count}: {peers:?}"
+            );
+        }
+    }
+}
