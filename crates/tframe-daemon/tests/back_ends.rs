@@ -111,6 +111,8 @@ test_back_ends!(
     message_of_another_endpoint_completes_no_send,
     start_refuses_a_poller_with_an_undequeued_outcome,
     reply_is_not_delivered_after_the_timeout_of_its_call,
+    cancel_spares_a_reply_with_the_same_tag,
+    cancelled_reply_ends_its_call,
 );
 
 fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
@@ -301,5 +303,48 @@ fn reply_is_not_delivered_after_the_timeout_of_its_call(back_end: &BackEnd) {
             Event::Failed { tag: 1, .. } => break,
             _ => {}
         }
+    }
+}
+
+fn cancel_spares_a_reply_with_the_same_tag(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let call = client.call(server.get_info().address, b"request").unwrap();
+    let (request, options) = (wait_for_message(&mut server).id, SendOptions::default());
+    server.reply(request, b"reply", options).unwrap();
+    server.cancel(request.get_peer(), options.tag);
+    let reply = std::thread::spawn(|| call.wait());
+    let event = wait_for_event(&mut server);
+    assert!(matches!(event, Event::Confirmed { .. }), "{event:?}");
+    assert_eq!(reply.join().unwrap().unwrap(), "reply");
+}
+
+fn cancelled_reply_ends_its_call(back_end: &BackEnd) {
+    let (mut client, server) = (back_end.bind_poller(), back_end.bind_endpoint());
+    let options = SendOptions {
+        tag: 0,
+        timeout_ns: TIMEOUT.as_nanos() as Nanos,
+    };
+    client
+        .call(server.get_info().address, b"request", options)
+        .unwrap();
+    let request = loop {
+        client.wait(Some(Duration::from_millis(1)));
+        if let Some(request) = server.try_recv() {
+            break request;
+        }
+    };
+    // No grant follows while the client is not polled. An attached client's daemon grants, so the
+    // reply may then be complete.
+    let receipt = server.reply(&request, &vec![0; 4 << 20][..]).unwrap();
+    receipt.cancel();
+    let delivery = receipt.wait().unwrap_err().delivery;
+    match wait_for_event(&mut client) {
+        Event::Message(_) if delivery == Delivery::Unknown => {}
+        Event::Failed {
+            reason: FailureReason::ReplyFailed,
+            delivery: Delivery::Yes,
+            ..
+        } => {}
+        event => panic!("expected the call to fail with its reply, got {event:?}"),
     }
 }

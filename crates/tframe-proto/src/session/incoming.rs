@@ -14,6 +14,8 @@ use crate::wire::tag::OffsetResolver;
 
 /// Bounds the memory that a peer can claim with scattered chunks.
 const MAX_HOLES: usize = 4096;
+/// A message has at most one hole per this many bytes, which is less than a full chunk on any flow.
+const MIN_BYTES_PER_HOLE: usize = 256;
 /// How far beyond an arriving segment the buffer is prefetched.
 const PREFETCH_DISTANCE_BYTES: usize = 3072;
 /// Above the priority of any message that is not deferred.
@@ -164,7 +166,8 @@ impl Incoming {
         let range = offset as u64..offset.saturating_add(data.len()) as u64;
         if range.end > self.granted_bytes as u64
             || self.received.find_gap(range.clone()) != Some(range.clone())
-            || self.received.get_ranges().len() >= MAX_HOLES
+            || self.received.get_ranges().len()
+                >= MAX_HOLES.min(2 + self.length / MIN_BYTES_PER_HOLE)
         {
             return false;
         }

@@ -19,6 +19,10 @@ use crate::wire::tag::{self, SLOT_COUNT};
 
 /// Announcements kept per peer. The sender repeats those that are dropped.
 const MAX_ANNOUNCEMENTS: usize = 4096;
+/// Messages in reassembly per peer, above which one that needs no grant is dropped and then queried.
+const MAX_MESSAGES: usize = 2 * MAX_ANNOUNCEMENTS;
+/// A hole in a message is at most this far from the position of its chunk: twice the largest window.
+const MAX_HOLE_DISTANCE: u64 = 8 << 20;
 /// Bounds the search for a message that has enough time to start.
 const MAX_SKIPPED_MESSAGES: usize = 16;
 
@@ -37,6 +41,8 @@ pub struct Reassembly {
     announced_bytes: u64,
     /// When the peer last sent long data, or was given something new to send.
     progress_at: Nanos,
+    /// Positions below this one are accounted for by holes in unscheduled messages.
+    hole_position: u64,
     window: GrantWindow,
     /// Whether an announcement, an arrival or a removal may allow new grants.
     has_grant_update: bool,
@@ -257,7 +263,10 @@ impl Reassembly {
                 budget.can_reserve(message.get_reservation(), self.reserved_bytes, || {
                     outbox.find_oldest_call()
                 });
-            if message.length > MAX_UNSCHEDULED_BYTES || !has_room {
+            if message.length > MAX_UNSCHEDULED_BYTES
+                || !has_room
+                || self.messages.len() >= MAX_MESSAGES
+            {
                 return false;
             }
             if self.reserved_bytes == 0 {
@@ -422,12 +431,23 @@ impl Reassembly {
         }
     }
 
-    /// Places a chunk, and returns whether it was expected.
-    pub fn place_chunk(&mut self, number: u64, offset: u64, data: &[u8]) -> bool {
+    /// Places a chunk whose record ends at `position`, and returns whether it was expected.
+    pub fn place_chunk(&mut self, number: u64, offset: u64, data: &[u8], position: u64) -> bool {
         let Some(message) = self.messages.get_mut(&number) else {
             return false;
         };
         let previous_end = message.get_received_end();
+        // A hole is zeroed, which no grant limits here. Each of its bytes has had a position of its own.
+        if message.is_unscheduled && offset > previous_end as u64 {
+            let start = self
+                .hole_position
+                .max(position.saturating_sub(MAX_HOLE_DISTANCE));
+            let end = start + offset - previous_end as u64;
+            if end > position + MAX_HOLE_DISTANCE {
+                return false;
+            }
+            self.hole_position = end;
+        }
         let is_placed = message.place_bytes(offset as usize, data);
         if is_placed && !message.is_unscheduled {
             self.window
@@ -541,6 +561,47 @@ fn reserve_memory(message: &mut Incoming, budget: &mut ReceiveBudget) -> usize {
 mod tests {
     use super::*;
     use crate::session::Announcement;
+
+    /// Announces unscheduled messages, and returns how many are kept.
+    fn add_unscheduled(reassembly: &mut Reassembly, count: u64, length: u64) -> usize {
+        let mut budget = ReceiveBudget::new(&Default::default(), Default::default());
+        let is_added = |&number: &u64| {
+            let announcement = Announcement {
+                number,
+                role: crate::wire::frame::Role::Probe,
+                length,
+                is_unscheduled: true,
+            };
+            let message = Incoming::new(announcement, None, QueueTimes::default(), 0, None);
+            reassembly.add_message(0, number, message, &Outbox::default(), &mut budget)
+        };
+        (0..count).filter(is_added).count()
+    }
+
+    #[test]
+    fn one_peers_unfinished_messages_leave_room_for_short_ones() {
+        assert_eq!(
+            add_unscheduled(&mut Reassembly::default(), 65_536, 1),
+            MAX_MESSAGES
+        );
+    }
+
+    #[test]
+    fn holes_are_bounded_by_the_bytes_that_the_peer_has_sent() {
+        let mut reassembly = Reassembly::default();
+        assert_eq!(add_unscheduled(&mut reassembly, 400, 256 << 10), 400);
+        let placed =
+            (0..400).filter(|&number| reassembly.place_chunk(number, 255 << 10, b"x", 20 * number));
+        assert_eq!(placed.count(), 32);
+    }
+
+    #[test]
+    fn ranges_of_scattered_chunks_take_less_memory_than_their_message() {
+        let mut reassembly = Reassembly::default();
+        add_unscheduled(&mut reassembly, 1, 8192);
+        let placed = (0..4096).filter(|index| reassembly.place_chunk(0, 2 * index + 1, b"x", 1000));
+        assert_eq!(placed.count(), 34);
+    }
 
     #[test]
     fn a_message_that_waited_behind_its_peers_backlog_yields_to_a_later_one() {

@@ -1,5 +1,7 @@
 //! The sends of an attached endpoint that have no outcome. Each gets one, whatever happens to the daemon.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tframe_proto::{Delivery, Event, FailureReason, Limits, Nanos};
 
@@ -11,6 +13,8 @@ const OUTCOME_GRACE_NS: Nanos = 2_000_000;
 /// The interval between scans is this, plus ten times the cost of a scan.
 const MIN_SCAN_INTERVAL_NS: Nanos = 1_000_000;
 const SCAN_INTERVAL_PER_SEND_NS: Nanos = 30;
+/// An index of tags is dropped once it has grown by its initial length and this many entries.
+const MIN_INDEX_GROWTH: usize = 1024;
 
 pub(super) enum SendState {
     /// It waits for a daemon, with its operation, fail-fast setting and payload.
@@ -48,9 +52,17 @@ impl OpenSend {
     }
 }
 
+/// The application's and the daemon's tag of each send, also of those that have an outcome by now.
+struct TagIndex {
+    entries: BTreeSet<(u64, u64)>,
+    max_length: usize,
+}
+
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
     scan_at: Nanos,
+    /// A cancellation builds it, so that other applications do not pay for it.
+    tag_index: Option<TagIndex>,
 }
 
 impl OpenSends {
@@ -58,6 +70,7 @@ impl OpenSends {
         Self {
             table: SendTable::new(limits),
             scan_at: Nanos::MAX,
+            tag_index: None,
         }
     }
 
@@ -77,7 +90,49 @@ impl OpenSends {
         self.scan_at = self
             .scan_at
             .min(send.deadline.saturating_add(OUTCOME_GRACE_NS));
-        self.table.insert(target, charge, send)
+        let application_tag = send.application_tag;
+        let tag = self.table.insert(target, charge, send);
+        self.tag_index.take_if(|index| {
+            index.entries.insert((application_tag, tag));
+            index.entries.len() > index.max_length
+        });
+        tag
+    }
+
+    /// Returns the daemon's tags of the open sends with `application_tag`.
+    pub(super) fn list_tags(&mut self, application_tag: u64, includes_replies: bool) -> Vec<u64> {
+        let index = self.tag_index.get_or_insert_with(|| {
+            let sends = self.table.iter();
+            let entries =
+                BTreeSet::from_iter(sends.map(|entry| (entry.state.application_tag, entry.tag)));
+            let max_length = 2 * entries.len() + MIN_INDEX_GROWTH;
+            TagIndex {
+                entries,
+                max_length,
+            }
+        });
+        let mut tags = Vec::new();
+        let range = (application_tag, 0)..=(application_tag, u64::MAX);
+        let stale_entries = index.entries.extract_if(range, |&(_, tag)| {
+            let Some(entry) = self.table.get_mut(tag) else {
+                return true;
+            };
+            let is_reply = entry.get_charge().is_some_and(|charge| charge.is_reply);
+            tags.extend((includes_replies || !is_reply).then_some(tag));
+            false
+        });
+        stale_entries.for_each(drop);
+        tags
+    }
+
+    /// Removes a send to `target` that still waits for a daemon, and returns its failure.
+    pub(super) fn cancel_unsent(&mut self, tag: u64, target: &Target) -> Option<Event> {
+        self.table
+            .get_mut(tag)
+            .filter(|entry| entry.state.is_unsent() && entry.target == *target)?;
+        self.table
+            .remove(tag)?
+            .build_failure(FailureReason::Cancelled)
     }
 
     /// Removes a send at the daemon's outcome. Returns the application's tag unless it has an outcome already.

@@ -517,10 +517,9 @@ impl Engine {
                 offset,
                 data,
             }) => {
-                if session
-                    .get_reassembly_mut()
-                    .is_some_and(|reassembly| reassembly.place_chunk(number, offset, data))
-                {
+                if session.get_reassembly_mut().is_some_and(|reassembly| {
+                    reassembly.place_chunk(number, offset, data, position)
+                }) {
                     return self.complete_long_message(now, index, number);
                 }
             }

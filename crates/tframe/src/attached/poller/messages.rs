@@ -149,7 +149,7 @@ impl AttachedPoller {
                 data: payload.to_bytes(),
                 valid_until,
             }),
-            Command::Cancel(target, tag) => self.cancel(target.as_destination(), tag),
+            Command::Cancel(target, tag) => self.cancel_sends(target, tag, true),
             Command::SetForcedTcp(None, forced) => self.set_forced_tcp(None, forced),
             Command::ShutDown { deadline } => self.begin_shutdown(deadline),
             command => self.push_command(command),
@@ -335,28 +335,16 @@ impl AttachedPoller {
     }
 
     pub(crate) fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
-        let target = Target::from(destination.into());
-        if self
-            .connection
-            .as_ref()
-            .is_none_or(|connection| connection.is_draining)
-        {
-            let failures = self.sends.fail_sends(FailureReason::Cancelled, |entry| {
-                entry.state.is_unsent()
-                    && entry.state.application_tag == tag
-                    && entry.target == target
-            });
-            self.queue_failures(failures);
-        }
-        let Some(connection) = &mut self.connection else {
-            return;
-        };
-        // The engine knows which targets stand for the same peer.
-        let sends = &self.sends.table;
-        for tag in sends.list_tags(|entry| entry.state.application_tag == tag) {
-            connection
-                .commands
-                .push(Command::Cancel(target.clone(), tag));
+        self.cancel_sends(destination.into().into(), tag, false);
+    }
+
+    fn cancel_sends(&mut self, target: Target, application_tag: u64, includes_replies: bool) {
+        for tag in self.sends.list_tags(application_tag, includes_replies) {
+            match self.sends.cancel_unsent(tag, &target) {
+                Some(failure) => self.queue_failures(vec![failure]),
+                // The engine knows which targets stand for the same peer.
+                None => self.push_command(Command::Cancel(target.clone(), tag)),
+            }
         }
     }
 
