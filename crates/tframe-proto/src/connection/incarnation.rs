@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::secret::Secret;
 use crate::Nanos;
+use crate::timeouts::CLOCK_RATE_DIVISOR;
 
 /// Returns the name of an endpoint that was not given one. It contains the incarnation, because
 /// everything else about a machine can be cloned.
@@ -62,6 +63,12 @@ impl StartTime {
         }
     }
 
+    /// Returns whether this start is the later one if both measurements had symmetric delays.
+    pub fn is_probably_later(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|start| start.compute_bounds(u64::MAX));
+        own.start() + own.end() > other.start() + other.end()
+    }
+
     /// Returns whether this start can be later than `time`.
     pub fn may_follow(&self, time: Nanos, drift_divisor: u64) -> bool {
         *self.compute_bounds(drift_divisor).end() >= i128::from(time)
@@ -112,6 +119,24 @@ pub struct Incarnation {
     pub location: Location,
     /// The peer's secret for this endpoint.
     pub secret: Secret,
+}
+
+impl Incarnation {
+    /// Returns whether the clock readings of both can come from one clock, which shows that this
+    /// incarnation started after the age of `earlier` was measured.
+    pub fn follows_on_one_clock(&self, earlier: &Self) -> bool {
+        let earlier_reading = earlier.start_on_own_clock + earlier.start.age_ns;
+        let Some(gap_ns) = self.start_on_own_clock.checked_sub(earlier_reading) else {
+            return false;
+        };
+        // The time of `earlier_reading`, according to each of the two measurements.
+        let [own, other] =
+            [(self, gap_ns + self.start.age_ns), (earlier, 0)].map(|(peer, age_ns)| StartTime {
+                age_ns,
+                ..peer.start
+            });
+        own.compare(&other, CLOCK_RATE_DIVISOR).is_none()
+    }
 }
 
 #[cfg(test)]

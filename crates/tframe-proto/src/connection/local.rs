@@ -108,6 +108,11 @@ impl HelloPair {
         self.was_dialled(self.get_stated_address(false))
     }
 
+    /// Returns the address at which this side has dialled the other.
+    pub fn get_dialled_address(&self) -> Option<SocketAddr> {
+        self.is_initiator.then_some(self.local.recipient_address)
+    }
+
     pub fn get_remote_location(&self) -> Location {
         Location {
             addresses: [self.remote.address, self.remote.bound_address],
@@ -165,8 +170,9 @@ impl HelloPair {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Fence {
     Name(String),
-    /// A peer with a default name has no successor of that name, only one with the same addresses.
-    /// Behind an address translation those may belong to a clone, so they are not matched.
+    /// A peer with a default name has no successor of that name, only a later one that states the
+    /// same two addresses or answers at the same one, which is then both elements. Behind an address
+    /// translation that may be a clone or another backend, which no handshake can distinguish.
     Addresses([SocketAddr; 2]),
 }
 
@@ -274,53 +280,52 @@ impl LocalIdentity {
         self.epoch
     }
 
-    /// Records that the peer knows a successor of this endpoint. Returns whether that is new.
+    /// Records that the peer, which has answered at `dialled_addresses`, knows a successor of this
+    /// endpoint. Returns whether that is new.
     pub fn add_fence(
         &mut self,
         running_at: Nanos,
         name: &str,
         incarnation: u64,
         location: Location,
+        dialled_addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> bool {
-        if is_default_name(&self.name, self.incarnation) {
+        if is_default_name(&self.name, self.incarnation) || self.is_name_fenced(name) {
             return false;
         }
-        let has_successors =
-            is_default_name(name, incarnation) && location.get_dial_address().is_some();
-        let peer = FencedPeer {
-            name: name.to_owned(),
-            addresses: has_successors.then_some(location.addresses),
-            running_at,
+        let address_keys = match is_default_name(name, incarnation) {
+            true => Vec::from_iter(iter_address_keys(location, dialled_addresses).map(Some)),
+            false => vec![None],
         };
-        let is_new = self.insert_fence(peer.clone());
-        if is_new {
+        for addresses in address_keys {
+            let peer = FencedPeer {
+                name: name.to_owned(),
+                addresses,
+                running_at,
+            };
+            self.insert_fence(peer.clone());
             if self.new_fences.len() == MAX_FENCES {
                 self.new_fences.pop_front();
             }
             self.new_fences.push_back(peer);
         }
-        is_new
+        true
     }
 
     pub fn take_new_fence(&mut self) -> Option<FencedPeer> {
         self.new_fences.pop_front()
     }
 
-    /// Returns whether the fence is new.
-    pub fn insert_fence(&mut self, peer: FencedPeer) -> bool {
+    pub fn insert_fence(&mut self, peer: FencedPeer) {
         if let Some(addresses) = peer.addresses {
             self.fences
                 .entry(Fence::Addresses(addresses))
                 .or_insert(peer.running_at);
         }
-        let is_new = self
-            .fences
-            .insert(Fence::Name(peer.name), peer.running_at)
-            .is_none();
+        self.fences.insert(Fence::Name(peer.name), peer.running_at);
         while self.fences.len() > MAX_FENCES {
             self.fences.pop_front();
         }
-        is_new
     }
 
     pub fn is_name_fenced(&self, name: &str) -> bool {
@@ -328,10 +333,20 @@ impl LocalIdentity {
     }
 
     /// A clone that was already running beside the reporting peer is not its successor.
-    pub fn is_successor_fenced(&self, name: &str, peer: &Incarnation) -> bool {
-        let fence_time = self.fences.get(&Fence::Addresses(peer.location.addresses));
-        is_default_name(name, peer.id)
-            && peer.location.get_dial_address().is_some()
-            && fence_time.is_some_and(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
+    pub fn is_successor_fenced(&self, hellos: &HelloPair, peer: &Incarnation) -> bool {
+        is_default_name(&hellos.remote.name, peer.id)
+            && iter_address_keys(peer.location, hellos.get_dialled_address())
+                .filter_map(|addresses| self.fences.get(&Fence::Addresses(addresses)))
+                .any(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
     }
+}
+
+/// Iterates over the values of [`Fence::Addresses`] that match a peer.
+fn iter_address_keys(
+    location: Location,
+    dialled_addresses: impl IntoIterator<Item = SocketAddr>,
+) -> impl Iterator<Item = [SocketAddr; 2]> {
+    (dialled_addresses.into_iter().map(|address| [address; 2]))
+        .filter(move |&addresses| addresses != location.addresses)
+        .chain([location.addresses])
 }

@@ -26,6 +26,9 @@ pub enum Decision {
     Incumbent,
     /// The candidate has replaced the incumbent, whose lease is revoked.
     Successor,
+    /// The same, but the incumbent's start is too imprecise to show that it is the earlier one.
+    /// It is not superseded, and is judged as a candidate if it returns.
+    Replacement,
     /// The caller asks the incumbent for an echo, and the candidate retries.
     Challenge,
     /// The incumbent still has time to answer.
@@ -105,24 +108,33 @@ impl Succession {
             return decision;
         }
         // Refusing a likely successor of a silent incumbent would lock the name for good.
-        match order.or_else(|| candidate.start.compare(&incumbent.start, u64::MAX)) {
+        let decision = match order.or_else(|| candidate.start.compare(&incumbent.start, u64::MAX)) {
+            Some(Ordering::Equal | Ordering::Greater) => Decision::Successor,
             None if candidate.start.is_less_precise(&incumbent.start) => return Decision::Wait,
+            None if incumbent.start.is_less_precise(&candidate.start) => Decision::Replacement,
+            None if candidate.start.is_probably_later(&incumbent.start) => Decision::Successor,
             None | Some(Ordering::Less) => {
                 self.add_superseded_id(candidate.id);
                 return Decision::Superseded;
             }
-            Some(_) => {}
-        }
+        };
         if !self.lease.revoke(now) {
             return Decision::Wait;
         }
-        if incumbent.id != candidate.id {
+        if decision == Decision::Successor && incumbent.id != candidate.id {
             self.add_superseded_id(incumbent.id);
         }
         self.incumbent = Some(candidate);
         self.lease = SharedLease::default();
         self.challenged_at = None;
-        Decision::Successor
+        decision
+    }
+
+    /// Returns whether a current challenge still needs an echo from the incumbent.
+    pub fn awaits_echo(&self, now: Nanos) -> bool {
+        self.challenged_at.is_some_and(|time| {
+            now < time + CHALLENGE_LIFETIME_NS && self.lease.get_end() < Some(time + LEASE_NS)
+        })
     }
 
     /// Returns `None` if drift could account for the difference in age.
@@ -135,6 +147,7 @@ impl Succession {
         incumbent: &Incarnation,
     ) -> Option<Ordering> {
         let (start, incumbent_start) = (&candidate.start, &incumbent.start);
+        let running_at = self.lease.get_end().unwrap_or(0).saturating_sub(LEASE_NS);
         let has_same_process = |id: &u64| order_within_process(candidate.id, *id).is_some();
         if has_same_process(&incumbent.id) {
             order_within_process(candidate.id, incumbent.id)
@@ -143,10 +156,11 @@ impl Succession {
         } else if candidate.fencing_token != incumbent.fencing_token {
             Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
         } else if candidate.location == incumbent.location
-            && candidate.location.get_dial_address().is_some()
-            && start.may_follow(incumbent_start.asked_at, CLOCK_RATE_DIVISOR)
+            && candidate.follows_on_one_clock(incumbent)
+            && start.may_follow(running_at, CLOCK_RATE_DIVISOR)
         {
-            // The candidate holds the exclusive bind that the incumbent held then.
+            // A restart on one host, however far its clock has drifted. An equal location alone does
+            // not show that, because two hosts can bind one virtual address.
             Some(Ordering::Greater)
         } else {
             start.compare(incumbent_start, AGE_DRIFT_DIVISOR)
@@ -276,7 +290,16 @@ mod tests {
 
     #[test]
     fn restart_on_one_address_waits_only_for_the_lease() {
-        let mut succession = Succession::default();
+        let mut succession = create_succession();
+        assert!(succession.get_lease().extend(NOW + 1));
+        let successor = create_incarnation(2, 1, NOW - LEASE_NS);
+        let decisions =
+            [NOW, NOW + 1].map(|now| succession.evaluate_candidate(now, successor, Disconnected));
+        assert_eq!(decisions, [Decision::Wait, Decision::Successor]);
+    }
+
+    #[test]
+    fn restart_on_one_clock_succeeds_although_drift_makes_it_seem_older() {
         let asked_at = 50 * SECOND + LEASE_NS;
         let first = Incarnation {
             start: StartTime {
@@ -286,13 +309,37 @@ mod tests {
             },
             ..create_incarnation(1, 1, 0)
         };
-        succession.evaluate_candidate(asked_at, first, Forgotten);
-        assert!(succession.get_lease().extend(NOW + 1));
-        // A clock that is 1% fast makes it seem older.
-        let successor = create_incarnation(2, 1, 50 * SECOND - 200 * MILLISECOND);
-        let decisions =
-            [NOW, NOW + 1].map(|now| succession.evaluate_candidate(now, successor, Disconnected));
-        assert_eq!(decisions, [Decision::Wait, Decision::Successor]);
+        for (start_on_own_clock, running_at, expected) in [
+            // A clock that is 1% fast.
+            (LEASE_NS, asked_at, Decision::Successor),
+            // The clocks of other hosts.
+            (0, asked_at, Decision::Superseded),
+            (10 * SECOND, asked_at, Decision::Superseded),
+            // The incumbent still held the address after the candidate's start.
+            (LEASE_NS, 60 * SECOND, Decision::Superseded),
+        ] {
+            let mut succession = Succession::default();
+            succession.evaluate_candidate(asked_at, first, Forgotten);
+            assert!(succession.get_lease().extend(running_at + LEASE_NS));
+            let candidate = Incarnation {
+                start_on_own_clock,
+                ..create_incarnation(2, 1, 50 * SECOND - 200 * MILLISECOND)
+            };
+            let decision = succession.evaluate_candidate(NOW, candidate, Disconnected);
+            assert_eq!(decision, expected);
+        }
+    }
+
+    #[test]
+    fn incumbent_with_an_imprecise_start_is_replaced_and_judged_again_on_its_return() {
+        let incumbent = create_incarnation(1, 1, 50 * SECOND);
+        let mut imprecise = incumbent;
+        imprecise.start.asked_at -= 4 * SECOND;
+        let mut succession = Succession::default();
+        let decisions = [imprecise, create_incarnation(2, 2, 49 * SECOND), incumbent]
+            .map(|candidate| succession.evaluate_candidate(NOW, candidate, Forgotten));
+        use Decision::{Incumbent, Replacement, Successor};
+        assert_eq!(decisions, [Incumbent, Replacement, Successor]);
     }
 
     #[test]

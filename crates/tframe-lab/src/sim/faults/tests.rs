@@ -32,8 +32,11 @@ fn seeded_schedules_keep_every_promise() {
     // 116614: two subflows try several dial ports each during a second outage.
     // 119735: a flush breaks several idle subflows of one pair.
     // 169236: the peer still has an old flow on the 4-tuple of a ping.
+    // 7001142, 9198754: an incumbent is challenged after the hello of a dial to it.
+    // 7122262: two processes of one name start within a round trip.
     let mixed_seeds = (300..500).chain([
-        18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236,
+        18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236, 7_001_142, 7_122_262,
+        9_198_754,
     ]);
     let runs = unmixed_seeds
         .map(|seed| (seed, true))
@@ -63,6 +66,25 @@ fn seeded_schedules_keep_every_promise() {
         kinds.len(),
         <FaultKind as clap::ValueEnum>::value_variants().len()
     );
+}
+
+/// Behind an address translation, a restarted receiver with a default name is known only by its addresses.
+#[test]
+fn superseded_sender_stays_refused_at_a_restarted_container() {
+    let options = FaultOptions {
+        only: vec![
+            FaultKind::Failover,
+            FaultKind::DefaultNames,
+            FaultKind::Containers,
+            FaultKind::LoadBalancer,
+            FaultKind::Restart,
+        ],
+        ..FaultOptions::default()
+    };
+    for seed in 0..100 {
+        let violations = run_seed(seed, &options).violations;
+        assert!(violations.is_empty(), "seed {seed}: {:#?}", violations[0]);
+    }
 }
 
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.

@@ -259,16 +259,26 @@ impl Registry {
                 &hello.name,
                 hello.incarnation,
                 location,
+                admission.hellos.get_dialled_address(),
             )
     }
 
     /// Handles the same rejection from a peer's incumbent, on a path that was opened at `opened_at`.
     pub fn fence_incumbent(&mut self, peer: PeerId, opened_at: Nanos) -> bool {
+        let addresses = Vec::from_iter(
+            self.iter_accepted(peer)
+                .filter_map(|(_, entry)| entry.address),
+        );
         self.peers.get(peer).is_some_and(|peer| {
             let incumbent = peer.succession.get_incumbent();
             incumbent.is_some_and(|incumbent| {
-                self.local
-                    .add_fence(opened_at, &peer.name, incumbent.id, incumbent.location)
+                self.local.add_fence(
+                    opened_at,
+                    &peer.name,
+                    incumbent.id,
+                    incumbent.location,
+                    addresses,
+                )
             })
         })
     }

@@ -143,6 +143,10 @@ impl Registry {
             };
             self.join_primary(id, admission.peer, address, notices);
         }
+        // A handshake that began before a challenge does not answer it.
+        if (self.peers.get(admission.peer)).is_some_and(|peer| peer.succession.awaits_echo(now)) {
+            notices.push((id, Notice::Challenge));
+        }
         self.disconnected.remove(&id);
         self.invalidate_preference(admission.peer);
         let disconnected = self
@@ -197,10 +201,7 @@ impl Registry {
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
-        if self
-            .local
-            .is_successor_fenced(&hellos.remote.name, &candidate)
-        {
+        if self.local.is_successor_fenced(hellos, &candidate) {
             return Err(Rejection::Denied);
         }
         let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
@@ -225,10 +226,12 @@ impl Registry {
             .evaluate_candidate(now, candidate, reachability)
         {
             Decision::Incumbent => Ok(()),
-            Decision::Successor => {
+            decision @ (Decision::Successor | Decision::Replacement) => {
                 peer.is_restart_unreported = true;
+                let is_superseded =
+                    decision == Decision::Successor && incumbent_id != Some(candidate.id);
                 for id in subflows {
-                    self.revoke_subflow(id, candidate.id, notices);
+                    self.revoke_subflow(id, is_superseded, notices);
                 }
                 Ok(())
             }
@@ -242,9 +245,7 @@ impl Registry {
         }
     }
 
-    fn revoke_subflow(&mut self, id: SubflowId, successor: u64, notices: &mut Notices) {
-        let key = self.entries[id.index as usize].key;
-        let is_superseded = key.is_some_and(|key| key.incarnation != successor);
+    fn revoke_subflow(&mut self, id: SubflowId, is_superseded: bool, notices: &mut Notices) {
         self.clear_key(id);
         self.release_address(id);
         notices.push((id, Notice::Revoke { is_superseded }));

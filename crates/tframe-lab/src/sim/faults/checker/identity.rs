@@ -75,7 +75,7 @@ impl Checker<'_> {
                 Promise::LiveName,
                 "the receiver knows a running process of the name",
             )
-        } else if self.must_avoid_receiver(sent.incarnation, delivered) {
+        } else if self.is_fence_reported(sent.incarnation, delivered.incarnation) {
             (
                 Promise::Fence,
                 "the sender knows that it is superseded at this endpoint",
@@ -145,6 +145,21 @@ impl Checker<'_> {
         }
     }
 
+    /// Returns whether no handshake distinguishes `peer` from a successor of `receiver`: both have
+    /// default names and state the same addresses, and `peer` is not certainly the older one.
+    fn resembles_successor(&self, receiver: u64, peer: &Lifetime) -> bool {
+        let receiver = self.get_lifetime(receiver);
+        let get_addresses = |process: &Lifetime| {
+            let endpoint = &self.plan.endpoints[process.endpoint];
+            let has_default_name = self.plan.names[&process.incarnation].is_none();
+            (endpoint.filter.container.filter(|_| has_default_name))
+                .map(|container| (container.private, endpoint.advertised_address))
+        };
+        let drift_ns = self.plan.recovery_time.saturating_sub(peer.start) / 50;
+        get_addresses(peer).is_some_and(|addresses| get_addresses(receiver) == Some(addresses))
+            && peer.start + drift_ns >= receiver.ready
+    }
+
     fn get_last_lifetime(&self, host: usize) -> &Lifetime<'_> {
         (self
             .lifetimes
@@ -175,8 +190,10 @@ impl Checker<'_> {
         [(first, second), (second, first)]
             .into_iter()
             .any(|(process, peer)| {
-                self.list_superseding_receivers(process)
-                    .any(|receiver| self.continues_endpoint(receiver, peer.incarnation))
+                self.list_superseding_receivers(process).any(|receiver| {
+                    self.continues_endpoint(receiver, peer.incarnation)
+                        || self.resembles_successor(receiver, peer)
+                })
             })
     }
 
@@ -196,27 +213,6 @@ impl Checker<'_> {
                     detail,
                 });
             }
-        }
-    }
-
-    /// Returns whether `sender` was fenced by the process of `delivered`, or by a predecessor that it
-    /// can recognize. With a default name, a successor at a translated address looks like a clone,
-    /// which must not be taken for it.
-    fn must_avoid_receiver(&self, sender: u64, delivered: &Record) -> bool {
-        use FaultKind::*;
-        let receiver = delivered.incarnation;
-        let is_recognizable = self.plan.names[&receiver].is_some()
-            || !self
-                .plan
-                .kinds
-                .iter()
-                .any(|kind| matches!(kind, Containers | FalseAddress | LoadBalancer));
-        match is_recognizable {
-            true => self.is_fence_reported(sender, receiver),
-            false => self
-                .fences
-                .iter()
-                .any(|fence| (fence.sender, fence.receiver) == (sender, receiver)),
         }
     }
 

@@ -1,0 +1,103 @@
+//! Which incarnation holds a name.
+
+use tframe_proto::{Destination, FailureReason};
+
+use crate::network::{BIND_FRAME, MICROSECOND, MILLISECOND, Network, SECOND, get_address};
+
+const PUBLIC_HOST: u8 = 100;
+
+#[test]
+fn superseded_sender_stays_refused_after_a_restart_behind_a_forwarded_port() {
+    // The restarted receiver keeps its private address, its public address, or both.
+    for (private_host, public_host) in [(1, PUBLIC_HOST), (9, PUBLIC_HOST), (1, PUBLIC_HOST + 1)] {
+        let mut network = Network::default();
+        let receiver = network.start_process("", 1);
+        network.processes[receiver].listener_address = Some(get_address(PUBLIC_HOST));
+        let [predecessor, successor] = [2, 3].map(|host| {
+            let sender = network.start_process_with("shard", host, |config| {
+                config.fencing_token = Some(host.into())
+            });
+            assert_eq!(network.send_to_host(sender, PUBLIC_HOST), Ok(()));
+            sender
+        });
+        network.run_for(SECOND);
+        assert!(network.is_superseded(predecessor));
+        network.kill_process(successor);
+        network.kill_process(receiver);
+        let restarted = network.start_process("", private_host);
+        network.processes[restarted].listener_address = Some(get_address(public_host));
+        assert_eq!(
+            network.send_to_host(predecessor, public_host),
+            Err(FailureReason::Rejected),
+            "private host {private_host}, public host {public_host}"
+        );
+    }
+}
+
+#[test]
+fn earlier_start_is_superseded_when_the_address_moves_to_it() {
+    let mut network = Network::default();
+    network.start_process("receiver", 1);
+    let [earlier, later] = [(); 2].map(|()| network.start_process("shard", 2));
+    assert_eq!(network.send_to_host(later, 1), Ok(()));
+    network.kill_process(later);
+    network.run_for(100 * SECOND);
+    assert_eq!(
+        network.send_to_host(earlier, 1),
+        Err(FailureReason::Rejected)
+    );
+    assert!(network.is_superseded(earlier));
+}
+
+#[test]
+fn incumbent_keeps_its_name_at_any_stage_of_a_redial() {
+    for step_count in 0..12 {
+        let mut network = Network::default();
+        let receiver = network.start_process("receiver", 1);
+        let [incumbent, newcomer] = [2, 3].map(|host| network.start_process("shard", host));
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        network.run_for(SECOND);
+        let now = network.now;
+        network.processes[receiver].engine.reconnect_all(now);
+        let count_dials =
+            |network: &Network| network.processes[receiver].engine.get_counters().syns_sent;
+        while count_dials(&network) < 2 {
+            network.run_for(MICROSECOND);
+        }
+        (0..step_count).for_each(|_| network.run_for(MICROSECOND));
+        network.processes[incumbent].is_partitioned = true;
+        let destination = Destination::Address(get_address(1));
+        let tag = network.start_send(newcomer, destination, SECOND).unwrap();
+        network.run_for(50 * MILLISECOND);
+        network.processes[incumbent].is_partitioned = false;
+        assert_eq!(
+            network.wait_for_outcome(newcomer, tag),
+            Err(FailureReason::Rejected),
+            "after {step_count} steps"
+        );
+        assert!(!network.is_superseded(incumbent));
+    }
+}
+
+#[test]
+fn successor_that_started_during_its_predecessors_handshake_is_accepted() {
+    // The successor's start falls into the first and into the second half of that handshake.
+    for (delay_ms, remaining_ms) in [(500, 2000), (2000, 500)] {
+        let mut network = Network::default();
+        network.start_process("receiver", 1);
+        let predecessor = network.start_process("shard", 2);
+        network.processes[predecessor].delayed_frame = Some(BIND_FRAME);
+        let destination = Destination::Address(get_address(1));
+        network
+            .start_send(predecessor, destination, SECOND)
+            .unwrap();
+        network.run_for(10 * MILLISECOND);
+        network.kill_process(predecessor);
+        network.run_for(delay_ms * MILLISECOND);
+        let successor = network.start_process("shard", 3);
+        network.run_for(remaining_ms * MILLISECOND);
+        network.processes[predecessor].delayed_frame = None;
+        network.run_for(10 * MILLISECOND);
+        assert_eq!(network.send_to_host(successor, 1), Ok(()));
+    }
+}
