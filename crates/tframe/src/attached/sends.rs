@@ -211,3 +211,43 @@ impl OpenSends {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn insert_send(sends: &mut OpenSends, application_tag: u64) -> u64 {
+        let target = Target::Address(([192, 0, 2, 1], 7000).into());
+        let charge = Charge {
+            length: 1,
+            is_reply: false,
+        };
+        let send = OpenSend {
+            application_tag,
+            deadline: Nanos::MAX,
+            state: SendState::Submitted,
+        };
+        sends.insert(target, charge, send)
+    }
+
+    #[test]
+    fn tag_index_follows_the_sends_and_stays_bounded() {
+        let mut sends = OpenSends::new(&Limits::default());
+        let first = insert_send(&mut sends, 0);
+        assert_eq!(sends.list_tags(0, false), [first]);
+        let second = insert_send(&mut sends, 0);
+        sends.resolve_send(first);
+        assert!(
+            sends.tag_index.is_some(),
+            "each cancellation would scan the table"
+        );
+        assert_eq!(sends.list_tags(0, false), [second]);
+
+        for application_tag in 1..2 * MIN_INDEX_GROWTH as u64 {
+            let tag = insert_send(&mut sends, application_tag);
+            sends.resolve_send(tag);
+        }
+        assert!(sends.tag_index.is_none());
+        assert_eq!(sends.list_tags(0, false), [second]);
+    }
+}

@@ -205,3 +205,19 @@ fn open_call_does_not_block_the_session_after_many_cancelled_ones() {
     pair.run(SECOND);
     assert_eq!(pair.list_confirmed_tags().len(), 70_000);
 }
+
+#[test]
+fn cancellation_examines_only_the_messages_with_its_tag() {
+    let mut pair = create_pair_with_requests(1000);
+    let data = &mut pair.engines[0].data;
+    let session = &mut data.subflows.get_mut(0).unwrap().session;
+    let examined_count = std::cell::Cell::new(0);
+    for tag in 0..1000 {
+        let failures = session.cancel_messages(pair.now, tag, &mut data.records, |_| {
+            examined_count.update(|count| count + 1);
+            true
+        });
+        assert!(matches!(failures[..], [failure] if failure.ticket.tag == tag));
+    }
+    assert_eq!(examined_count.get(), 1000);
+}

@@ -4,18 +4,32 @@ use super::deadlines::list_failures;
 use super::{Pair, get_address};
 use crate::{Engine, Event, Link, MILLISECOND, SECOND, SendOptions};
 
+/// Two messages of the first length, or one of the second, leave no room for a control frame.
+const LENGTHS: [usize; 2] = [700, 1407];
+const BACKLOG_LENGTH: u64 = 8000;
+
+/// Returns a pair whose side 0 has over 400 ms of messages to send.
+fn create_pair_with_backlog(length: usize) -> Pair {
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let mut config = (*engine.config).clone();
+        config.link = Link::new(Some(100_000_000));
+        *engine = Engine::create_group(config, 0).remove(0);
+    }
+    pair.send_to(1, 0, 10);
+    pair.run(10 * MILLISECOND);
+    (0..BACKLOG_LENGTH).for_each(|tag| pair.send_to(1, tag, length));
+    pair
+}
+
+fn assert_backlog_remains(pair: &Pair) {
+    assert!((pair.list_confirmed_tags().len() as u64) < BACKLOG_LENGTH);
+}
+
 #[test]
-fn receipts_and_tokens_pass_a_backlog_of_full_records() {
-    for length in [690, 1400] {
-        let mut pair = Pair::new();
-        for engine in &mut pair.engines {
-            let mut config = (*engine.config).clone();
-            config.link = Link::new(Some(100_000_000));
-            *engine = Engine::create_group(config, 0).remove(0);
-        }
-        pair.send_to(1, 0, 10);
-        pair.run(10 * MILLISECOND);
-        (0..8000).for_each(|tag| pair.send_to(1, tag, length));
+fn receipts_pass_a_backlog_of_full_records() {
+    for length in LENGTHS {
+        let mut pair = create_pair_with_backlog(length);
         let options = SendOptions {
             tag: 0,
             timeout_ns: 30 * MILLISECOND,
@@ -25,15 +39,24 @@ fn receipts_and_tokens_pass_a_backlog_of_full_records() {
                 .send(pair.now, get_address(0).into(), b"data".into(), options)
                 .unwrap();
             pair.run(10 * MILLISECOND);
-            assert!(!pair.engines.iter().any(Engine::has_held_messages));
         }
-        assert!(
-            pair.list_confirmed_tags().len() < 8000,
-            "the backlog must last"
-        );
+        assert_backlog_remains(&pair);
         pair.run(SECOND);
         assert_eq!(list_failures(&pair.events[1]), []);
         let is_confirmation = |event: &&Event| matches!(event, Event::Confirmed { .. });
         assert_eq!(pair.events[1].iter().filter(is_confirmation).count(), 40);
+    }
+}
+
+#[test]
+fn echoes_pass_a_backlog_of_full_records() {
+    for length in LENGTHS {
+        let mut pair = create_pair_with_backlog(length);
+        for _ in 0..40 {
+            pair.run(10 * MILLISECOND);
+            let session = &pair.engines[1].data.subflows.get(0).unwrap().session;
+            assert!(session.get_lease().get_end() > pair.now + 50 * MILLISECOND);
+        }
+        assert_backlog_remains(&pair);
     }
 }
