@@ -34,6 +34,8 @@ pub(crate) struct PacketQueue {
     has_packets: AtomicBool,
     /// Whether the client has left its worker, whose device it must then not use.
     is_closed: AtomicBool,
+    /// Whether another client has asked for one of this client's ports.
+    is_port_disputed: AtomicBool,
     worker_index: usize,
     worker_signal: Arc<Signal>,
 }
@@ -44,6 +46,7 @@ impl PacketQueue {
             buffer: Mutex::default(),
             has_packets: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
+            is_port_disputed: AtomicBool::new(false),
             worker_index,
             worker_signal,
         }
@@ -51,6 +54,23 @@ impl PacketQueue {
 
     pub(crate) fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::Relaxed)
+    }
+
+    /// Asks the worker to check that the client still holds its ports.
+    pub(crate) fn dispute_ports(&self) {
+        self.is_port_disputed.store(true, Ordering::Relaxed);
+        self.worker_signal.wake_by_ref();
+    }
+
+    /// Returns whether [`dispute_ports`](Self::dispute_ports) has been called since the last call.
+    #[inline]
+    pub(crate) fn take_port_dispute(&self) -> bool {
+        self.is_port_disputed.load(Ordering::Relaxed)
+            && self.is_port_disputed.swap(false, Ordering::Relaxed)
     }
 
     #[inline]
@@ -120,7 +140,7 @@ impl ClientDevice {
 
     #[inline(always)]
     fn borrow_device(&mut self) -> Option<&mut dyn Device> {
-        if self.borrowed.is_none() && !self.queue.is_closed.load(Ordering::Relaxed) {
+        if self.borrowed.is_none() && !self.queue.is_closed() {
             self.borrowed = self.shared.queues[self.queue.worker_index]
                 .device
                 .lock()
@@ -222,6 +242,6 @@ impl Device for ClientDevice {
 impl Drop for ClientDevice {
     fn drop(&mut self) {
         self.flush();
-        self.shared.remove_routes(&self.ports);
+        self.shared.remove_routes(&self.ports, &self.queue);
     }
 }

@@ -3,18 +3,23 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tframe::{Config, DeviceChoice, Nanos};
-use tframe_io::{Device, DeviceInfo, DeviceKind, PortSet};
+use tframe_io::{Device, DeviceInfo, PortSet};
 
 use crate::client_device::PacketQueue;
+use crate::worker::{Task, WorkerHandle, broadcast_task};
 
-/// Any user can bind all of 127.0.0.0/8, and a device in the daemon's namespace is never closed.
+/// Any user can bind all of 127.0.0.0/8, and the kernel runs the filter of each device for each packet.
 const MAX_LOOPBACK_DEVICES: usize = 16;
+/// How long an attach waits for the disconnection of a client that has released one of its ports.
+const PORT_DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
+const PORT_DISPUTE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One worker's queues on a device.
 pub(crate) struct DeviceQueue {
@@ -27,8 +32,6 @@ pub(crate) struct DeviceQueue {
 pub(crate) struct SharedDevice {
     /// With port 0.
     address: SocketAddr,
-    /// The network namespace's cookie, unless it is the daemon's.
-    namespace: Option<u64>,
     pub(crate) info: DeviceInfo,
     /// By worker index.
     pub(crate) queues: Vec<DeviceQueue>,
@@ -89,7 +92,6 @@ impl SharedDevice {
             .collect::<io::Result<_>>()?;
         Ok(Self {
             address,
-            namespace: None,
             info,
             queues,
             routes: RwLock::default(),
@@ -97,26 +99,39 @@ impl SharedDevice {
         })
     }
 
-    /// Fails if one of `ports` has a route, which `SO_REUSEPORT` makes possible.
+    /// Fails if another client holds one of `ports`, which `SO_REUSEPORT` makes possible.
     pub(crate) fn add_routes(&self, ports: &[u16], packets: &Arc<PacketQueue>) -> io::Result<()> {
-        let mut routes = self.routes.write();
-        if let Some(port) = ports.iter().find(|port| routes.contains_key(port)) {
-            return Err(io::Error::other(format!(
-                "port {port} belongs to another client"
-            )));
+        let deadline = Instant::now() + PORT_DISPUTE_TIMEOUT;
+        loop {
+            let mut routes = self.routes.write();
+            let Some((port, holder)) = ports.iter().find_map(|port| {
+                Some((port, routes.get(port).filter(|holder| !holder.is_closed())?))
+            }) else {
+                for &port in ports {
+                    routes.insert(port, packets.clone());
+                    self.ports.insert(port);
+                }
+                return Ok(());
+            };
+            if Instant::now() >= deadline {
+                return Err(io::Error::other(format!(
+                    "port {port} belongs to another client"
+                )));
+            }
+            holder.dispute_ports();
+            drop(routes);
+            std::thread::sleep(PORT_DISPUTE_INTERVAL);
         }
-        for &port in ports {
-            routes.insert(port, packets.clone());
-            self.ports.insert(port);
-        }
-        Ok(())
     }
 
-    pub(crate) fn remove_routes(&self, ports: &[u16]) {
+    /// Removes the routes of `ports` that still lead to `packets`.
+    pub(crate) fn remove_routes(&self, ports: &[u16], packets: &Arc<PacketQueue>) {
         let mut routes = self.routes.write();
         for port in ports {
-            routes.remove(port);
-            self.ports.remove(*port);
+            if (routes.get(port)).is_some_and(|holder| Arc::ptr_eq(holder, packets)) {
+                routes.remove(port);
+                self.ports.remove(*port);
+            }
         }
     }
 
@@ -143,30 +158,70 @@ impl SharedDevice {
     }
 }
 
+/// Keeps a device open. The workers release the device after the last clone is dropped.
+pub(crate) struct DeviceEntry {
+    /// With port 0.
+    address: SocketAddr,
+    /// The network namespace's cookie, unless it is the daemon's.
+    namespace: Option<u64>,
+    choice: DeviceChoice,
+    /// Held while the device is opened, which can wait seconds for the kernel's RTNL lock. Only the
+    /// clients of this address wait for it.
+    open_lock: Mutex<()>,
+    device: OnceLock<Arc<SharedDevice>>,
+    workers: Weak<[WorkerHandle]>,
+}
+
+impl DeviceEntry {
+    /// Returns the device. The first call opens it in the calling thread's network namespace.
+    pub(crate) fn open_device(&self, config: &Config) -> io::Result<Arc<SharedDevice>> {
+        let _guard = self.open_lock.lock();
+        if let Some(device) = self.device.get() {
+            return Ok(device.clone());
+        }
+        let device = Arc::new(SharedDevice::open(self.address, self.choice, config)?);
+        if let Some(workers) = self.workers.upgrade() {
+            broadcast_task(&workers, || Task::AddDevice(device.clone()));
+        }
+        Ok(self.device.get_or_init(|| device).clone())
+    }
+}
+
+impl Drop for DeviceEntry {
+    fn drop(&mut self) {
+        if let (Some(device), Some(workers)) = (self.device.get(), self.workers.upgrade()) {
+            broadcast_task(&workers, || Task::RemoveDevice(device.clone()));
+        }
+    }
+}
+
+/// No method blocks.
 #[derive(Default)]
-pub(crate) struct DeviceTable(Vec<Arc<SharedDevice>>);
+pub(crate) struct DeviceTable {
+    entries: Vec<Weak<DeviceEntry>>,
+    /// The devices that stay open without a client.
+    permanent_entries: Vec<Arc<DeviceEntry>>,
+}
 
 impl DeviceTable {
-    /// Returns the device of the IP address of `address`. A new one is passed to `announce_device`.
-    pub(crate) fn open_device(
+    /// Returns the entry of the IP address of `address`, and adds one if there is none.
+    pub(crate) fn acquire_entry(
         &mut self,
         mut address: SocketAddr,
         namespace: Option<u64>,
         config: &Config,
-        announce_device: impl FnOnce(&Arc<SharedDevice>),
-    ) -> io::Result<Arc<SharedDevice>> {
+        workers: &Arc<[WorkerHandle]>,
+    ) -> io::Result<Arc<DeviceEntry>> {
         address.set_port(0);
-        if let Some(device) = self
-            .0
-            .iter()
-            .find(|device| (device.address, device.namespace) == (address, namespace))
+        self.entries.retain(|entry| entry.strong_count() > 0);
+        let entries = || self.entries.iter().filter_map(Weak::upgrade);
+        if let Some(entry) =
+            entries().find(|entry| (entry.address, entry.namespace) == (address, namespace))
         {
-            return Ok(device.clone());
+            return Ok(entry);
         }
-        let loopback_count = self
-            .0
-            .iter()
-            .filter(|device| device.address.ip().is_loopback() && device.namespace == namespace)
+        let loopback_count = entries()
+            .filter(|entry| entry.address.ip().is_loopback() && entry.namespace == namespace)
             .count();
         let is_usual = address.is_ipv6() || address.ip() == std::net::Ipv4Addr::LOCALHOST;
         if address.ip().is_loopback() && !is_usual && loopback_count >= MAX_LOOPBACK_DEVICES {
@@ -175,41 +230,41 @@ impl DeviceTable {
             )));
         }
         // The port serves one address. The kernel gets the packets of others through the TAP interface.
-        let has_port = self
-            .0
-            .iter()
-            .any(|device| device.info.kind == DeviceKind::Dpdk);
+        let has_port = entries().any(|entry| entry.choice == DeviceChoice::Dpdk);
         let choice = match has_port || address.ip().is_loopback() || namespace.is_some() {
             true => DeviceChoice::Packet,
             false => config.device,
         };
-        let device = Arc::new(SharedDevice {
+        let entry = Arc::new(DeviceEntry {
+            address,
             namespace,
-            ..SharedDevice::open(address, choice, config)?
+            choice,
+            open_lock: Mutex::default(),
+            device: OnceLock::new(),
+            workers: Arc::downgrade(workers),
         });
-        announce_device(&device);
-        self.0.push(device.clone());
-        Ok(device)
+        self.entries.push(Arc::downgrade(&entry));
+        Ok(entry)
     }
 
-    /// Removes the devices that have no client and would keep another namespace alive.
-    pub(crate) fn remove_unused_devices(&mut self) -> Vec<Arc<SharedDevice>> {
-        self.0
-            .extract_if(.., |device| {
-                device.namespace.is_some() && device.routes.read().is_empty()
-            })
-            .collect()
+    /// Keeps the device of `entry` open for as long as the daemon runs.
+    pub(crate) fn make_permanent(&mut self, entry: &Arc<DeviceEntry>) {
+        if !(self.permanent_entries.iter()).any(|other| Arc::ptr_eq(other, entry)) {
+            self.permanent_entries.push(entry.clone());
+        }
     }
 
     pub(crate) fn list_descriptions(&self) -> Vec<String> {
-        let format_device = |device: &Arc<SharedDevice>| {
-            format!(
+        let format_entry = |entry: &Weak<DeviceEntry>| {
+            let entry = entry.upgrade()?;
+            let device = entry.device.get()?;
+            Some(format!(
                 "{} at {}: {}",
                 device.info.kind,
                 device.address.ip(),
                 device.info.description
-            )
+            ))
         };
-        self.0.iter().map(format_device).collect()
+        self.entries.iter().filter_map(format_entry).collect()
     }
 }

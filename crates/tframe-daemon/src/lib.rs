@@ -136,7 +136,9 @@ impl Daemon {
         let start_threads = || {
             let source = server.clone();
             let metrics_server = metrics_listener.map(|(listener, _)| {
-                MetricsServer::start(listener, move || source.get_status(Default::default()))
+                MetricsServer::start(listener, move || {
+                    source.get_status(None, Default::default())
+                })
             });
             let (metrics_server, stop_signal) =
                 (metrics_server.transpose()?, Arc::new(Signal::new()?));

@@ -1,29 +1,31 @@
 //! Accepts connections, and gives each attaching client to a worker.
 
 use std::io::{self, ErrorKind};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
+use std::panic::resume_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 use tframe::attached::{
     self, ControlListener, ControlSocket, HostedDevice, HostedEndpoint, Request, Settings, Signal,
 };
 use tframe::{BindError, Config, DaemonStatus, Nanos, read_clock};
-use tframe_io::Ports;
+use tframe_io::{DeviceKind, Ports};
 
 use crate::client_device::{ClientDevice, PacketQueue};
-use crate::devices::{DeviceTable, SharedDevice};
-use crate::worker::{Client, StatusFilter, Task, WorkerHandle};
+use crate::devices::{DeviceEntry, DeviceTable, SharedDevice};
+use crate::worker::{self, Client, StatusFilter, Task, WorkerHandle};
 
 const MAX_CONNECTIONS: usize = 2048;
 const MAX_CONNECTIONS_PER_USER: usize = 512;
 /// How long accepting stops after an error such as the descriptor limit.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
-/// A snapshot waits for this many times the duration of the previous one, which stalled the workers.
+/// A snapshot waits for this many times the duration of its user's previous one, which stalled the workers.
 const STATUS_INTERVAL_RATIO: u32 = 4;
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -57,28 +59,15 @@ impl Caller {
     }
 }
 
-/// Dropped after a client's device, it closes the devices of namespaces that have no client left.
-#[cfg_attr(test, derive(Default))]
-pub(crate) struct DeviceGuard(Weak<Server>);
-
-impl Drop for DeviceGuard {
-    fn drop(&mut self) {
-        let Some(server) = self.0.upgrade() else {
-            return;
-        };
-        let devices = server.devices.lock().remove_unused_devices();
-        for device in devices {
-            server.broadcast_task(|| Task::RemoveDevice(device.clone()));
-        }
-    }
-}
+type AcquiredDevice = (Arc<DeviceEntry>, Arc<SharedDevice>);
 
 pub(crate) struct Server {
     config: Config,
-    workers: Vec<WorkerHandle>,
+    workers: Arc<[WorkerHandle]>,
     devices: Mutex<DeviceTable>,
     callers: Mutex<Vec<Weak<Caller>>>,
-    next_status_time: Mutex<Instant>,
+    /// By user, and `None` for the metrics listener.
+    next_status_times: Mutex<FxHashMap<Option<u32>, Arc<Mutex<Instant>>>>,
     start_time: Nanos,
     attach_count: AtomicU64,
     rejection_count: Arc<AtomicU64>,
@@ -93,7 +82,7 @@ impl Server {
             config: config.clone(),
             devices: Mutex::default(),
             callers: Mutex::default(),
-            next_status_time: Mutex::new(Instant::now()),
+            next_status_times: Mutex::default(),
             start_time: read_clock(),
             attach_count: AtomicU64::new(0),
             rejection_count: Arc::default(),
@@ -116,9 +105,11 @@ impl Server {
                 None,
             );
             stop_signal.end_sleep(false);
-            let result = listener
-                .accept_client()
-                .and_then(|socket| self.start_handshake(socket));
+            let mut result = Ok(());
+            // Closing a refused connection closes the sockets in its queue.
+            tframe_io::run_without_linger(|| {
+                result = (listener.accept_client()).and_then(|socket| self.start_handshake(socket));
+            });
             if result.is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
                 std::thread::sleep(ACCEPT_BACKOFF);
             }
@@ -126,18 +117,59 @@ impl Server {
     }
 
     pub(crate) fn broadcast_task(&self, create_task: impl Fn() -> Task) {
-        self.workers
-            .iter()
-            .for_each(|worker| worker.post_task(create_task()));
+        worker::broadcast_task(&self.workers, create_task);
     }
 
+    /// Opens a device that stays open without clients.
     pub(crate) fn open_device(&self, ip: IpAddr) -> io::Result<()> {
-        let announce_device =
-            |device: &Arc<SharedDevice>| self.broadcast_task(|| Task::AddDevice(device.clone()));
-        self.devices
-            .lock()
-            .open_device((ip, 0).into(), None, &self.config, announce_device)
-            .map(drop)
+        let (entry, _) = self.acquire_device((ip, 0).into(), None)?;
+        self.devices.lock().make_permanent(&entry);
+        Ok(())
+    }
+
+    fn acquire_device(
+        &self,
+        address: SocketAddr,
+        namespace: Option<u64>,
+    ) -> io::Result<AcquiredDevice> {
+        let entry =
+            (self.devices.lock()).acquire_entry(address, namespace, &self.config, &self.workers)?;
+        let device = entry.open_device(&self.config)?;
+        if device.info.kind == DeviceKind::Dpdk {
+            self.devices.lock().make_permanent(&entry);
+        }
+        Ok((entry, device))
+    }
+
+    /// Acquires the device of `ports`. If their client closes `socket` meanwhile, they are released at
+    /// once, so that its successor can bind them.
+    fn wait_for_device(
+        &self,
+        socket: &ControlSocket,
+        ports: Ports,
+        namespace: Option<u64>,
+    ) -> io::Result<(Ports, AcquiredDevice)> {
+        let (address, (reader, writer)) = (ports.get_address(), io::pipe()?);
+        std::thread::scope(|scope| {
+            // The thread inherits the network namespace.
+            let builder = std::thread::Builder::new().name("tframe-open".into());
+            let opener = builder.spawn_scoped(scope, move || {
+                let _writer = writer;
+                self.acquire_device(address, namespace)
+            })?;
+            // A hang-up is reported without a flag.
+            let mut watched = [
+                PollFd::new(socket, PollFlags::empty()),
+                PollFd::new(&reader, PollFlags::empty()),
+            ];
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut watched, None))?;
+            if !watched[0].revents().is_empty() {
+                drop(ports);
+                return Err(ErrorKind::ConnectionReset.into());
+            }
+            let device = opener.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+            Ok((ports, device))
+        })
     }
 
     pub(crate) fn has_clients(&self) -> bool {
@@ -194,10 +226,13 @@ impl Server {
                 let user_id = Some(caller.user_id).filter(|user_id| !operators.contains(user_id));
                 attached::send_status(
                     &socket,
-                    &self.get_status(StatusFilter {
-                        user_id,
-                        incarnation,
-                    }),
+                    &self.get_status(
+                        Some(caller.user_id),
+                        StatusFilter {
+                            user_id,
+                            incarnation,
+                        },
+                    ),
                 )
             }
         }
@@ -210,12 +245,14 @@ impl Server {
         settings: Settings,
         listeners: Vec<OwnedFd>,
     ) -> io::Result<()> {
-        let device_guard = DeviceGuard(Arc::downgrade(self));
-        let mut devices = self.devices.lock();
+        // Concurrent requests must count each other.
+        let selection_guard = self.callers.lock();
         let (worker_index, worker) = (self.workers.iter().enumerate())
             .min_by_key(|(_, worker)| worker.count_clients())
             .expect("the daemon has a worker");
         let packets = Arc::new(PacketQueue::new(worker_index, worker.get_signal()));
+        drop(selection_guard);
+        let mut device_entry = None;
         let open_device = || {
             // This thread serves only this request. If it stays outside, the client gets no dial ports.
             let namespace = listeners.first().filter(|_| listeners.len() > 1 && !self.config.tcp_only)
@@ -231,10 +268,8 @@ impl Server {
             if ports.get_dial_ports().is_empty() {
                 return Ok((ports, None));
             }
-            let shared =
-                devices.open_device(ports.get_address(), namespace, &self.config, |device| {
-                    self.broadcast_task(|| Task::AddDevice(device.clone()))
-                })?;
+            let (ports, (entry, shared)) = self.wait_for_device(&socket, ports, namespace)?;
+            device_entry = Some(entry);
             let info = shared.info.clone();
             let device = Box::new(ClientDevice::open(
                 shared,
@@ -245,7 +280,6 @@ impl Server {
         };
         let (ports, device) =
             open_device().inspect_err(|error| attached::refuse_request(&socket, error))?;
-        drop(devices);
         let endpoint = tracing::error_span!("endpoint", address = %ports.get_address())
             .in_scope(|| HostedEndpoint::start(socket, settings, &self.config, ports, device))?;
         self.attach_count.fetch_add(1, Ordering::Relaxed);
@@ -253,13 +287,20 @@ impl Server {
             endpoint,
             packets,
             caller,
-            _device_guard: device_guard,
+            _device_entry: device_entry,
         })));
         Ok(())
     }
 
-    pub(crate) fn get_status(&self, filter: StatusFilter) -> DaemonStatus {
-        let mut next_time = self.next_status_time.lock();
+    /// Returns a snapshot. It waits only for the earlier requests of the user `requester`.
+    pub(crate) fn get_status(&self, requester: Option<u32>, filter: StatusFilter) -> DaemonStatus {
+        let next_time = {
+            let (mut times, now) = (self.next_status_times.lock(), Instant::now());
+            times.retain(|_, time| Arc::get_mut(time).is_none_or(|time| *time.get_mut() > now));
+            let entry = times.entry(requester);
+            entry.or_insert_with(|| Arc::new(now.into())).clone()
+        };
+        let mut next_time = next_time.lock();
         std::thread::sleep(next_time.saturating_duration_since(Instant::now()));
         let mut status = DaemonStatus {
             uptime_ns: read_clock() - self.start_time,
@@ -269,7 +310,7 @@ impl Server {
             ..DaemonStatus::default()
         };
         let start = Instant::now();
-        for worker in &self.workers {
+        for worker in self.workers.iter() {
             let (sender, receiver) = mpsc::channel();
             worker.post_task(Task::ReportStatus(filter, sender));
             let (busy_ns, cpu_ns, clients) = receiver.recv().unwrap_or_default();
@@ -281,5 +322,27 @@ impl Server {
             Instant::now() + (STATUS_INTERVAL_RATIO * start.elapsed()).min(MAX_STATUS_INTERVAL);
         status.clients.sort_by_key(|client| client.endpoint.address);
         status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_request_waits_only_for_those_of_its_user() {
+        let server = Arc::new(Server::start(&Config::default()).unwrap());
+        server.get_status(Some(1001), StatusFilter::default());
+        let next_time = server.next_status_times.lock()[&Some(1001)].clone();
+        let _running_request = next_time.lock();
+        let (sender, receiver) = mpsc::channel();
+        for user_id in [1001, 1000] {
+            let (server, sender) = (server.clone(), sender.clone());
+            std::thread::spawn(move || {
+                server.get_status(Some(user_id), StatusFilter::default());
+                _ = sender.send(user_id);
+            });
+        }
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(20)), Ok(1000));
     }
 }

@@ -18,7 +18,7 @@ pub use self::raw::RawSockets;
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
 use crate::route::PolicyRoutes;
-use crate::{filter, stream, sys};
+use crate::{KernelStream, filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
 /// A killed process holds its port until the kernel has released its memory.
@@ -219,15 +219,20 @@ impl Ports {
 
     /// Closes a stream whose SYN to `remote` got no answer, and frees its firewall entries. The
     /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
-    pub fn abandon_connect(&self, stream: TcpStream, remote: SocketAddr) {
+    pub fn abandon_connect(&self, stream: KernelStream, remote: SocketAddr) {
         let reset = stream
             .local_addr()
             .ok()
             .filter(|_| stream.peer_addr().is_err())
             .map(|local| {
                 // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
-                let sequence = stream::read_send_sequence(&stream).unwrap_or(0);
-                stream::build_syn_reset(local, remote, sequence)
+                // Repair mode would give the other holder of a shared socket `CAP_NET_ADMIN` over it.
+                let sequence = match stream.is_shared() {
+                    true => 0,
+                    false => stream::read_send_sequence(&stream).unwrap_or(0),
+                };
+                // That holder can also bind the socket to another address.
+                stream::build_syn_reset(replace_port(self.address, local.port()), remote, sequence)
             });
         stream::close_stream(stream, tframe_proto::CloseMode::Reset);
         if let (Some(sockets), Some(reset)) = (&self.raw_sockets, reset) {

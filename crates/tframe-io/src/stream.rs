@@ -1,5 +1,6 @@
 //! Kernel TCP sockets, which carry every handshake and the sessions in fallback.
 
+use std::borrow::Borrow;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
@@ -86,12 +87,13 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
 }
 
 /// Closes an established connection.
-pub fn close_stream(stream: TcpStream, mode: CloseMode) {
+pub fn close_stream(stream: impl Borrow<TcpStream>, mode: CloseMode) {
+    let stream = stream.borrow();
     if mode == CloseMode::Silent {
         // This leaves the RST without a route, and needs no capability. After a failure the peer receives
         // the RST, and the handshake is repeated.
         let _ = sys::set_option(
-            &stream,
+            stream,
             libc::SOL_SOCKET,
             libc::SO_BINDTOIFINDEX,
             ABSENT_INTERFACE_INDEX,
@@ -99,12 +101,9 @@ pub fn close_stream(stream: TcpStream, mode: CloseMode) {
     }
     if mode != CloseMode::Orderly {
         // This cannot fail on a TCP socket.
-        let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+        let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
         // Unlike closing, this also takes effect while a forked child holds the descriptor.
-        let _ = rustix::net::connect_unspec(&stream);
-    } else {
-        // An attached process may have set a timeout, for which closing would block.
-        let _ = SockRef::from(&stream).set_linger(None);
+        let _ = rustix::net::connect_unspec(stream);
     }
 }
 

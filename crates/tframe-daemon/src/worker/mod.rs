@@ -22,8 +22,8 @@ use tframe::driver::{SpinPolicy, ThreadTimes};
 use tframe::{BindError, ClientStatus, Config, Nanos, read_clock};
 
 use crate::client_device::PacketQueue;
-use crate::devices::SharedDevice;
-use crate::server::{Caller, DeviceGuard};
+use crate::devices::{DeviceEntry, SharedDevice};
+use crate::server::Caller;
 
 /// How often a worker that does not sleep makes the system call for control sockets and TCP streams.
 const SOCKET_INTERVAL_NS: Nanos = 20_000;
@@ -44,7 +44,8 @@ pub(crate) struct Client {
     pub(crate) endpoint: HostedEndpoint,
     pub(crate) packets: Arc<PacketQueue>,
     pub(crate) caller: Arc<Caller>,
-    pub(crate) _device_guard: DeviceGuard,
+    /// Dropped after the client's use of the device.
+    pub(crate) _device_entry: Option<Arc<DeviceEntry>>,
 }
 
 impl Client {
@@ -67,6 +68,9 @@ impl Client {
         let endpoint = &mut self.endpoint;
         if self.packets.has_packets() {
             endpoint.mark_device_readable();
+        }
+        if self.packets.take_port_dispute() {
+            endpoint.request_port_check();
         }
         let wake_time = endpoint.get_wake_time();
         if wake_time > now {
@@ -157,13 +161,19 @@ impl Drop for WorkerHandle {
     }
 }
 
+pub(crate) fn broadcast_task(workers: &[WorkerHandle], create_task: impl Fn() -> Task) {
+    (workers.iter()).for_each(|worker| worker.post_task(create_task()));
+}
+
 /// Freeing memory and closing a packet socket are slow, and closing a client's descriptor can block.
 fn release_on_thread(resource: impl Send + 'static) {
     let builder = std::thread::Builder::new().name("tframe-release".into());
     // After a failure, this thread drops the resource.
-    _ = builder.spawn(move || {
-        drop(resource);
-        tframe_io::release_free_memory();
+    tframe_io::run_without_linger(|| {
+        _ = builder.spawn(move || {
+            tframe_io::run_without_linger(|| drop(resource));
+            tframe_io::release_free_memory();
+        });
     });
 }
 
@@ -294,10 +304,12 @@ impl Worker {
             .caller
             .report_error(&io::Error::other("its engine panicked"));
         // The drop returns a borrowed device. During a panic, it makes the engine transmit nothing.
-        _ = catch_unwind(AssertUnwindSafe(move || {
-            let _client = client;
-            resume_unwind(panic)
-        }));
+        tframe_io::run_without_linger(|| {
+            _ = catch_unwind(AssertUnwindSafe(move || {
+                let _client = client;
+                resume_unwind(panic)
+            }));
+        });
         None
     }
 

@@ -77,7 +77,7 @@ fn attach_poller(
         endpoint: endpoint.unwrap(),
         packets,
         caller: Arc::default(),
-        _device_guard: DeviceGuard::default(),
+        _device_entry: None,
     }));
     application.join().unwrap().unwrap().remove(0)
 }

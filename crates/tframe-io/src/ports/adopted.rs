@@ -1,20 +1,21 @@
 //! Ports that an application reserves and the daemon uses. The sockets are the proof of ownership.
 
 use std::io;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use socket2::{Protocol, Socket, Type};
+use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure, replace_port,
+    ACCEPT_BACKLOG, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure,
+    replace_port,
 };
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
-use crate::{filter, sys};
+use crate::{KernelStream, filter, sys};
 
 const SO_NETNS_COOKIE: libc::c_int = 71;
 
@@ -117,6 +118,12 @@ impl Ports {
                 "the socket at {address} does not listen on one address"
             )));
         }
+        if sockets.len() > MAX_DIAL_PORTS {
+            return Err(io::Error::other(format!(
+                "the request has {} dial sockets, and the limit is {MAX_DIAL_PORTS}",
+                sockets.len()
+            )));
+        }
         let mut ports = Self::new_unfiltered(address, listener);
         if !can_frame || sockets.len() == 0 || namespace != get_namespace(UnixDatagram::unbound()?)?
         {
@@ -146,6 +153,21 @@ impl Ports {
         Ok(ports)
     }
 
+    /// Fails if an adopted socket no longer holds its port. The other process can shut a listener down,
+    /// and one that the kernel bound to an ephemeral port can then listen on another.
+    pub fn check_listeners(&self) -> io::Result<()> {
+        let dial_listeners = (self.dial_listeners.iter()).map(|(port, socket)| (*port, socket));
+        for (port, socket) in dial_listeners.chain([(self.address.port(), &self.listener)]) {
+            let address = replace_port(self.address, port);
+            if !socket.is_listener()? || socket.local_addr()?.as_socket() != Some(address) {
+                return Err(io::Error::other(format!(
+                    "its socket no longer listens on {address}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the dial ports to the owner of `stream`. `SO_REUSEPORT` shares a port only within one user,
     /// and the process may have called `setuid`.
     fn follow_owner(&self, stream: &Socket) -> io::Result<()> {
@@ -160,13 +182,12 @@ impl Ports {
     }
 
     /// Takes a stream that the other process has accepted or opened.
-    pub fn adopt_stream(&self, socket: OwnedFd) -> io::Result<TcpStream> {
-        let socket = Socket::from(socket);
+    pub fn adopt_stream(&self, socket: OwnedFd) -> io::Result<KernelStream> {
+        let stream = KernelStream::from_shared(socket);
+        let socket = SockRef::from(&stream);
         let local = get_tcp_address(&socket)?;
-        // Closing must not block.
-        socket.set_linger(None)?;
         if local.ip() != self.address.ip()
-            || get_namespace(&socket)? != get_namespace(&self.listener)?
+            || get_namespace(&stream)? != get_namespace(&self.listener)?
         {
             return Err(io::Error::other(format!(
                 "the stream at {local} does not belong to {}",
@@ -177,6 +198,6 @@ impl Ports {
         let _ = self.follow_owner(&socket);
         // Only an accepted stream has a filter, which is the listener's.
         let _ = socket.detach_filter();
-        Ok(socket.into())
+        Ok(stream)
     }
 }

@@ -303,7 +303,7 @@ fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
     for has_capabilities in [true, false] {
         let stream = client.connect_stream(remote, None).unwrap();
         let syn = capture_header();
-        client.abandon_connect(stream, remote);
+        client.abandon_connect(stream.into(), remote);
         let reset = std::iter::repeat_with(&mut capture_header)
             .find(|header| !header.syn)
             .unwrap();

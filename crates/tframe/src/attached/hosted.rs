@@ -24,6 +24,9 @@ use crate::{Config, EndpointInfo, EndpointStatus, read_clock};
 const SUSPENSION_NS: Nanos = LEASE_NS / 3;
 /// An engine with work asks for such a sign after this long.
 const PING_NS: Nanos = SUSPENSION_NS / 4;
+/// No pass runs later than this after a check that the client holds its ports. A port's next owner is
+/// silent for much longer after its bind.
+const PORT_CHECK_INTERVAL_NS: Nanos = 20_000_000;
 /// Control messages read per pass.
 const CONTROL_BATCH_LENGTH: usize = 8;
 
@@ -44,6 +47,7 @@ pub struct HostedEndpoint {
     /// Received and not adopted. Closing them can block, so they end the connection instead.
     descriptors: Vec<OwnedFd>,
     heard_at: Nanos,
+    port_check_at: Nanos,
     /// The deadline of a [`DaemonMessage::Drain`] that has not been sent.
     drain_deadline: Option<Nanos>,
     is_ping_sent: bool,
@@ -100,6 +104,7 @@ impl HostedEndpoint {
             control,
             descriptors: Vec::new(),
             heard_at: read_clock(),
+            port_check_at: 0,
             drain_deadline: None,
             is_ping_sent: false,
             is_suspended: false,
@@ -138,6 +143,11 @@ impl HostedEndpoint {
         }
     }
 
+    /// Schedules a pass that fails if the client no longer holds its ports.
+    pub fn request_port_check(&mut self) {
+        (self.port_check_at, self.wake_time) = (0, 0);
+    }
+
     /// Returns from when [`run_pass`](Self::run_pass) has work.
     #[inline]
     pub fn get_wake_time(&mut self) -> Nanos {
@@ -173,6 +183,14 @@ impl HostedEndpoint {
         }
         let mut is_busy = self.queues.has_input();
         let now = read_clock();
+        if now >= self.port_check_at {
+            self.port_check_at = now + PORT_CHECK_INTERVAL_NS;
+            self.poller
+                .split_streams()
+                .0
+                .get_ports()
+                .check_listeners()?;
+        }
         self.poller.driver.end_sleep(
             now,
             self.poller

@@ -5,7 +5,7 @@ mod delegated;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
-use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::net::{RecvFlags, SendFlags};
-use tframe_io::Ports;
+use tframe_io::{KernelStream, Ports};
 use tframe_proto::{Action, Engine, Nanos, StreamId};
 
 use super::signal::{self, Signal};
@@ -41,7 +41,7 @@ const ACCEPT_BACKOFF_NS: Nanos = 50_000_000;
 
 /// Streams on their way to one engine.
 pub(crate) struct TransferQueue {
-    streams: Mutex<Vec<(StreamId, TcpStream)>>,
+    streams: Mutex<Vec<(StreamId, KernelStream)>>,
     signal: Arc<Signal>,
 }
 
@@ -55,7 +55,7 @@ impl TransferQueue {
 }
 
 struct Socket {
-    stream: TcpStream,
+    stream: KernelStream,
     /// The events that have not been served. The socket is in the ready queue if there are any.
     events: EventFlags,
     /// The address of a connection attempt that has not completed.
@@ -126,6 +126,10 @@ impl Streams {
         } else {
             0
         }
+    }
+
+    pub(crate) fn get_ports(&self) -> &Ports {
+        &self.ports
     }
 
     /// Makes the next `find_ready` ask the kernel.
@@ -248,7 +252,7 @@ impl Streams {
                     if let Ok(parameters) = self.ports.prepare_stream(&socket, remote)
                         && let Some(id) = engine.accept_stream(now, remote, parameters)
                     {
-                        self.insert_socket(now, engine, id, socket, None);
+                        self.insert_socket(now, engine, id, socket.into(), None);
                     }
                 }
                 Ok(None) => return,
@@ -270,7 +274,7 @@ impl Streams {
         now: Nanos,
         engine: &mut Engine,
         id: StreamId,
-        stream: TcpStream,
+        stream: KernelStream,
         connecting_to: Option<SocketAddr>,
     ) {
         let mut interest = STREAM_INTEREST;
@@ -287,7 +291,7 @@ impl Streams {
         self.sockets.insert(id, socket);
     }
 
-    fn remove_socket(&mut self, id: StreamId) -> Option<TcpStream> {
+    fn remove_socket(&mut self, id: StreamId) -> Option<KernelStream> {
         let socket = self.sockets.remove(&id)?.stream;
         // Closing is not enough: a forked child may still hold the descriptor.
         _ = epoll::delete(&self.epoll, &socket);
@@ -330,7 +334,7 @@ impl Streams {
             return dials.request_dial((id, remote, local_port));
         }
         match self.ports.connect_stream(remote, local_port) {
-            Ok(socket) => self.insert_socket(now, engine, id, socket, Some(remote)),
+            Ok(socket) => self.insert_socket(now, engine, id, socket.into(), Some(remote)),
             Err(error) => {
                 engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)
             }

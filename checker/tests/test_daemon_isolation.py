@@ -1,0 +1,166 @@
+"""A client keeps control of the sockets that it passes and of its namespace, and harms no other client."""
+
+import socket
+import struct
+from contextlib import suppress
+
+import pytest
+from test_daemon import open_listener, start_attached_pair
+
+from tframe_checker.daemon import Daemon, RawClient
+from tframe_checker.lab import Lab
+from tframe_checker.load import Destination
+from tframe_checker.network import PORT, Host
+
+CONNECTIONS_PER_USER = 512
+
+
+def wait_for_disconnection(control: socket.socket) -> None:
+    """Raises TimeoutError if the daemon keeps the connection."""
+    with suppress(ConnectionResetError):
+        while control.recv(100):
+            pass
+
+
+def open_connection(lab: Lab, host: Host, listener: socket.socket) -> tuple[socket.socket, socket.socket]:
+    """Returns the accepted and the connecting end."""
+    with host.namespace.enter():
+        peer = lab.resources.enter_context(socket.create_connection(listener.getsockname()))
+    return listener.accept()[0], peer
+
+
+def close_with_linger(stream: socket.socket) -> None:
+    """Makes the last close of the socket, of which another descriptor must exist, wait for a minute."""
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60))
+    with suppress(BlockingIOError):
+        while True:
+            stream.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+    stream.close()
+
+
+@pytest.mark.parametrize("change", ["listener", "dial_socket", "other_port"])
+def test_client_that_releases_a_port_is_disconnected(lab: Lab, change: str) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host)
+    daemon.start_client("other")
+    sockets = [open_listener(lab, host), open_listener(lab, host)]
+    client = RawClient(daemon, sockets)
+    assert client.queues
+    daemon.stop()
+    sockets[change == "dial_socket"].shutdown(socket.SHUT_RDWR)
+    if change == "other_port":
+        sockets[0].bind((host.address, PORT + 1))
+        sockets[0].listen()
+    daemon.resume()
+
+    def is_disconnected() -> bool:
+        with suppress(BrokenPipeError, ConnectionResetError):
+            client.wake_daemon()
+        return "no longer listens" in daemon.log_path.read_text()
+
+    lab.cluster.wait_until(is_disconnected, 10, "disconnection")
+    wait_for_disconnection(client.control)
+
+
+def test_port_that_a_silent_client_has_released_goes_to_its_next_owner(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host)
+    daemon.start_client("other")
+    listener = open_listener(lab, host, PORT + 1)
+    client = RawClient(daemon, [listener, open_listener(lab, host)])
+    # The daemon runs no pass of a client that has ignored its ping.
+    lab.cluster.run_for(0.5)
+    listener.shutdown(socket.SHUT_RDWR)
+    successor = RawClient(daemon, [open_listener(lab, host, PORT + 1), open_listener(lab, host)])
+    assert successor.queues, successor.answer
+    wait_for_disconnection(client.control)
+
+
+def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
+    """The RST that withdraws an unanswered SYN would have it."""
+    network = lab.create_network()
+    network.set_rules(
+        "zero", "tcp flags rst tcp sequence 0 counter name hits drop", hook="prerouting priority -301"
+    )
+    network.set_rules("other", "tcp flags rst counter name hits", "drop", hook="prerouting priority -300")
+    client = Daemon(lab, network.hosts[0]).start_client("client")
+    lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
+    lab.cluster.wait_until(lambda: network.get_hit_count("zero") + network.get_hit_count("other"), 20, "RST")
+    assert network.get_hit_count("other") == 0
+
+
+def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:
+    network = lab.create_network()
+    host = network.hosts[0]
+    daemon, pair = start_attached_pair(lab, network)
+    listener = open_listener(lab, host)
+    client = RawClient(daemon, [listener])
+    lab.cluster.run_for(0.5)
+    stream, peer = open_connection(lab, host, listener)
+    address, port = peer.getsockname()
+    accepted = b"\1\0" + socket.inet_aton(address) + struct.pack("<H", port)
+    socket.send_fds(client.control, [accepted], [stream.fileno()])
+    # The answer to a ping follows the adoption of the stream.
+    client.control.send(b"\3")
+    while client.control.recv(100) != b"\0":
+        pass
+    close_with_linger(stream)
+    peer.shutdown(socket.SHUT_WR)
+    client.wake_daemon()
+    lab.cluster.run_for(0.2)
+    lab.connect_pair(pair)
+
+
+def test_refused_connection_with_a_lingering_socket_delays_no_attach(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host)
+    daemon.start_client("first")
+    stream, _ = open_connection(lab, host, open_listener(lab, host))
+    daemon.stop()
+    connections = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(CONNECTIONS_PER_USER)]
+    for connection in connections:
+        lab.resources.enter_context(connection).settimeout(20)
+        connection.connect(str(daemon.socket_path))
+    socket.send_fds(connections[-1], [b"x"], [stream.fileno()])
+    close_with_linger(stream)
+    daemon.resume()
+    wait_for_disconnection(connections[-1])
+    for connection in connections:
+        connection.shutdown(socket.SHUT_WR)
+    for connection in connections:
+        wait_for_disconnection(connection)
+    daemon.start_client("second", PORT + 1)
+
+
+def test_device_is_closed_with_its_last_client(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host)
+    clients = [daemon.start_client(f"client{index}", PORT + index) for index in range(2)]
+    clients[0].kill()
+    lab.cluster.wait_until(lambda: len(daemon.get_status()["clients"]) == 1, 10, "first detach")
+    assert len(daemon.get_status()["devices"]) == 1
+    clients[1].kill()
+    lab.cluster.wait_until(
+        lambda: not host.namespace.run_command("ss --packet --all --no-header"), 10, "closed packet sockets"
+    )
+    assert daemon.get_status()["devices"] == []
+
+
+def test_slow_device_delays_only_its_own_clients(lab: Lab) -> None:
+    cluster, network = lab.cluster, lab.create_network(1)
+    host = network.hosts[0]
+    daemon, pod = Daemon(lab, host, "engines = 2"), network.create_nat_container(host)
+    daemon.start_client("first")
+    # Opening a device for two threads calls bpf. The delay ends with the tracer.
+    command = f"strace -f -p {daemon.child.pid} -e trace=bpf -e inject=bpf:delay_enter=60s"
+    tracer = lab.start_program(host.namespace, command.split(), "strace.log")
+    read_trace = (lab.output_directory / "strace.log").read_text
+    cluster.wait_until(lambda: "attached" in read_trace(), 10, "tracer")
+    predecessor = daemon.spawn_client("pod", host=pod)
+    cluster.wait_until(lambda: "bpf(" in read_trace(), 10, "delayed attach")
+    predecessor.kill()
+    daemon.start_client("second", PORT + 1)
+    assert len(daemon.get_status()["clients"]) == 2
+    cluster.wait_until(lambda: not pod.namespace.run_command("ss -Htl"), 10, "released ports")
+    tracer.kill()
+    daemon.start_client("pod", host=pod)
