@@ -1,5 +1,9 @@
 //! The daemon's end of a client's shared memory. It checks each command before the adapter sees it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
 use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{Engine, Limits, MessageKind, Nanos};
 
@@ -16,11 +20,53 @@ const SEARCH_COST: usize = 32;
 /// No command is read while this many wait for long payloads.
 const MAX_WAITING_COMMANDS: usize = 1 << 16;
 
+/// With lower limits, a client may still give back this much, which it can have dequeued at one time.
+const MIN_REQUEUE_LIMIT_BYTES: usize = 128 << 20;
+
+/// The long payload of a [`Command::Requeue`], counted for as long as the daemon holds it. The engine's
+/// budgets depend on the message's kind and reservation, which the client can misstate.
+struct RequeuedPayload {
+    bytes: Bytes,
+    total_bytes: Arc<AtomicUsize>,
+}
+
+impl RequeuedPayload {
+    /// Returns `bytes`, which count in `total_bytes` until their last clone is dropped.
+    fn charge_bytes(
+        bytes: Bytes,
+        total_bytes: &Arc<AtomicUsize>,
+        limits: &Limits,
+    ) -> Result<Bytes, CorruptQueue> {
+        let limit = limits.receive_long_bytes.saturating_add(limits.long_bytes);
+        let previous_bytes = total_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
+        let total_bytes = total_bytes.clone();
+        let payload = Bytes::from_owner(Self { bytes, total_bytes });
+        (previous_bytes < limit.max(MIN_REQUEUE_LIMIT_BYTES))
+            .then_some(payload)
+            .ok_or(CorruptQueue)
+    }
+}
+
+impl AsRef<[u8]> for RequeuedPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for RequeuedPayload {
+    fn drop(&mut self) {
+        self.total_bytes
+            .fetch_sub(self.bytes.len(), Ordering::Relaxed);
+    }
+}
+
 pub(super) struct ClientQueues {
     pub(super) adapter: Adapter,
     long_commands: BulkReceiver<Command>,
     long_completions: BulkSender,
     limits: Limits,
+    /// See [`RequeuedPayload`].
+    requeued_bytes: Arc<AtomicUsize>,
 }
 
 impl ClientQueues {
@@ -36,6 +82,7 @@ impl ClientQueues {
             long_commands: BulkReceiver::new(long_commands),
             long_completions: BulkSender::new(long_completions),
             limits,
+            requeued_bytes: Arc::default(),
         }
     }
 
@@ -106,16 +153,24 @@ impl ClientQueues {
         }
         commands.queue.release_entries();
         if self.long_commands.has_input() {
-            self.long_commands.receive_payloads(|command, payload| {
-                apply_command(
-                    now,
-                    engine,
-                    reporter,
-                    &self.limits,
-                    command,
-                    Body::Buffer(payload),
-                )
-            })?;
+            self.long_commands
+                .receive_payloads(|command, mut payload| {
+                    if matches!(command, Command::Requeue(..)) {
+                        payload = RequeuedPayload::charge_bytes(
+                            payload,
+                            &self.requeued_bytes,
+                            &self.limits,
+                        )?;
+                    }
+                    apply_command(
+                        now,
+                        engine,
+                        reporter,
+                        &self.limits,
+                        command,
+                        Body::Buffer(payload),
+                    )
+                })?;
         }
         reporter.finish_commands(now, engine);
         Ok(())
@@ -163,13 +218,12 @@ fn apply_command(
         | Command::Refuse(id)
         | Command::ReportOversizedReply(id) => !engine.is_forged(*id),
         Command::Requeue(header, sender) => {
-            let (short_messages, long_bytes) = engine.get_receive_usage();
+            let (short_messages, _) = engine.get_receive_usage();
             !engine.is_forged(header.id)
                 && header.id.is_reply() == matches!(header.kind, MessageKind::Reply { .. })
                 && sender.name.len() <= MAX_NAME_BYTES
                 && short_messages / 2
                     <= limits.receive_short_messages + limits.short_messages + MAX_WAITING_COMMANDS
-                && long_bytes / 4 <= limits.receive_long_bytes.saturating_add(limits.long_bytes)
         }
         _ => true,
     };

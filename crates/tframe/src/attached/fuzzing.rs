@@ -157,6 +157,76 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+    use tframe_proto::{Destination, Event, Payload, SendOptions};
+
+    use super::*;
+    use crate::attached::bulk::BulkSender;
+    use crate::interface::Sender;
+
+    /// Returns the reply to a call of `engine` to itself, with no receipt.
+    fn receive_reply(now: u64, engine: &mut Engine, address: SocketAddr) -> MessageHeader {
+        let (payload, mut streams) = (Bytes::from_static(b"data"), OwnStreams::default());
+        let options = SendOptions::default();
+        let destination = Destination::Address(address);
+        (engine.call(now, destination, Payload::Shared(&payload), options)).unwrap();
+        for _ in 0..100 {
+            engine.transmit(now, &mut streams);
+            engine.handle_timers(now);
+            streams.serve_engine(now, engine, address);
+            match engine.poll_event_deferred(now) {
+                Some(Event::Message(reply)) if reply.id.is_reply() => {
+                    return MessageHeader {
+                        id: reply.id,
+                        kind: reply.kind,
+                        valid_until: reply.valid_until,
+                    };
+                }
+                Some(Event::Message(request)) => {
+                    (engine.reply(now, request.id, Payload::Shared(&payload), options)).unwrap()
+                }
+                _ => {}
+            }
+        }
+        panic!("no reply within 100 passes");
+    }
+
+    #[test]
+    fn requeued_replies_count_against_the_limits() {
+        let address = ([192, 0, 2, 1], 7000).into();
+        let config = tframe_proto::Config::new("client".into(), address, 1, 1);
+        let mut engine = Engine::create_group(config, 0).remove(0);
+        let header = receive_reply(engine.get_ready_time(), &mut engine, address);
+        let files = [(); 4].map(|()| QueueMemory::create_file().unwrap());
+        let [commands, payloads, ..] = map_queues(&files).unwrap();
+        let (mut commands, mut payloads) = (
+            Sender::new(Producer::new(commands)),
+            BulkSender::new(payloads),
+        );
+        let limits = Limits {
+            long_bytes: 96 << 20,
+            receive_long_bytes: 64 << 20,
+            ..Limits::default()
+        };
+        let mut queues = ClientQueues::new(map_queues(&files).unwrap(), limits);
+        // The lease has ended, so the engine holds each copy.
+        let (now, payload) = (header.valid_until + 1, Bytes::from(vec![0; 4 << 20]));
+        let accepted_count = (0..60).position(|_| {
+            let command = Command::Requeue(header, Default::default());
+            commands.push_with_payload(command, Payload::Shared(&payload));
+            while payloads.copy_payloads(&mut commands) {
+                payloads.flush(&mut commands);
+                while queues.has_input() {
+                    if queues.apply_commands(now, &mut engine).is_err() {
+                        return true;
+                    }
+                }
+            }
+            false
+        });
+        assert_eq!(accepted_count, Some(40));
+    }
+
     #[test]
     fn damaged_commands_cause_no_panic() {
         let check_seed = |seed| {
