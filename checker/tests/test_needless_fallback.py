@@ -48,7 +48,6 @@ def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab)
     cluster.check_promises()
 
 
-@expect_failure("daemon-device-ignores-former-bridge-port")
 def test_daemon_frames_after_its_address_moves_from_a_bridge_to_the_port(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     host = network.hosts[0]

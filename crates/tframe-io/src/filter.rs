@@ -13,10 +13,20 @@ use tframe_proto::wire::OFFER_PREFIX;
 use crate::headers::{self, ETHERNET_HEADER_BYTES, tcp};
 use crate::interface::Interface;
 
-/// The packets of further ports reach the engine twice, which discards the copies.
-const MAX_IGNORED_INTERFACES: usize = 32;
+/// Keeps jumps below 256 instructions.
+const MAX_LISTED_INTERFACES: usize = 96;
+
+/// The interfaces on which packets are accepted. Both lists are safe to truncate.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum InterfaceFilter {
+    /// Peers behind further interfaces use kernel TCP.
+    Allow(Vec<u32>),
+    /// The packets of further interfaces reach the engine twice, which discards the copies.
+    Deny(Vec<u32>),
+}
 
 /// The incoming TCP packets that belong to a group of devices.
+#[derive(Clone)]
 pub(crate) struct Selector {
     /// Destination addresses.
     pub(crate) subnet: IpNet,
@@ -24,8 +34,7 @@ pub(crate) struct Selector {
     pub(crate) ports: Vec<u16>,
     /// Where the packets are expected. They are accepted on other interfaces too.
     pub(crate) interfaces: Vec<Interface>,
-    /// The ports of bonds and bridges, whose packets appear again on the upper interface.
-    pub(crate) ignored_interfaces: Vec<u32>,
+    pub(crate) interface_filter: InterfaceFilter,
 }
 
 impl Selector {
@@ -83,6 +92,14 @@ impl Program {
 
     fn require_equal(&mut self, operand: impl Into<u32>) -> &mut Self {
         self.jump(BPF_JEQ, operand, NEXT, Reject)
+    }
+
+    /// Rejects all values other than `operands`, unless that is empty.
+    fn require_any(&mut self, operands: impl ExactSizeIterator<Item = u32>) {
+        for (remaining, operand) in (0..operands.len()).rev().zip(operands) {
+            let if_false = if remaining == 0 { Reject } else { NEXT };
+            self.jump(BPF_JEQ, operand, Skip(remaining), if_false);
+        }
     }
 
     /// Tests whether the TCP header at `offset` has Linux's layout of the timestamp option.
@@ -227,15 +244,7 @@ fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> 
     let mut program = Program::default();
     // The port comes first, because it rejects most of the other traffic.
     program.load(BPF_H, tcp_offset + tcp::DESTINATION_PORT);
-    for (index, &port) in ports.iter().enumerate() {
-        let remaining = ports.len() - index - 1;
-        program.jump(
-            BPF_JEQ,
-            port,
-            Skip(remaining),
-            if remaining == 0 { Reject } else { NEXT },
-        );
-    }
+    program.require_any(ports.iter().map(|&port| port.into()));
     program
         .load_metadata(libc::SKF_AD_PROTOCOL)
         .require_equal(layout.ethertype);
@@ -256,12 +265,16 @@ fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> 
         program.jump(BPF_JSET, headers::IPV4_FRAGMENT_MASK, Reject, NEXT);
     }
     program.load_metadata(libc::SKF_AD_IFINDEX);
-    for &index in selector
-        .ignored_interfaces
-        .iter()
-        .take(MAX_IGNORED_INTERFACES)
-    {
-        program.jump(BPF_JEQ, index, Reject, NEXT);
+    match &selector.interface_filter {
+        InterfaceFilter::Allow(indices) if indices.is_empty() => return vec![build_return(0)],
+        InterfaceFilter::Allow(indices) => {
+            program.require_any(indices.iter().copied().take(MAX_LISTED_INTERFACES));
+        }
+        InterfaceFilter::Deny(indices) => {
+            for &index in indices.iter().take(MAX_LISTED_INTERFACES) {
+                program.jump(BPF_JEQ, index, Reject, NEXT);
+            }
+        }
     }
     program
         .load_metadata(libc::SKF_AD_PKTTYPE)

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
@@ -10,6 +11,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
 use crate::error::{Context, Error};
 use crate::ethtool::{self, Offloads};
+use crate::filter::InterfaceFilter;
 use crate::netlink::{self, Netlink};
 
 pub(crate) const LOOPBACK_INDEX: u32 = 1;
@@ -49,6 +51,8 @@ pub struct Interface {
     kind: Option<InfoKind>,
     /// The bond or bridge that takes the packets that arrive here.
     controller_index: Option<u32>,
+    /// The VRF that this interface is or belongs to, or 0.
+    vrf_index: u32,
     pub(crate) is_on_pci_bus: bool,
     /// The interface below a VLAN or MACVLAN, if it is in the same namespace.
     lower_index: Option<u32>,
@@ -117,7 +121,9 @@ impl Interface {
                 || self.is_gre());
         let mut interfaces = Self::list_all()?;
         interfaces.retain(|other| {
-            let is_uplink = other.controller_index.is_none() && other.flags.contains(LinkFlags::Up);
+            let is_uplink = other.controller_index.is_none()
+                && other.vrf_index == self.vrf_index
+                && other.flags.contains(LinkFlags::Up);
             other.link_layer != LinkLayer::Unsupported
                 && (other.index == self.index
                     || other.index == LOOPBACK_INDEX
@@ -127,12 +133,36 @@ impl Interface {
         Ok(interfaces)
     }
 
-    /// Returns the indices of the ports of bonds and bridges.
-    pub(crate) fn list_port_indices() -> Result<Vec<u32>, Error> {
-        let ports = Self::list_all()?
-            .into_iter()
-            .filter(|interface| interface.controller_index.is_some());
-        Ok(ports.map(|interface| interface.index).collect())
+    /// Returns the interfaces from which an endpoint on this one receives.
+    pub(crate) fn read_interface_filter(&self) -> Result<InterfaceFilter, Error> {
+        let vrf_index = get_process_vrf().context("read the process's VRF")?;
+        Ok(self.build_interface_filter(Self::list_all()?, vrf_index))
+    }
+
+    /// The packets of a bond's or bridge's port appear again on the upper interface. On a host with
+    /// VRFs, an interface that is created later may belong to any of them.
+    pub(crate) fn build_interface_filter(
+        &self,
+        mut interfaces: Vec<Self>,
+        vrf_index: u32,
+    ) -> InterfaceFilter {
+        interfaces.sort_by_key(|other| (other.name != self.name, other.index));
+        let list_indices = |is_accepted| {
+            let has_verdict = |other: &&Self| {
+                is_accepted == (other.controller_index.is_none() && other.vrf_index == vrf_index)
+            };
+            Vec::from_iter(
+                interfaces
+                    .iter()
+                    .filter(has_verdict)
+                    .map(|other| other.index),
+            )
+        };
+        if interfaces.iter().any(|other| other.vrf_index != 0) {
+            InterfaceFilter::Allow(list_indices(true))
+        } else {
+            InterfaceFilter::Deny(list_indices(false))
+        }
     }
 
     /// Lists the interfaces without querying their drivers.
@@ -151,9 +181,12 @@ impl Interface {
             .map(|vrf| vrf.index)
             .collect();
         for interface in &mut interfaces {
-            interface
-                .controller_index
-                .take_if(|index| vrf_indices.contains(index));
+            interface.vrf_index = match interface.kind {
+                Some(InfoKind::Vrf) => interface.index,
+                _ => (interface.controller_index)
+                    .take_if(|index| vrf_indices.contains(index))
+                    .unwrap_or(0),
+            };
         }
         Ok(interfaces)
     }
@@ -223,6 +256,7 @@ impl Interface {
             flags: message.header.flags,
             kind: None,
             controller_index: None,
+            vrf_index: 0,
             is_on_pci_bus: false,
             lower_index: None,
         };
@@ -258,6 +292,18 @@ impl Interface {
     }
 }
 
+/// Returns the index of the interface or VRF to which `socket` is bound, or 0.
+pub(crate) fn get_bound_interface(socket: impl AsFd) -> io::Result<u32> {
+    // SAFETY: The option is an integer.
+    unsafe { crate::sys::get_option(socket, libc::SOL_SOCKET, libc::SO_BINDTOIFINDEX) }
+}
+
+/// Returns the index of the VRF to which `ip vrf exec` binds this process's sockets, or 0.
+pub(crate) fn get_process_vrf() -> io::Result<u32> {
+    use socket2::{Domain, Socket, Type};
+    get_bound_interface(Socket::new(Domain::IPV4, Type::STREAM, None)?)
+}
+
 fn has_local_route(address: IpAddr) -> bool {
     let mut query = RouteMessage::default();
     query.header.address_family = netlink::get_family(address);
@@ -288,6 +334,23 @@ fn get_local_address(message: &AddressMessage) -> Option<IpAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_with_vrfs_accepts_only_the_members_of_one() {
+        // Index 4 is a VRF with the members 2 and 3. Index 5 is a port of 3.
+        let interfaces = Vec::from_iter((1..=5).map(|index| Interface {
+            index,
+            name: format!("link{index}"),
+            vrf_index: if (2..=4).contains(&index) { 4 } else { 0 },
+            controller_index: (index == 5).then_some(3),
+            ..Interface::parse(LinkMessage::default())
+        }));
+        let build_filter = |index: usize, vrf_index| {
+            interfaces[index - 1].build_interface_filter(interfaces.clone(), vrf_index)
+        };
+        assert_eq!(build_filter(3, 4), InterfaceFilter::Allow(vec![3, 2, 4]));
+        assert_eq!(build_filter(1, 0), InterfaceFilter::Allow(vec![1]));
+    }
 
     #[test]
     fn a_bond_counts_its_members_without_a_carrier() {

@@ -11,6 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use ipnet::IpNet;
 
 use crate::headers::PROTOCOL_TCP;
+use crate::netlink::{self, MAX_NOTIFICATIONS};
 use crate::sys;
 
 // Message types, multicast groups, attributes and structure sizes of `linux/xfrm.h`.
@@ -20,6 +21,8 @@ const GET_POLICY: u16 = 0x15;
 const UPDATE_POLICY: u16 = 0x19;
 const EXPIRE_POLICY: u16 = 0x1b;
 const FLUSH_POLICY: u16 = 0x1d;
+const GET_DEFAULT: u16 = 0x28;
+const DEFAULT_BLOCK: u8 = 1;
 const EXPIRE_GROUP: u32 = 2;
 const POLICY_GROUP: u32 = 4;
 const TEMPLATE_ATTRIBUTE: u16 = 5;
@@ -34,6 +37,8 @@ const OUTBOUND: u8 = 1;
 
 const HEADER_BYTES: usize = 16;
 const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
+/// An engine scans the policies for each connection. With more, every connection counts as covered.
+const MAX_POLICIES: usize = 16_384;
 
 /// Field offsets of `xfrm_userpolicy_info`. Each port is followed by its mask.
 mod offset {
@@ -114,6 +119,13 @@ struct Table {
     policies: BTreeMap<[u8; 4], Policy>,
     /// Set from a lost notification until the next dump ends. Every connection then counts as covered.
     is_incomplete: bool,
+    /// Whether a policy was left out for `MAX_POLICIES`. A removal then causes a dump.
+    is_truncated: bool,
+    /// Whether notifications are left for the next `read_changes`.
+    is_behind: bool,
+    is_dump_due: bool,
+    /// By direction, whether a packet that matches no policy is blocked.
+    blocks_by_default: [bool; 2],
     generation: u64,
 }
 
@@ -128,6 +140,14 @@ impl Table {
                 let flushed_type = read_policy_type(body);
                 self.policies
                     .retain(|_, policy| policy.policy_type != flushed_type);
+                self.is_dump_due |= self.is_truncated;
+                self.generation += 1;
+                return Some(());
+            }
+            GET_DEFAULT => {
+                let [inbound, _forwarded, outbound] = read_array(body, 0)?;
+                self.blocks_by_default = [inbound, outbound].map(|value| value == DEFAULT_BLOCK);
+                self.generation += 1;
                 return Some(());
             }
             _ => {
@@ -138,22 +158,33 @@ impl Table {
         let index = read_array(info, offset::INDEX)?;
         self.generation += 1;
         self.policies.remove(&index);
-        if matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
+        if !matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
+            self.is_dump_due |= self.is_truncated;
+        } else if self.policies.len() < MAX_POLICIES {
             self.policies.insert(index, Policy::parse(body)?);
+        } else {
+            self.is_truncated = true;
         }
         Some(())
     }
 
+    fn is_uncertain(&self) -> bool {
+        self.is_incomplete || self.is_truncated || self.is_behind
+    }
+
     fn covers_packet(&self, direction: u8, source: SocketAddr, destination: SocketAddr) -> bool {
-        (0..2).any(|policy_type| {
+        let matches = [0, 1].map(|policy_type| {
             (self.policies.values())
                 .filter(|policy| (policy.direction, policy.policy_type) == (direction, policy_type))
                 .filter(|policy| {
                     policy.source.contains(source) && policy.destination.contains(destination)
                 })
                 .min_by_key(|policy| (policy.priority, policy.is_bypass))
-                .is_some_and(|policy| !policy.is_bypass)
-        })
+        });
+        match matches {
+            [None, None] => self.blocks_by_default[usize::from(direction)],
+            _ => matches.iter().flatten().any(|policy| !policy.is_bypass),
+        }
     }
 }
 
@@ -191,24 +222,33 @@ impl IpsecPolicies {
 
     fn request_dump(&self, table: &mut Table) -> io::Result<()> {
         table.policies.clear();
-        table.is_incomplete = true;
+        (table.is_incomplete, table.is_truncated) = (true, false);
         table.generation += 1;
-        let flags = (libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16;
-        let length = (HEADER_BYTES as u32).to_ne_bytes();
+        // Before Linux 5.15 the answer is an error, and nothing is blocked by default.
+        self.send_request(GET_DEFAULT, 0, &[0; 4])?;
+        self.send_request(GET_POLICY, libc::NLM_F_DUMP, &[])
+    }
+
+    fn send_request(&self, message_type: u16, flags: libc::c_int, body: &[u8]) -> io::Result<()> {
+        let length = ((HEADER_BYTES + body.len()) as u32).to_ne_bytes();
         let fields = [
             &length[..],
-            &GET_POLICY.to_ne_bytes(),
-            &flags.to_ne_bytes(),
+            &message_type.to_ne_bytes(),
+            &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
             &[0; 8],
+            body,
         ];
         self.socket.send(&fields.concat(), 0).map(drop)
     }
 
-    /// Applies the kernel's notifications. Returns a number that increases with each change.
+    /// Applies a bounded batch of the kernel's notifications. Returns a number that increases with each change.
     pub fn read_changes(&self) -> u64 {
         let mut table = self.lock_table();
-        let mut has_lost_messages = false;
-        loop {
+        table.is_behind = false;
+        if !table.is_dump_due && !netlink::is_readable(&self.socket) {
+            return table.generation;
+        }
+        for _ in 0..MAX_NOTIFICATIONS {
             match self.socket.recv_from_full() {
                 Ok((datagram, _)) => {
                     for (message_type, body) in split_messages(&datagram) {
@@ -216,28 +256,32 @@ impl IpsecPolicies {
                     }
                 }
                 Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {
-                    has_lost_messages = true
+                    table.is_dump_due = true
                 }
                 // After a failure the table stays incomplete.
-                Err(_) if std::mem::take(&mut has_lost_messages) => {
+                Err(_) if std::mem::take(&mut table.is_dump_due) => {
                     _ = self.request_dump(&mut table)
                 }
                 Err(_) => return table.generation,
             }
         }
+        table.is_behind = true;
+        table.generation += 1;
+        table.generation
     }
 
-    pub(crate) fn has_any_policy(&self) -> bool {
-        self.lock_table()
-            .policies
-            .values()
-            .any(|policy| !policy.is_bypass)
+    /// Returns whether a policy may protect or block any connection.
+    pub fn has_any_policy(&self) -> bool {
+        let table = self.lock_table();
+        table.is_uncertain()
+            || table.blocks_by_default.contains(&true)
+            || table.policies.values().any(|policy| !policy.is_bypass)
     }
 
     /// Returns whether a policy protects or blocks either direction of a TCP connection.
     pub fn covers_connection(&self, local: SocketAddr, remote: SocketAddr) -> bool {
         let table = self.lock_table();
-        table.is_incomplete
+        table.is_uncertain()
             || table.covers_packet(OUTBOUND, local, remote)
             || table.covers_packet(INBOUND, remote, local)
     }

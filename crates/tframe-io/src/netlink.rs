@@ -8,8 +8,11 @@ use netlink_packet_core::{
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const HEADER_BYTES: usize = 16;
+/// Datagrams read from a notification socket at a time. The owner of a namespace can produce them forever.
+pub(crate) const MAX_NOTIFICATIONS: usize = 1024;
 
 /// A request socket in the network namespace of the thread that opened it.
 pub struct Netlink(Socket);
@@ -25,7 +28,18 @@ impl Netlink {
         &self,
         message: RouteNetlinkMessage,
     ) -> io::Result<Vec<RouteNetlinkMessage>> {
-        self.exchange(message, NLM_F_DUMP)
+        let mut replies = Vec::new();
+        self.visit_dump(message, |reply| replies.push(reply))?;
+        Ok(replies)
+    }
+
+    /// Like [`dump`](Self::dump), and keeps no object.
+    pub(crate) fn visit_dump(
+        &self,
+        message: RouteNetlinkMessage,
+        visit_reply: impl FnMut(RouteNetlinkMessage),
+    ) -> io::Result<()> {
+        self.exchange(message, NLM_F_DUMP, visit_reply)
     }
 
     /// Sends `message` and returns the replies that precede its acknowledgement.
@@ -34,14 +48,17 @@ impl Netlink {
         message: RouteNetlinkMessage,
         flags: u16,
     ) -> io::Result<Vec<RouteNetlinkMessage>> {
-        self.exchange(message, flags | NLM_F_ACK)
+        let mut replies = Vec::new();
+        self.exchange(message, flags | NLM_F_ACK, |reply| replies.push(reply))?;
+        Ok(replies)
     }
 
     fn exchange(
         &self,
         message: RouteNetlinkMessage,
         flags: u16,
-    ) -> io::Result<Vec<RouteNetlinkMessage>> {
+        mut visit_reply: impl FnMut(RouteNetlinkMessage),
+    ) -> io::Result<()> {
         let mut header = NetlinkHeader::default();
         header.flags = NLM_F_REQUEST | flags;
         let mut request = Vec::new();
@@ -49,20 +66,36 @@ impl Netlink {
             .emit(&mut request)
             .map_err(io::Error::other)?;
         self.0.send(&request, 0)?;
-        let mut replies = Vec::new();
         loop {
             for payload in parse_messages(&self.0.recv_from_full()?.0) {
                 match payload {
-                    Some(NetlinkPayload::InnerMessage(reply)) => replies.push(reply),
+                    Some(NetlinkPayload::InnerMessage(reply)) => visit_reply(reply),
                     Some(NetlinkPayload::Error(error)) if !error.is_ack() => {
                         return Err(error.to_io());
                     }
-                    Some(NetlinkPayload::Error(_) | NetlinkPayload::Done(_)) => return Ok(replies),
+                    Some(NetlinkPayload::Error(_) | NetlinkPayload::Done(_)) => return Ok(()),
                     _ => {}
                 }
             }
         }
     }
+}
+
+/// Opens a non-blocking socket that receives the rtnetlink notifications of `groups`.
+pub(crate) fn open_notifications(groups: &[u32]) -> io::Result<Socket> {
+    let socket = Socket::new(libc::NETLINK_ROUTE)?;
+    socket.bind_auto()?;
+    socket.set_nonblocking(true)?;
+    (groups.iter()).try_for_each(|&group| socket.add_membership(group))?;
+    Ok(socket)
+}
+
+/// Returns whether `socket` may have a datagram or an error. Unlike a read, this allocates nothing.
+pub(crate) fn is_readable(socket: &Socket) -> bool {
+    poll(
+        &mut [PollFd::new(socket, PollFlags::IN)],
+        Some(&Timespec::default()),
+    ) != Ok(0)
 }
 
 /// Splits a datagram into messages. One that cannot be decoded yields `None`.

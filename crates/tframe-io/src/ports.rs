@@ -110,7 +110,7 @@ impl Ports {
                 .then(|| RawSockets::open(replace_port(address, port)))
                 .flatten(),
             policy_routes: can_frame
-                .then(PolicyRoutes::open)
+                .then(|| PolicyRoutes::open(address))
                 .transpose()
                 .context("read the routing rules")?,
             ipsec_policies,
@@ -211,9 +211,9 @@ impl Ports {
         parameters.host_uses_ipsec = self
             .get_ipsec_policies()
             .is_some_and(IpsecPolicies::has_any_policy);
-        let local = replace_port(self.address, parameters.local_port);
-        parameters.has_policy_route = (self.policy_routes.as_ref())
-            .is_some_and(|routes| routes.may_divert_stream(stream, local, remote));
+        if let Some(routes) = &self.policy_routes {
+            routes.inspect_stream(stream, remote, &mut parameters);
+        }
         Ok(parameters)
     }
 
@@ -234,10 +234,28 @@ impl Ports {
                 // That holder can also bind the socket to another address.
                 stream::build_syn_reset(replace_port(self.address, local.port()), remote, sequence)
             });
-        stream::close_stream(stream, tframe_proto::CloseMode::Reset);
-        if let (Some(sockets), Some(reset)) = (&self.raw_sockets, reset) {
-            sockets.send_packet(remote.ip(), &reset);
+        if let Some(routes) = &self.policy_routes {
+            routes.record_user(&stream);
         }
+        stream::close_stream(stream, tframe_proto::CloseMode::Reset);
+        if let Some(reset) = reset {
+            self.send_through_host(&reset);
+        }
+    }
+
+    /// Sends a TCP/IP packet through the host's firewall, on the route of a connection with its
+    /// addresses and ports. It is dropped if a raw socket cannot reach that route.
+    pub fn send_through_host(&self, packet: &[u8]) {
+        if let (Some(sockets), Some(routes)) = (&self.raw_sockets, &self.policy_routes)
+            && let Some(next_hop) = routes.find_raw_destination(packet)
+        {
+            sockets.send_packet(next_hop, packet);
+        }
+    }
+
+    /// Returns the routing rules, if they can affect this endpoint's flows.
+    pub fn get_policy_routes(&self) -> Option<&PolicyRoutes> {
+        self.policy_routes.as_ref()
     }
 
     /// Returns the raw sockets, if the endpoint can frame and had `CAP_NET_RAW`.

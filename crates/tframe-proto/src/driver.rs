@@ -90,8 +90,23 @@ pub struct TcpParameters {
     pub has_ipsec_policy: bool,
     /// Whether the host has any IPsec policy, which may cover the connection's addresses after NAT.
     pub host_uses_ipsec: bool,
-    /// Whether a packet mark or a VRF can select another route than a flow would take.
+    /// Whether a packet mark, a DSCP, the user or a VRF can select another route than a flow would take.
     pub has_policy_route: bool,
+    /// Whether a routing rule tests one of those, which may divert the connection's addresses after NAT.
+    pub has_conditional_routes: bool,
+    /// What a flow that continues the connection keeps for [`list_flows`](crate::Engine::list_flows).
+    pub origin: FlowOrigin,
+}
+
+/// The properties of a flow's kernel connection to which a later policy of the host may apply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FlowOrigin {
+    /// The owner of the socket.
+    pub user_id: u32,
+    /// The driver's digest of the packet marks that had no route, and so are not the connection's.
+    pub denial_digest: u32,
+    /// Whether the host's NAT gave the flow other addresses than the socket had. The engine sets it.
+    pub is_translated: bool,
 }
 
 impl TcpParameters {
@@ -152,14 +167,12 @@ pub enum Action {
     },
     /// Send an IP packet through the host's firewall, NAT and routes. Only with `has_raw_sockets`.
     SendThroughHost {
-        /// The address by which the host selects the route.
-        next_hop: IpAddr,
         /// The whole packet.
         packet: Vec<u8>,
     },
     /// Send these packets to the endpoint's own address through the host, unless it tracks no connection.
     /// Only with `has_raw_sockets`.
-    EndTracking([Vec<u8>; 2]),
+    EndTracking(Vec<Vec<u8>>),
     /// From now on, pass each claim probe that the host delivers to the endpoint's port to
     /// `handle_host_probe`. Only with `has_raw_sockets`.
     ReceiveProbes,

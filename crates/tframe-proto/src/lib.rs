@@ -34,7 +34,7 @@ pub use config::Config;
 pub use congestion::{CongestionControl, Link, LinkMemory, Tuning};
 pub use connection::{FencedPeer, derive_incarnation, format_default_name};
 pub use driver::{
-    Action, Class, CloseMode, Output, Packet, PacketPayload, ReceivedPacket, StreamId,
+    Action, Class, CloseMode, FlowOrigin, Output, Packet, PacketPayload, ReceivedPacket, StreamId,
     TcpParameters,
 };
 pub use engine::{Engine, Handler, MessageView, Replier};

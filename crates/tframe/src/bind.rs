@@ -282,6 +282,9 @@ fn attach_to_host(
     open_devices: impl FnOnce(&Ports) -> OpenedDevices,
 ) -> Result<Attachment, BindError> {
     let address = check_arguments(address, config)?;
+    if config.drop_capabilities {
+        tframe_io::confine_helper_threads();
+    }
     let ports = Arc::new(match config.tcp_only {
         // Without filters, the kernel answers the pings and the flows of a framing predecessor.
         true => Ports::reserve_for_daemon(address, 0)?,
@@ -293,9 +296,6 @@ fn attach_to_host(
     };
     if config.tcp_only {
         return Ok(tcp_only);
-    }
-    if config.drop_capabilities {
-        tframe_io::confine_helper_threads();
     }
     let (devices, info) = open_devices(&ports)?;
     Ok(tcp_only.add_devices(devices, info, config))

@@ -90,7 +90,11 @@ pub(crate) fn load_steering(layout: &IpLayout, table: &SteeringTable) -> io::Res
 
 /// Loads the tcx program that keeps framed packets, which packet sockets have seen by then, out of
 /// the IP layer.
-pub(crate) fn load_stack_bypass(selector: &Selector, ip_offset: usize) -> io::Result<Program> {
+pub(crate) fn load_stack_bypass(
+    selector: &Selector,
+    flows: &SteeringTable,
+    ip_offset: usize,
+) -> io::Result<Program> {
     let (mut code, mut other) = (Assembler::default(), Label::default());
     load_packet_bounds(&mut code, BUFFER_DATA);
     let ethertype = IpLayout::for_address(selector.subnet.addr()).ethertype;
@@ -100,7 +104,7 @@ pub(crate) fn load_stack_bypass(selector: &Selector, ip_offset: usize) -> io::Re
         ethertype.to_be(),
         &mut other,
     );
-    match_framed_packet(&mut code, selector, ip_offset, &mut other);
+    match_framed_packet(&mut code, selector, flows, ip_offset, &mut other);
     code.exit_with(TCX_DROP)
         .define_label(other)
         .exit_with(TCX_NEXT);
@@ -111,6 +115,7 @@ pub(crate) fn load_stack_bypass(selector: &Selector, ip_offset: usize) -> io::Re
 /// their queue.
 pub(crate) fn load_redirect(
     selector: &Selector,
+    flows: &SteeringTable,
     sockets: &Map<4>,
     max_frame_bytes: usize,
     takes_tagged_segments: bool,
@@ -133,7 +138,13 @@ pub(crate) fn load_redirect(
             &mut other,
         );
     }
-    match_framed_packet(&mut code, selector, ETHERNET_HEADER_BYTES, &mut other);
+    match_framed_packet(
+        &mut code,
+        selector,
+        flows,
+        ETHERNET_HEADER_BYTES,
+        &mut other,
+    );
     code.load_map(R1, &sockets.0)
         .load(BPF_W, R2, CONTEXT, XDP_QUEUE_INDEX)
         .compute(MOVE, R3, XDP_PASS)
@@ -160,6 +171,7 @@ fn require_length(code: &mut Assembler, length: usize, shorter: &mut Label) {
 fn match_framed_packet(
     code: &mut Assembler,
     selector: &Selector,
+    flows: &SteeringTable,
     ip_offset: usize,
     other: &mut Label,
 ) {
@@ -194,8 +206,47 @@ fn match_framed_packet(
         .compute(BPF_AND, R0, i32::from(tcp::TAG_PRESENT))
         .jump(BPF_JEQ, R0, 0_u8, other);
     if !selector.ports.is_empty() {
+        exclude_other_traffic(code, layout, flows, ip_offset, other);
         exclude_kernel_connections(code, layout, ip_offset, other);
     }
+}
+
+/// The host may masquerade another connection on one of the ports, and the programs run before its NAT.
+/// Jumps to `other` unless the packet has the timestamps of a framed packet or is of one of `flows`.
+fn exclude_other_traffic(
+    code: &mut Assembler,
+    layout: &IpLayout,
+    flows: &SteeringTable,
+    ip_offset: usize,
+    other: &mut Label,
+) {
+    let tcp_offset = ip_offset + layout.header_bytes;
+    let (mut unmarked, mut framed) = (Label::default(), Label::default());
+    code.load(BPF_B, R0, PACKET, tcp_offset + tcp::DATA_OFFSET)
+        // The header has at least 32 bytes.
+        .compute(BPF_AND, R0, 0x80)
+        .jump(BPF_JEQ, R0, 0_u8, &mut unmarked);
+    require_length(code, tcp_offset + tcp::OPTIONS + 2, &mut unmarked);
+    let prefix = u16::from_ne_bytes(tcp::FRAMED_TIMESTAMP_PREFIX);
+    code.load(BPF_H, R0, PACKET, tcp_offset + tcp::OPTIONS)
+        .jump(BPF_JEQ, R0, prefix, &mut framed)
+        .define_label(unmarked);
+    // The two words of `build_steering_key`.
+    for (stack_offset, offset) in [(-8, ip_offset + layout.destination - 4), (-4, tcp_offset)] {
+        code.load(BPF_H, R0, PACKET, offset)
+            .convert_u16(R0)
+            .compute(BPF_LSH, R0, 16)
+            .load(BPF_H, R1, PACKET, offset + 2)
+            .convert_u16(R1)
+            .compute(BPF_XOR, R0, R1)
+            .store(BPF_W, STACK, stack_offset, R0);
+    }
+    code.load_map(R1, &flows.0)
+        .compute(MOVE, R2, STACK)
+        .compute(BPF_ADD, R2, -8)
+        .call(HELPER_MAP_LOOKUP)
+        .jump_on_pointer(BPF_JEQ, R0, 0, other)
+        .define_label(framed);
 }
 
 /// A proxy or health checker may advertise a window that looks like a tag. Jumps to `other` for

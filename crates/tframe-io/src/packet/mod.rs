@@ -28,7 +28,9 @@ const BATCH_BYTES: usize = 256 << 10;
 /// The eBPF objects that an endpoint's devices share.
 #[derive(Default)]
 struct Attachments {
-    steering: Option<SteeringTable>,
+    /// The engine of each flow. The tcx and XDP programs use its keys.
+    flows: Option<SteeringTable>,
+    has_steering: bool,
     links: Vec<OwnedFd>,
 }
 
@@ -160,11 +162,11 @@ impl Device for PacketDevice {
     }
 
     fn can_steer_flows(&self) -> bool {
-        self.attachments.steering.is_some()
+        self.attachments.has_steering
     }
 
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
-        if let Some(table) = &self.attachments.steering {
+        if let Some(table) = &self.attachments.flows {
             // The engines forward the packets of a flow that is not in the table.
             let _ = table.set_value(
                 programs::build_steering_key(remote, local_port),

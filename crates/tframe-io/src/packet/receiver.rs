@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use libc::{SOL_PACKET, tpacket2_hdr};
@@ -62,7 +63,7 @@ fn convert_to_nanos(seconds: u32, nanoseconds: u32) -> u64 {
 pub(super) struct Receiver {
     // Declared first because a mapped ring keeps the socket open.
     ring: Mapping,
-    socket: Socket,
+    pub(super) socket: Arc<Socket>,
     next_frame: usize,
     burst_buffer: Vec<u8>,
     dropped_packets: u64,
@@ -76,7 +77,7 @@ impl Receiver {
         let burst_buffer = vec![0; ETHERNET_HEADER_BYTES + MAX_PACKET_BYTES];
         Ok(Self {
             ring,
-            socket,
+            socket: socket.into(),
             next_frame: 0,
             burst_buffer,
             dropped_packets: 0,

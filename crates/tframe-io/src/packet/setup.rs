@@ -17,7 +17,7 @@ use crate::error::{Context, Error};
 use crate::filter::{self, Selector};
 use crate::headers::{ETHERNET_HEADER_BYTES, IpLayout};
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
-use crate::route::RouteCache;
+use crate::route::{InterfaceObserver, RouteCache};
 use crate::xdp::{XdpGroup, XdpPath};
 use crate::{DeviceChoice, DeviceInfo, DeviceKind};
 
@@ -51,7 +51,7 @@ pub(crate) fn open_group(
         subnet,
         ports,
         interfaces: interface.list_ingress_interfaces(address.ip())?,
-        ignored_interfaces: Interface::list_port_indices()?,
+        interface_filter: interface.read_interface_filter()?,
     };
     let mut setup = Setup {
         is_shared: selector.ports.is_empty() && subnet == address.ip().into(),
@@ -74,10 +74,16 @@ pub(crate) fn open_group(
         ..
     } = setup;
     let attachments = Arc::new(attachments);
+    let caches = RouteCache::create_group(address, engine_count)?;
+    caches[0].observe_interfaces(create_filter_updater(
+        interface.clone(),
+        selector.clone(),
+        &receivers,
+    ));
     let devices = receivers
         .into_iter()
         .zip(xdp_paths)
-        .zip(RouteCache::create_group(address, engine_count)?)
+        .zip(caches)
         .map(|((receiver, xdp), routes)| {
             Ok(PacketDevice {
                 receiver,
@@ -107,6 +113,43 @@ pub(crate) fn open_group(
         description: features.join(", "),
     };
     Ok((devices, info))
+}
+
+/// Returns the observer that keeps the filters of `receivers` equal to the host's interfaces.
+fn create_filter_updater(
+    interface: Interface,
+    mut selector: Selector,
+    receivers: &[Receiver],
+) -> InterfaceObserver {
+    let sockets = Vec::from_iter(
+        receivers
+            .iter()
+            .map(|receiver| Arc::downgrade(&receiver.socket)),
+    );
+    Box::new(move |interfaces, vrf_index| {
+        let current = interface.build_interface_filter(interfaces.to_vec(), vrf_index);
+        if current == selector.interface_filter {
+            return;
+        }
+        let previous = std::mem::replace(&mut selector.interface_filter, current);
+        let program = filter::build_device_filter(&selector);
+        let mut sockets = sockets.iter().filter_map(std::sync::Weak::upgrade);
+        if sockets.any(|socket| socket.attach_filter(&program).is_err()) {
+            // The next reload of the interfaces repeats the attempt.
+            selector.interface_filter = previous;
+        }
+    })
+}
+
+impl Attachments {
+    /// Returns the table of flows, which the first call creates.
+    fn open_flow_table(&mut self) -> io::Result<&SteeringTable> {
+        let table = match self.flows.take() {
+            Some(table) => table,
+            None => SteeringTable::create_hash_table(MAX_STEERED_FLOWS)?,
+        };
+        Ok(self.flows.insert(table))
+    }
 }
 
 impl Setup {
@@ -148,16 +191,12 @@ impl Setup {
             Receiver::join_fanout(receivers, libc::PACKET_FANOUT_CBPF)?;
             return receivers[0].set_fanout_filter(&filter::build_address_sum(address));
         }
-        let steering = SteeringTable::create_hash_table(MAX_STEERED_FLOWS).and_then(|table| {
-            Ok((
-                programs::load_steering(IpLayout::for_address(address), &table)?,
-                table,
-            ))
-        });
-        let Some((program, table)) = self.report_feature("flow steering", steering) else {
+        let steering = (self.attachments.open_flow_table())
+            .and_then(|table| programs::load_steering(IpLayout::for_address(address), table));
+        let Some(program) = self.report_feature("flow steering", steering) else {
             return Receiver::join_fanout(receivers, libc::PACKET_FANOUT_HASH);
         };
-        self.attachments.steering = Some(table);
+        self.attachments.has_steering = true;
         Receiver::join_fanout(receivers, libc::PACKET_FANOUT_EBPF)?;
         receivers[0].set_fanout_program(&program)
     }
@@ -169,8 +208,12 @@ impl Setup {
             } else {
                 ETHERNET_HEADER_BYTES
             };
-            programs::load_stack_bypass(&self.selector, ip_offset)?
-                .attach(interface.index, Hook::TcxIngress)
+            programs::load_stack_bypass(
+                &self.selector,
+                self.attachments.open_flow_table()?,
+                ip_offset,
+            )?
+            .attach(interface.index, Hook::TcxIngress)
         };
         // An interface takes 64 programs, and all endpoints of the machine share the loopback one.
         let interfaces = self.selector.interfaces.iter();
@@ -189,7 +232,12 @@ impl Setup {
         if *choice != DeviceChoice::Xdp {
             return Ok((0..engine_count).map(|_| XdpPath::default()).collect());
         }
-        let group = XdpGroup::open(&self.interface, &self.selector, engine_count)?;
+        let group = XdpGroup::open(
+            &self.interface,
+            &self.selector,
+            self.attachments.open_flow_table(),
+            engine_count,
+        )?;
         self.attachments.links.push(group.program_link);
         self.features.push(group.description);
         Ok(group.paths)

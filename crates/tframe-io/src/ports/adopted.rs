@@ -14,6 +14,7 @@ use super::{
     replace_port,
 };
 use crate::error::{Context, Error};
+use crate::interface::{get_bound_interface, get_process_vrf};
 use crate::ipsec::IpsecPolicies;
 use crate::{KernelStream, filter, sys};
 
@@ -106,7 +107,7 @@ impl Ports {
     }
 
     /// Takes another process's [`list_sockets`](Self::list_sockets). The result has dial ports only if
-    /// this process `can_frame` and they are in its network namespace.
+    /// this process `can_frame` and they are in its network namespace and VRF.
     pub fn adopt(sockets: Vec<OwnedFd>, can_frame: bool) -> io::Result<Self> {
         let mut sockets = sockets.into_iter().map(Socket::from);
         let listener = sockets
@@ -124,8 +125,14 @@ impl Ports {
                 sockets.len()
             )));
         }
+        // A link-local address binds the socket to its interface instead.
+        let has_same_vrf = get_bound_interface(&listener)? == get_process_vrf()?
+            || matches!(address, SocketAddr::V6(address) if address.scope_id() != 0);
         let mut ports = Self::new_unfiltered(address, listener);
-        if !can_frame || sockets.len() == 0 || namespace != get_namespace(UnixDatagram::unbound()?)?
+        if !can_frame
+            || !has_same_vrf
+            || sockets.len() == 0
+            || namespace != get_namespace(UnixDatagram::unbound()?)?
         {
             return Ok(ports);
         }
@@ -148,7 +155,7 @@ impl Ports {
             .attach_filter(&filter::build_listener_filter())?;
         ports.is_filtered = true;
         ports.raw_sockets = RawSockets::open(address);
-        ports.policy_routes = Some(PolicyRoutes::open()?);
+        ports.policy_routes = Some(PolicyRoutes::open(address)?);
         ports.ipsec_policies = IpsecPolicies::open()?;
         Ok(ports)
     }

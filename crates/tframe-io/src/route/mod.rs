@@ -3,16 +3,20 @@
 //! Each device has a [`RouteCache`], which one resolver thread per endpoint keeps equal to the
 //! kernel's routing and neighbour tables. A flow's first packet makes one route query. A packet
 //! without a known next hop goes through the
-//! kernel's IP layer instead of waiting, which also makes the kernel resolve the neighbour.
+//! kernel's IP layer instead of waiting, which also makes the kernel resolve the neighbour. It is dropped
+//! if it would take another route there than its flow.
 
 mod policy;
+mod query;
 mod resolver;
+mod rules;
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -20,7 +24,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use socket2::{Domain, Socket};
 use tframe_proto::{Ipv4Key, Ipv4Map, Nanos};
 
-pub(crate) use self::policy::PolicyRoutes;
+pub use self::policy::PolicyRoutes;
 use self::resolver::{Resolver, lock_resolver};
 use crate::error::{Context, Error};
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
@@ -30,6 +34,11 @@ use crate::{PacketHead, sys};
 const MAX_DESTINATIONS: usize = 65_536;
 const KERNEL_PATH_BUFFER_BYTES: usize = 8 << 20;
 const PROBE_INTERVAL_NS: Nanos = 1_000_000_000;
+/// How long a thread waits before it repeats a failed dump.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Takes all interfaces and the index of the endpoint's VRF.
+pub(crate) type InterfaceObserver = Box<dyn FnMut(&[crate::Interface], u32) + Send>;
 
 /// How to put a packet on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +74,7 @@ impl Destination {
 enum Update {
     Set(Destination, Option<NextHop>),
     Clear,
+    RoutesChanged,
 }
 
 struct Signals {
@@ -108,6 +118,8 @@ pub(crate) struct RouteCache {
     /// Flows share few next hops, so these stay in the cache.
     distinct_next_hops: IndexSet<NextHop, FxBuildHasher>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
+    /// The results of `find_raw_destination` since the routes last changed.
+    raw_destinations: FxHashMap<Destination, Option<IpAddr>>,
     updates: Receiver<Update>,
     /// The count of published updates when `updates` was last read.
     applied_update_count: u64,
@@ -140,6 +152,7 @@ impl RouteCache {
             usable_next_hops: Ipv4Map::default(),
             distinct_next_hops: IndexSet::default(),
             next_probe_times: FxHashMap::default(),
+            raw_destinations: FxHashMap::default(),
             updates,
             applied_update_count: 0,
             resolver: resolver.clone(),
@@ -147,6 +160,13 @@ impl RouteCache {
             segment_buffer: Vec::new(),
         });
         Ok(caches.collect())
+    }
+
+    /// Calls `observer` now, and on the resolver thread whenever the interfaces may have changed.
+    pub(crate) fn observe_interfaces(&self, observer: InterfaceObserver) {
+        let mut resolver = lock_resolver(&self.resolver.state);
+        resolver.interface_observer = Some(observer);
+        resolver.report_interfaces();
     }
 
     /// Applies what the resolver has published.
@@ -171,7 +191,9 @@ impl RouteCache {
                 Update::Clear => {
                     self.next_hops.clear();
                     self.usable_next_hops.clear();
+                    self.raw_destinations.clear();
                 }
+                Update::RoutesChanged => self.raw_destinations.clear(),
             }
         }
     }
@@ -179,6 +201,8 @@ impl RouteCache {
     /// Returns the next hop of `packet`, or `None` if it must go through the kernel.
     #[inline(always)]
     pub(crate) fn find_next_hop(&mut self, packet: &PacketHead<'_>) -> Option<&NextHop> {
+        // The engine may have slept since its last flush.
+        self.apply_updates();
         let index = Ipv4Key::read_packet(packet.headers)
             .and_then(|[_, destination]| self.usable_next_hops.get(destination))
             .or_else(|| {
@@ -195,21 +219,29 @@ impl RouteCache {
             self.apply_updates();
         }
         let next_hop = self.next_hops.get_mut(&destination)?.as_mut()?;
-        if next_hop.is_stale && !is_burst {
-            next_hop.is_stale = false;
+        let needs_verification = !is_burst && std::mem::take(&mut next_hop.is_stale);
+        let next_hop = *next_hop;
+        if needs_verification && self.find_raw_destination(destination).is_some() {
             return None;
         }
         if self.distinct_next_hops.len() >= MAX_DESTINATIONS {
             self.distinct_next_hops.clear();
             self.usable_next_hops.clear();
         }
-        let index = self.distinct_next_hops.insert_full(*next_hop).0 as u32;
+        let index = self.distinct_next_hops.insert_full(next_hop).0 as u32;
         if !next_hop.is_stale
             && let Some(key) = build_ipv4_key(&destination)
         {
             self.usable_next_hops.insert(key, index);
         }
         Some(index)
+    }
+
+    /// Returns the address that gives a raw socket's packet the route of `destination`.
+    fn find_raw_destination(&mut self, destination: Destination) -> Option<IpAddr> {
+        *(self.raw_destinations.entry(destination)).or_insert_with(|| {
+            lock_resolver(&self.resolver.state).find_raw_destination(destination)
+        })
     }
 
     /// Sends `packet` through the kernel's IP layer. Returns whether all of it was accepted.
@@ -219,11 +251,16 @@ impl RouteCache {
         packet: PacketHead<'_>,
         write_payload: &mut dyn FnMut(&mut [u8]),
     ) -> bool {
+        let Some(raw_destination) = Destination::from_headers(packet.headers)
+            .and_then(|destination| self.find_raw_destination(destination))
+        else {
+            return false;
+        };
         let mut payload = vec![0; packet.payload_bytes];
         write_payload(&mut payload);
         // A copy of the source keeps the scope of a link-local address.
         let mut destination = self.source;
-        destination.set_ip(packet.destination);
+        destination.set_ip(raw_destination);
         destination.set_port(0);
         if self.next_probe_times.len() >= MAX_DESTINATIONS {
             self.next_probe_times.clear();

@@ -1,103 +1,283 @@
-//! Routes that depend on more than a packet's headers.
+//! Routes that depend on more than a packet's addresses and ports.
 //!
-//! The firewall can mark a connection's packets, and its socket can be bound to a VRF. Framed packets
-//! have neither, so a connection that either could route differently stays in the kernel.
+//! Framed packets have no mark, and the user and VRF of the process that opened the device. A connection
+//! can differ in each, and the firewall can set its DSCP. If that could change its route, it stays in
+//! the kernel. A thread reads the rules, because their number is unbounded and a dump can wait for the
+//! kernel's RTNL lock.
 
-use std::io;
-use std::net::{SocketAddr, TcpStream};
-use std::sync::{Mutex, PoisonError};
+use std::hash::BuildHasher;
+use std::io::{self, PipeReader, PipeWriter};
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use netlink_packet_route::RouteNetlinkMessage;
-use netlink_packet_route::route::RouteAttribute;
-use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
+use rustc_hash::FxBuildHasher;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use tframe_proto::{FlowOrigin, TcpParameters};
 
-use super::Destination;
-use super::resolver::query_route;
-use crate::interface::LOOPBACK_INDEX;
-use crate::netlink::Netlink;
-use crate::sys;
+use super::query::{Route, RouteQuery, SocketOwner};
+use super::rules::{Labels, Rules};
+use super::{Destination, RETRY_INTERVAL};
+use crate::interface::{LOOPBACK_INDEX, get_bound_interface};
+use crate::netlink::{self, MAX_NOTIFICATIONS, Netlink};
 
-pub(crate) struct PolicyRoutes {
-    notifications: netlink_sys::Socket,
-    /// The request socket, and the marks that routing rules match unless the rules have changed.
-    state: Mutex<(Netlink, Option<Vec<u32>>)>,
+struct State {
+    netlink: Netlink,
+    /// `None` while the thread reads them.
+    rules: Option<Rules>,
+}
+
+struct Shared {
+    address: SocketAddr,
+    state: Mutex<State>,
+    rule_notifications: netlink_sys::Socket,
+    generation: AtomicU64,
+    /// Written after each increase of `generation`, and never read.
+    change_event: OwnedFd,
+}
+
+/// The routing rules that apply to one endpoint. The descriptor has an edge-triggered event after each
+/// increase of [`get_generation`](Self::get_generation).
+pub struct PolicyRoutes {
+    shared: Arc<Shared>,
+    owner: SocketOwner,
+    /// The user of the latest stream. In the daemon, that is the client's.
+    stream_user_id: AtomicU32,
+    /// The thread exits when this is closed.
+    _stop_writer: PipeWriter,
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Runs until `stop_reader` hangs up. `route_notifications` has no group at first.
+    fn follow_changes(
+        &self,
+        dump_socket: &Netlink,
+        route_notifications: &netlink_sys::Socket,
+        stop_reader: &PipeReader,
+    ) {
+        crate::thread::apply_confinement();
+        let route_group = match self.address {
+            SocketAddr::V4(_) => libc::RTNLGRP_IPV4_ROUTE,
+            SocketAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
+        };
+        let mut is_dump_due = false;
+        loop {
+            // Without conditions, the device's own resolver follows every route that matters.
+            let has_conditions =
+                (self.lock_state().rules.as_ref()).is_none_or(Rules::has_conditions);
+            for group in [route_group, libc::RTNLGRP_LINK, libc::RTNLGRP_NEXTHOP] {
+                // These groups exist, and need no capability.
+                _ = match has_conditions {
+                    true => route_notifications.add_membership(group),
+                    false => route_notifications.drop_membership(group),
+                };
+            }
+            if has_conditions {
+                self.generation.fetch_add(1, Ordering::Release);
+                // The counter cannot reach its maximum.
+                _ = rustix::io::write(&self.change_event, &1_u64.to_ne_bytes());
+            }
+            let mut watched = [
+                stop_reader.as_fd(),
+                self.rule_notifications.as_fd(),
+                route_notifications.as_fd(),
+            ]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+            let timeout = RETRY_INTERVAL.try_into().ok().filter(|_| is_dump_due);
+            _ = poll(&mut watched, timeout.as_ref());
+            if !watched[0].revents().is_empty() {
+                return;
+            }
+            discard_notifications(route_notifications);
+            if is_dump_due || !watched[1].revents().is_empty() {
+                self.lock_state().rules = None;
+                discard_notifications(&self.rule_notifications);
+                let rules = Rules::dump(dump_socket, self.address.ip());
+                is_dump_due = rules.is_err();
+                self.lock_state().rules = Some(rules.unwrap_or_default());
+            }
+        }
+    }
+}
+
+fn discard_notifications(socket: &netlink_sys::Socket) {
+    _ = (0..MAX_NOTIFICATIONS).find(|_| {
+        (socket.recv_from_full()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    });
 }
 
 impl PolicyRoutes {
-    pub(crate) fn open() -> io::Result<Self> {
-        let notifications = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
-        notifications.bind_auto()?;
-        notifications.set_nonblocking(true)?;
-        notifications.add_membership(libc::RTNLGRP_IPV4_RULE)?;
-        notifications.add_membership(libc::RTNLGRP_IPV6_RULE)?;
-        // A dump can wait for the kernel's RTNL lock, so the first one is not left to an engine.
-        let netlink = Netlink::open()?;
-        let marks = list_marks(&netlink).ok();
+    /// Reads the rules for packets from `address`, and starts the thread that follows them.
+    pub(crate) fn open(address: SocketAddr) -> io::Result<Self> {
+        let rule_notifications = netlink::open_notifications(&[match address {
+            SocketAddr::V4(_) => libc::RTNLGRP_IPV4_RULE,
+            SocketAddr::V6(_) => libc::RTNLGRP_IPV6_RULE,
+        }])?;
+        let (dump_socket, route_notifications) =
+            (Netlink::open()?, netlink::open_notifications(&[])?);
+        let shared = Arc::new(Shared {
+            address,
+            state: Mutex::new(State {
+                netlink: Netlink::open()?,
+                rules: Some(Rules::dump(&dump_socket, address.ip())?),
+            }),
+            rule_notifications,
+            generation: AtomicU64::new(0),
+            change_event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        });
+        let ((stop_reader, stop_writer), owner) = (io::pipe()?, SocketOwner::read_current()?);
+        let thread_state = shared.clone();
+        let thread = std::thread::Builder::new().name("tframe-rules".into());
+        thread.spawn(move || {
+            thread_state.follow_changes(&dump_socket, &route_notifications, &stop_reader)
+        })?;
         Ok(Self {
-            notifications,
-            state: Mutex::new((netlink, marks)),
+            shared,
+            owner,
+            stream_user_id: owner.user_id.into(),
+            _stop_writer: stop_writer,
         })
     }
 
-    /// Returns whether the packets of `stream` may take another route than unmarked ones.
-    pub(crate) fn may_divert_stream(
-        &self,
-        stream: &TcpStream,
-        local: SocketAddr,
-        remote: SocketAddr,
-    ) -> bool {
-        let (netlink, marks) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        while (self.notifications.recv_from_full().err())
-            .is_none_or(|error| error.raw_os_error() == Some(libc::ENOBUFS))
-        {
-            *marks = None;
-        }
-        if marks.is_none() {
-            *marks = list_marks(netlink).ok();
-        }
-        let Some(marks) = marks else { return true };
-        // SAFETY: The option is an integer.
-        let interface_index: io::Result<u32> =
-            unsafe { sys::get_option(stream, libc::SOL_SOCKET, libc::SO_BINDTOIFINDEX) };
-        let interface = interface_index
-            .ok()
-            .filter(|&index| index != 0)
-            .map(RouteAttribute::Oif);
+    /// Returns a number that increases whenever [`may_divert_flow`](Self::may_divert_flow) may have
+    /// become true for a flow.
+    pub fn get_generation(&self) -> u64 {
+        self.shared.generation.load(Ordering::Acquire)
+    }
+
+    /// Returns `None` if the rules have changed and the thread has not read them yet.
+    fn apply_rules<T>(&self, apply: impl FnOnce(&Netlink, &Rules) -> T) -> Option<T> {
+        let state = self.shared.lock_state();
+        let is_current = !netlink::is_readable(&self.shared.rule_notifications);
+        let rules = state.rules.as_ref().filter(|_| is_current)?;
+        Some(apply(&state.netlink, rules))
+    }
+
+    fn build_query(&self, local_port: u16, remote: SocketAddr) -> RouteQuery {
         let destination = Destination {
             ip: remote.ip(),
             port: remote.port(),
-            source_port: local.port(),
+            source_port: local_port,
         };
-        let query = |selector| query_route(netlink, local, destination, selector);
-        // The connection is established, so it has no mark without a route. A local route leads to a
-        // transparent proxy, which the handshake detects.
-        marks
-            .iter()
-            .map(|&mark| RouteAttribute::Mark(mark))
-            .chain(interface)
-            .filter_map(|selector| query(Some(selector)))
-            .any(|route| route.0 != LOOPBACK_INDEX && Some(route) != query(None))
+        RouteQuery::new(self.shared.address, self.owner, destination)
+    }
+
+    /// Takes the user of `stream` for that of later raw packets, and returns it.
+    pub(crate) fn record_user(&self, stream: &TcpStream) -> Option<u32> {
+        let user_id = rustix::fs::fstat(stream).ok()?.st_uid;
+        self.stream_user_id.store(user_id, Ordering::Relaxed);
+        Some(user_id)
+    }
+
+    /// Returns the address to which a raw socket sends `packet` so that it takes the route of a
+    /// connection, or `None` if there is none.
+    pub(crate) fn find_raw_destination(&self, packet: &[u8]) -> Option<IpAddr> {
+        let destination = Destination::from_headers(packet)?;
+        let query = RouteQuery::new(self.shared.address, self.owner, destination);
+        let user_id = self.stream_user_id.load(Ordering::Relaxed);
+        self.apply_rules(|netlink, rules| {
+            let is_diverted = self.is_user_relevant(rules, user_id)
+                && RouteQuery { user_id, ..query }.find_route(netlink) != query.find_route(netlink);
+            query
+                .find_raw_destination(netlink, rules)
+                .filter(|_| !is_diverted)
+        })?
+    }
+
+    fn is_user_relevant(&self, rules: &Rules, user_id: u32) -> bool {
+        rules.has_users && user_id != self.owner.user_id
+    }
+
+    /// Returns whether the rules can treat a connection of `user_id` differently from a flow.
+    fn has_variants(&self, rules: &Rules, user_id: u32) -> bool {
+        rules.classes.len() != 1 || self.is_user_relevant(rules, user_id)
+    }
+
+    /// Records in `parameters` whether the packets of `stream` may take another route than a flow's.
+    pub(crate) fn inspect_stream(
+        &self,
+        stream: &TcpStream,
+        remote: SocketAddr,
+        parameters: &mut TcpParameters,
+    ) {
+        let query = self.build_query(parameters.local_port, remote);
+        // A client of the daemon can pass any socket.
+        let has_expected_peer = (stream.peer_addr())
+            .is_ok_and(|peer| (peer.ip(), peer.port()) == (remote.ip(), remote.port()));
+        let has_expected_interface = get_bound_interface(stream)
+            .is_ok_and(|index| [0, query.interface_index].contains(&index));
+        let user_id =
+            (self.record_user(stream)).filter(|_| has_expected_peer && has_expected_interface);
+        let origin = user_id.and_then(|user_id| {
+            self.apply_rules(|netlink, rules| {
+                parameters.has_conditional_routes = self.has_variants(rules, user_id);
+                Some(FlowOrigin {
+                    user_id,
+                    denial_digest: self.compare_routes(netlink, rules, query, user_id)?,
+                    is_translated: false,
+                })
+            })?
+        });
+        parameters.has_policy_route = origin.is_none();
+        parameters.origin = origin.unwrap_or_default();
+    }
+
+    /// Returns whether a connection like the one that a flow continues may now take another route, or
+    /// be denied. During a change of the rules the result is false, and a new generation follows.
+    pub fn may_divert_flow(&self, local_port: u16, remote: SocketAddr, origin: FlowOrigin) -> bool {
+        let query = self.build_query(local_port, remote);
+        self.apply_rules(|netlink, rules| {
+            (origin.is_translated && self.has_variants(rules, origin.user_id))
+                || (self.compare_routes(netlink, rules, query, origin.user_id))
+                    .is_none_or(|digest| ![0, origin.denial_digest].contains(&digest))
+        }) == Some(true)
+    }
+
+    /// Compares the route of a flow's `query` with those that a connection of `user_id` can take.
+    /// Returns `None` if one differs. Otherwise returns a digest of the labels that have no route, which
+    /// an established connection cannot have, or 0 if there are none.
+    fn compare_routes(
+        &self,
+        netlink: &Netlink,
+        rules: &Rules,
+        query: RouteQuery,
+        user_id: u32,
+    ) -> Option<u32> {
+        if !self.has_variants(rules, user_id) {
+            return Some(0);
+        }
+        rules.classes.first()?;
+        let flow_route = query.find_route(netlink);
+        let mut denied_classes = Vec::new();
+        for &labels in &rules.classes {
+            let variant = RouteQuery {
+                labels,
+                user_id,
+                ..query
+            };
+            match variant.find_route(netlink) {
+                route if route == flow_route => {}
+                None if labels == Labels::default() => return None,
+                None => denied_classes.push(labels),
+                // A local route leads to a transparent proxy, which the handshake detects.
+                Some(Route::Neighbour((LOOPBACK_INDEX, _))) => {}
+                Some(_) => return None,
+            }
+        }
+        Some(match denied_classes.is_empty() {
+            true => 0,
+            false => FxBuildHasher.hash_one((rules.digest, denied_classes)) as u32 | 1,
+        })
     }
 }
 
-/// Returns, for each rule on marks, a mark that it distinguishes from 0.
-fn list_marks(netlink: &Netlink) -> io::Result<Vec<u32>> {
-    let mut marks = Vec::new();
-    for message in netlink.dump(RouteNetlinkMessage::GetRule(RuleMessage::default()))? {
-        let RouteNetlinkMessage::NewRule(rule) = message else {
-            continue;
-        };
-        // The kernel omits a mark of 0, and puts the mask after the mark.
-        marks.extend(
-            rule.attributes
-                .iter()
-                .find_map(|attribute| match attribute {
-                    RuleAttribute::FwMark(value) | RuleAttribute::FwMask(value) => Some(*value),
-                    _ => None,
-                }),
-        );
+impl AsFd for PolicyRoutes {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.shared.change_event.as_fd()
     }
-    marks.sort_unstable();
-    marks.dedup();
-    Ok(marks)
 }

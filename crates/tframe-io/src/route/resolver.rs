@@ -10,7 +10,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use netlink_packet_core::NetlinkPayload;
 use netlink_packet_route::RouteNetlinkMessage;
@@ -18,20 +17,16 @@ use netlink_packet_route::link::LinkFlags;
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
 };
-use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
-};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::{Destination, MAX_DESTINATIONS, NextHop, Signals, Update};
+use super::query::{NeighbourKey, Route, RouteQuery, SocketOwner};
+use super::rules::Rules;
+use super::{
+    Destination, InterfaceObserver, MAX_DESTINATIONS, NextHop, RETRY_INTERVAL, Signals, Update,
+};
 use crate::headers::IpLayout;
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
-use crate::netlink::{self, Netlink};
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// An interface index and the address of a neighbour on that interface.
-pub(super) type NeighbourKey = (u32, IpAddr);
+use crate::netlink::{self, MAX_NOTIFICATIONS, Netlink};
 
 #[derive(Clone, Copy)]
 struct Neighbour {
@@ -43,12 +38,14 @@ struct Neighbour {
 struct Tables {
     interfaces: Vec<Interface>,
     neighbours: HashMap<NeighbourKey, Neighbour>,
+    rules: Rules,
 }
 
 impl Tables {
-    fn dump(netlink: &Netlink) -> io::Result<Self> {
+    fn dump(netlink: &Netlink, source: SocketAddr) -> io::Result<Self> {
         let mut tables = Self {
             interfaces: Interface::dump(netlink)?,
+            rules: Rules::dump(netlink, source.ip())?,
             ..Self::default()
         };
         for reply in netlink.dump(RouteNetlinkMessage::GetNeighbour(
@@ -73,6 +70,7 @@ impl Tables {
 
 pub(super) struct Resolver {
     source: SocketAddr,
+    owner: SocketOwner,
     netlink: Netlink,
     notifications: netlink_sys::Socket,
     subscribers: Vec<Sender<Update>>,
@@ -83,6 +81,7 @@ pub(super) struct Resolver {
     /// `None` for a destination that has no route, or a route that only the kernel can use.
     routes: HashMap<Destination, Option<NeighbourKey>>,
     is_outdated: bool,
+    pub(super) interface_observer: Option<InterfaceObserver>,
 }
 
 /// Starts the thread in the caller's network namespace. It exits when `signals` is closed.
@@ -91,33 +90,30 @@ pub(super) fn start_thread(
     signals: Arc<Signals>,
     subscribers: Vec<Sender<Update>>,
 ) -> io::Result<Arc<Mutex<Resolver>>> {
-    let notifications = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
-    notifications.bind_auto()?;
-    notifications.set_nonblocking(true)?;
     let [route_group, rule_group] = match source {
         SocketAddr::V4(_) => [libc::RTNLGRP_IPV4_ROUTE, libc::RTNLGRP_IPV4_RULE],
         SocketAddr::V6(_) => [libc::RTNLGRP_IPV6_ROUTE, libc::RTNLGRP_IPV6_RULE],
     };
-    for group in [
+    let notifications = netlink::open_notifications(&[
         libc::RTNLGRP_LINK,
         libc::RTNLGRP_NEIGH,
         libc::RTNLGRP_NEXTHOP,
         route_group,
         rule_group,
-    ] {
-        notifications.add_membership(group)?;
-    }
+    ])?;
     let dump_socket = Netlink::open()?;
     let resolver = Resolver {
         source,
+        owner: SocketOwner::read_current()?,
         netlink: Netlink::open()?,
         notifications,
         subscribers,
         signals,
-        tables: Tables::dump(&dump_socket)?,
+        tables: Tables::dump(&dump_socket, source)?,
         concurrent_changes: None,
         routes: HashMap::new(),
         is_outdated: false,
+        interface_observer: None,
     };
     let descriptor = resolver.notifications.as_fd().try_clone_to_owned()?;
     let resolver = Arc::new(Mutex::new(resolver));
@@ -134,13 +130,14 @@ pub(super) fn lock_resolver(resolver: &Mutex<Resolver>) -> MutexGuard<'_, Resolv
 fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd, dump_socket: &Netlink) {
     crate::thread::apply_confinement();
     let signals = lock_resolver(shared).signals.clone();
+    let source = lock_resolver(shared).source;
     while !signals.is_closed.load(Ordering::Acquire) {
         let mut resolver = lock_resolver(shared);
         resolver.read_notifications();
         let is_outdated = std::mem::take(&mut resolver.is_outdated);
         drop(resolver);
         let mut retry_timeout = None;
-        if is_outdated && reload_tables(shared, || Tables::dump(dump_socket)).is_err() {
+        if is_outdated && reload_tables(shared, || Tables::dump(dump_socket, source)).is_err() {
             lock_resolver(shared).is_outdated = true;
             retry_timeout = RETRY_INTERVAL.try_into().ok();
         }
@@ -173,8 +170,20 @@ fn reload_tables(
 }
 
 impl Resolver {
+    pub(super) fn report_interfaces(&mut self) {
+        if let Some(observer) = &mut self.interface_observer {
+            observer(&self.tables.interfaces, self.owner.vrf_index);
+        }
+    }
+
+    /// See [`RouteQuery::find_raw_destination`].
+    pub(super) fn find_raw_destination(&self, destination: Destination) -> Option<IpAddr> {
+        RouteQuery::new(self.source, self.owner, destination)
+            .find_raw_destination(&self.netlink, &self.tables.rules)
+    }
+
     fn read_notifications(&mut self) {
-        loop {
+        for _ in 0..MAX_NOTIFICATIONS {
             let datagram = match self.notifications.recv_from_full() {
                 Ok((datagram, _)) => datagram,
                 Err(error) => {
@@ -237,6 +246,8 @@ impl Resolver {
             .map(|(&destination, &route)| (destination, self.build_next_hop(route)))
             .collect();
         self.tables = tables?;
+        self.report_interfaces();
+        self.publish(Update::RoutesChanged);
         for (key, neighbour) in changes.into_iter().flatten() {
             self.tables.set_neighbour(key, neighbour);
         }
@@ -259,7 +270,13 @@ impl Resolver {
     }
 
     fn resolve_destination(&mut self, destination: Destination) -> Option<NextHop> {
-        let route = query_route(&self.netlink, self.source, destination, None);
+        let query = RouteQuery::new(self.source, self.owner, destination);
+        let route = match query.find_route(&self.netlink) {
+            // The loopback interface is outside every VRF.
+            Some(Route::Neighbour((LOOPBACK_INDEX, _))) if self.owner.vrf_index != 0 => None,
+            Some(Route::Neighbour(key)) => Some(key),
+            Some(Route::Encapsulated { .. }) | None => None,
+        };
         self.routes.insert(destination, route);
         self.build_next_hop(route)
     }
@@ -338,62 +355,11 @@ fn parse_neighbour(message: &NeighbourMessage) -> Option<(NeighbourKey, Option<N
     Some(((message.header.ifindex, address?), neighbour))
 }
 
-/// Returns the neighbour for packets from `source` that also have the attribute `selector`.
-pub(super) fn query_route(
-    netlink: &Netlink,
-    source: SocketAddr,
-    destination: Destination,
-    selector: Option<RouteAttribute>,
-) -> Option<NeighbourKey> {
-    let mut query = RouteMessage::default();
-    let prefix_length = if destination.ip.is_ipv4() { 32 } else { 128 };
-    query.header.address_family = netlink::get_family(destination.ip);
-    query.header.destination_prefix_length = prefix_length;
-    query.header.source_prefix_length = prefix_length;
-    query.attributes = vec![
-        RouteAttribute::Destination(destination.ip.into()),
-        RouteAttribute::IpProtocol(netlink_packet_route::IpProtocol::Tcp),
-        RouteAttribute::Dport(destination.port),
-        RouteAttribute::Sport(destination.source_port),
-        RouteAttribute::Source(source.ip().into()),
-    ];
-    if let SocketAddr::V6(source) = source {
-        query
-            .attributes
-            .push(RouteAttribute::Oif(source.scope_id()));
-    }
-    query.attributes.extend(selector);
-    let mut replies = netlink
-        .request(RouteNetlinkMessage::GetRoute(query), 0)
-        .ok()?;
-    let RouteNetlinkMessage::NewRoute(route) = replies.pop()? else {
-        return None;
-    };
-    match route.header.kind {
-        RouteType::Local => return Some((LOOPBACK_INDEX, destination.ip)),
-        RouteType::Unicast => {}
-        _ => return None,
-    }
-    let (mut interface_index, mut neighbour) = (None, destination.ip);
-    for attribute in route.attributes {
-        match attribute {
-            RouteAttribute::Oif(index) => interface_index = Some(index),
-            RouteAttribute::Gateway(RouteAddress::Inet(gateway)) => neighbour = gateway.into(),
-            RouteAttribute::Gateway(RouteAddress::Inet6(gateway))
-            | RouteAttribute::Via(RouteVia::Inet6(gateway)) => {
-                neighbour = gateway.into();
-            }
-            RouteAttribute::EncapType(_) => return None,
-            _ => {}
-        }
-    }
-    Some((interface_index?, neighbour))
-}
-
 #[cfg(test)]
 mod tests {
     use std::net::Ipv4Addr;
     use std::sync::mpsc;
+    use std::time::Duration;
 
     use rustix::event::{EventfdFlags, eventfd};
 

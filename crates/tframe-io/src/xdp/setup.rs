@@ -31,6 +31,7 @@ impl XdpGroup {
     pub(crate) fn open(
         interface: &Interface,
         selector: &Selector,
+        flows: io::Result<&programs::SteeringTable>,
         engine_count: usize,
     ) -> Result<Self, Error> {
         if let Some(cause) = interface.find_xdp_obstacle() {
@@ -39,17 +40,18 @@ impl XdpGroup {
                 interface.name
             )));
         }
-        Self::bind_queues(interface, selector, engine_count).map_err(|cause| {
-            Error::XdpUnavailable {
+        flows
+            .and_then(|flows| Self::bind_queues(interface, selector, flows, engine_count))
+            .map_err(|cause| Error::XdpUnavailable {
                 interface: interface.name.clone(),
                 cause,
-            }
-        })
+            })
     }
 
     fn bind_queues(
         interface: &Interface,
         selector: &Selector,
+        flows: &programs::SteeringTable,
         engine_count: usize,
     ) -> io::Result<Self> {
         let queue_count = interface.receive_queue_count as u32;
@@ -82,7 +84,8 @@ impl XdpGroup {
                 .for_each(|path| path.is_receive_only = true);
         }
         // In copy mode, tagged segments are cheaper on the packet socket, where they are coalesced.
-        let program = programs::load_redirect(selector, &sockets, MAX_FRAME_BYTES, is_zero_copy)?;
+        let program =
+            programs::load_redirect(selector, flows, &sockets, MAX_FRAME_BYTES, is_zero_copy)?;
         let native_link = if interface.uses_generic_xdp() {
             Err(io::ErrorKind::Unsupported.into())
         } else {

@@ -16,7 +16,19 @@ fn framed_packets_skip_the_ip_layer() {
     let peer = create_link(IPV4, 1500);
     let mut receiver = Host::open(IPV4[0]);
     let mut sender = peer.run(|| Host::open(IPV4[1])).unwrap();
-    for length in 0..20 {
+    // Half of the segments have the timestamps of a framed packet, and the others are of a known flow.
+    for length in 0..10 {
+        let segment =
+            Segment::new(sender.address, receiver.address, length).with_header(|header| {
+                header
+                    .set_options_raw(&[8, 10, 0, 0, 0, 1, 0, 0, 0, 1, 1, 1])
+                    .unwrap()
+            });
+        segment.send(&mut sender.device, None);
+        assert_eq!(receive_segments(&mut receiver.device), [segment]);
+    }
+    (receiver.device).steer_flow(sender.address, receiver.address.port(), Some(0));
+    for length in 0..10 {
         sender.check_delivery(&mut receiver, length);
     }
     let expected_count = if receiver.has_bpf() { 0 } else { 20 };
@@ -29,6 +41,26 @@ fn framed_packets_skip_the_ip_layer() {
     drop(device);
     Segment::new(sender.address, address, 1).send(&mut sender.device, None);
     wait_until(|| (read_kernel_counter("Ip:", "InReceives") == expected_count + 1).then_some(()));
+}
+
+/// The host may forward such a segment to a container.
+#[test]
+fn segments_of_unknown_flows_without_framed_timestamps_reach_the_ip_layer() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV6, 1500);
+    let mut receiver = Host::open(IPV6[0]);
+    let mut sender = peer.run(|| Host::open(IPV6[1])).unwrap();
+    let [known, unknown] = [1, 2].map(|port| SocketAddr::new(sender.address.ip(), port));
+    (receiver.device).steer_flow(known, receiver.address.port(), Some(0));
+    for source in [known, unknown] {
+        let segment = Segment::new(source, receiver.address, 10);
+        segment.send(&mut sender.device, None);
+        assert_eq!(receive_segments(&mut receiver.device), [segment]);
+    }
+    let expected_count = if receiver.has_bpf() { 1 } else { 2 };
+    wait_until(|| (read_kernel_counter("Tcp:", "InSegs") == expected_count).then_some(()));
 }
 
 /// A client without timestamps and window scaling advertises a window that looks like a tag.

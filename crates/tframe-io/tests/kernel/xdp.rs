@@ -94,6 +94,8 @@ fn takes_only_slot_0_and_checks_its_checksum() {
         .unwrap()
         .unwrap();
     let slot_0 = Segment::new((parse_address(IPV4[1]), 9).into(), host.address, 101);
+    host.device
+        .steer_flow(slot_0.source, host.address.port(), Some(0));
     let tagged = slot_0
         .clone()
         .with_header(|header| header.window_size = 0x8400);

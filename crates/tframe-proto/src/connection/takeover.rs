@@ -5,13 +5,13 @@
 
 use std::net::IpAddr;
 
-use crate::path::{FlowKey, FlowSetup};
+use crate::path::{Flow, FlowKey, FlowSetup};
 use crate::timeouts::DISTANT_PEER_RTT_NS;
 use crate::wire::host_packet::{URG, build_packet, encode_kernel_timestamps};
 use crate::wire::offer::Offer;
 use crate::wire::packet::{ACK, FIN, RST, Segment, TIMESTAMP_OPTION_BYTES, TcpHeader, Timestamps};
 use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
-use crate::{MILLISECOND, Nanos, TcpParameters};
+use crate::{FlowOrigin, MILLISECOND, Nanos, TcpParameters};
 
 /// What this side proposes in its offers.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +72,14 @@ impl Takeover {
 
     /// Returns whether a flow may use other addresses than its socket.
     pub fn allows_translation(&self) -> bool {
-        !self.parameters.host_uses_ipsec
+        !self.parameters.host_uses_ipsec && !self.parameters.has_conditional_routes
+    }
+
+    pub fn get_origin(&self, is_translated: bool) -> FlowOrigin {
+        FlowOrigin {
+            is_translated,
+            ..self.parameters.origin
+        }
     }
 
     pub fn set_parameters(&mut self, parameters: TcpParameters) {
@@ -207,23 +214,57 @@ impl Takeover {
 /// tracker. An established entry would admit a later connection past a new firewall rule.
 ///
 /// The device's filter drops both for their timestamps, and the listener's drops the FIN for its URG.
-pub fn build_tracker_close(setup: &FlowSetup, local_ip: IpAddr) -> [Vec<u8>; 2] {
+pub fn build_tracker_close(setup: &FlowSetup, local_ip: IpAddr) -> Vec<Vec<u8>> {
     /// Above what the socket has acknowledged of the first framed segments, and within its window.
     const OFFSET: u32 = 20 << 10;
-    let timestamps = setup.timestamps.unwrap_or(Timestamps {
-        local: 0,
-        remote: 0,
-    });
-    let options = encode_kernel_timestamps(timestamps.remote, timestamps.local);
-    [(FIN | ACK | URG, OFFSET), (RST | ACK, OFFSET + 1)].map(|(flags, offset)| {
+    let sequences = Positions {
+        sent: setup.local_sequence,
+        received: setup.remote_sequence.wrapping_add(OFFSET),
+    };
+    let timestamps = (setup.timestamps).map_or((0, 0), |values| (values.remote, values.local));
+    build_peer_close(setup.key, sequences, timestamps, local_ip)
+}
+
+/// Like [`build_tracker_close`], for an entry that the tracker has picked up in the middle of `flow`.
+///
+/// If the peer's RST has already closed the entry, the tracker ignores the FIN, and takes a SYN for a
+/// new connection only if the SYN's side sent the last RST. So an initiator adds one of its own.
+pub fn build_flow_tracker_close(
+    flow: &mut Flow,
+    is_initiator: bool,
+    local_ip: IpAddr,
+) -> Vec<Vec<u8>> {
+    let [_, reset] = flow.build_reset();
+    let (key, header) = (flow.get_key(), reset.build_tcp_header());
+    let sequences = Positions {
+        sent: header.sequence,
+        received: header.acknowledgment,
+    };
+    let mut packets = build_peer_close(key, sequences, (0, 0), local_ip);
+    let options = encode_kernel_timestamps(0, 0);
+    packets.extend(is_initiator.then(|| build_packet(local_ip, key.remote_ip, &header, &options)));
+    packets
+}
+
+fn build_peer_close(
+    key: FlowKey,
+    sequences: Positions,
+    (value, echo): (u32, u32),
+    local_ip: IpAddr,
+) -> Vec<Vec<u8>> {
+    let options = encode_kernel_timestamps(value, echo);
+    let build_segment = |(flags, offset)| {
         let header = TcpHeader {
-            source_port: setup.key.remote_port,
-            destination_port: setup.key.local_port,
-            sequence: setup.remote_sequence.wrapping_add(offset),
-            acknowledgment: setup.local_sequence,
+            source_port: key.remote_port,
+            destination_port: key.local_port,
+            sequence: sequences.received.wrapping_add(offset),
+            acknowledgment: sequences.sent,
             flags,
             window: 0,
         };
-        build_packet(setup.key.remote_ip, local_ip, &header, &options)
-    })
+        build_packet(key.remote_ip, local_ip, &header, &options)
+    };
+    [(FIN | ACK | URG, 0), (RST | ACK, 1)]
+        .map(build_segment)
+        .into()
 }

@@ -61,7 +61,7 @@ impl Envelope {
     }
 
     #[inline(always)]
-    fn build_tcp_header(&self) -> TcpHeader {
+    pub fn build_tcp_header(&self) -> TcpHeader {
         TcpHeader {
             source_port: self.key.local_port,
             destination_port: self.key.remote_port,
@@ -74,10 +74,13 @@ impl Envelope {
 
     /// Returns the action that sends the packet from `source` through the host's IP layer.
     pub fn build_host_action(&self, source: IpAddr, options: &[u8]) -> Action {
-        let next_hop = self.key.remote_ip;
         Action::SendThroughHost {
-            next_hop,
-            packet: build_packet(source, next_hop, &self.build_tcp_header(), options),
+            packet: build_packet(
+                source,
+                self.key.remote_ip,
+                &self.build_tcp_header(),
+                options,
+            ),
         }
     }
 

@@ -234,6 +234,11 @@ impl<'a> Segment<'a> {
         Some((read_u32(value, 0), read_u32(value, 4)))
     }
 
+    /// Returns whether the options start with the timestamps. Kernels put two NOPs first.
+    pub fn has_framed_timestamps(&self) -> bool {
+        self.options.starts_with(&[OPTION_TIMESTAMPS, 10])
+    }
+
     /// Returns the sender's timestamp, and the value of the SACK option, which is empty if absent.
     #[inline(always)]
     pub fn read_flow_options(&self) -> (Option<u32>, &'a [u8]) {

@@ -3,7 +3,7 @@
 
 mod spin;
 
-use tframe_io::Device;
+use tframe_io::{Device, PacketBatch};
 use tframe_proto::{Action, Engine, Handler, Nanos, Output, Packet, StreamId};
 
 pub use self::spin::{SpinPolicy, ThreadTimes};
@@ -34,6 +34,21 @@ pub trait Platform {
 
     /// Returns `None` for a TCP-only endpoint.
     fn get_device(&mut self) -> Option<&mut dyn Device>;
+
+    /// Ends the flows that the host's policy has come to deny. It precedes each transmission.
+    fn enforce_policy(&mut self, _now: Nanos, _engine: &mut Engine) {}
+
+    /// Passes a bounded number of the device's packets to `handle_batch`. Returns whether there were any.
+    #[inline]
+    fn receive_packets(
+        &mut self,
+        engine: &mut Engine,
+        mut handle_batch: impl FnMut(&mut Engine, PacketBatch<'_, '_>),
+    ) -> bool {
+        (self.get_device()).is_some_and(|device| {
+            device.receive_batches(&mut |batch| handle_batch(engine, batch)) > 0
+        })
+    }
 
     /// Selects a bounded batch of stream events for [`serve_stream`](Self::serve_stream).
     fn poll_streams(&mut self, _now: Nanos) {}
@@ -253,6 +268,7 @@ impl Driver {
         engine: &mut Engine,
         platform: &mut impl Platform,
     ) -> bool {
+        platform.enforce_policy(now, engine);
         let packet_budget = if self.is_answering_backlog {
             BACKLOG_TRANSMIT_PACKETS
         } else {
@@ -300,17 +316,15 @@ fn receive_input<P: Platform>(
     platform: &mut P,
     handler: &mut Option<impl Handler>,
 ) -> bool {
-    let mut has_input = platform.get_device().is_some_and(|device| {
-        device.receive_batches(&mut |batch| {
-            let batch = batch.map(|packet| {
-                (
-                    packet.bytes,
-                    packet.is_checksum_verified,
-                    packet.arrived_at.unwrap_or(arrival_time),
-                )
-            });
-            engine.handle_packets(now, batch, handler.as_mut(), P::create_lease_clock())
-        }) > 0
+    let mut has_input = platform.receive_packets(engine, |engine, batch| {
+        let batch = batch.map(|packet| {
+            (
+                packet.bytes,
+                packet.is_checksum_verified,
+                packet.arrived_at.unwrap_or(arrival_time),
+            )
+        });
+        engine.handle_packets(now, batch, handler.as_mut(), P::create_lease_clock())
     });
     platform.poll_streams(now);
     loop {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use smallvec::SmallVec;
-use tframe_io::{Device, DeviceCounters};
+use tframe_io::{Device, DeviceCounters, PacketBatch};
 use tframe_proto::{Action, Engine, Nanos, StreamId};
 
 use super::signal::Signal;
@@ -138,6 +138,33 @@ impl Platform for Backend {
     }
 
     #[inline]
+    fn enforce_policy(&mut self, now: Nanos, engine: &mut Engine) {
+        if let Some(streams) = &mut self.streams {
+            streams.refresh_ipsec(now, engine);
+        }
+    }
+
+    #[inline]
+    fn receive_packets(
+        &mut self,
+        engine: &mut Engine,
+        mut handle_batch: impl FnMut(&mut Engine, PacketBatch<'_, '_>),
+    ) -> bool {
+        let device: &mut dyn Device = match &mut self.device {
+            PacketDevice::Absent => return false,
+            PacketDevice::Real(device) => &mut **device,
+            PacketDevice::Memory(device) => device,
+        };
+        device.receive_batches(&mut |batch| {
+            // The process may have been stopped since the pass began.
+            if let Some(streams) = &mut self.streams {
+                streams.refresh_ipsec(read_clock(), engine);
+            }
+            handle_batch(engine, batch)
+        }) > 0
+    }
+
+    #[inline]
     fn poll_streams(&mut self, now: Nanos) {
         // A memory device serves all its streams at once.
         self.ready_count = self
@@ -186,9 +213,7 @@ impl Platform for Backend {
             Action::Close { stream, .. } | Action::Transfer { stream, .. } => {
                 streams.release(stream, action)
             }
-            Action::SendThroughHost { next_hop, packet } => {
-                streams.send_through_host(next_hop, &packet)
-            }
+            Action::SendThroughHost { packet } => streams.get_ports().send_through_host(&packet),
             Action::EndTracking(packets) => streams.end_tracking(&packets),
             Action::ReceiveProbes => streams.receive_probes(),
             Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),

@@ -1,11 +1,12 @@
 //! One engine's kernel TCP connections, which carry its handshakes and its sessions in fallback.
 
 mod delegated;
+mod policy;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use super::signal::{self, Signal};
 const LISTENER_KEY: u64 = u64::MAX;
 const IPSEC_KEY: u64 = u64::MAX - 1;
 const PROBE_KEY: u64 = u64::MAX - 2;
+const ROUTES_KEY: u64 = u64::MAX - 3;
 const READY_BATCH_LENGTH: usize = 64;
 /// Further connections wait in the kernel, so that the handshakes in progress finish first.
 const ACCEPT_BATCH_LENGTH: usize = 2;
@@ -77,8 +79,7 @@ pub(crate) struct Streams {
     buffer: Box<[u8]>,
     next_listener_poll: Nanos,
     accept_resume_time: Nanos,
-    /// The version of the IPsec policies that the engine's flows were checked against.
-    ipsec_generation: u64,
+    policy: policy::PolicyChecks,
     /// Present in the daemon.
     delegated: Option<delegated::DelegatedDials>,
 }
@@ -104,6 +105,10 @@ impl Streams {
                 EventFlags::IN,
             )?;
         }
+        if let Some(routes) = ports.get_policy_routes() {
+            let interest = EventFlags::IN | EventFlags::ET;
+            epoll::add(&epoll, routes, EventData::new_u64(ROUTES_KEY), interest)?;
+        }
         Ok(Self {
             ports,
             transfer_queues,
@@ -115,7 +120,7 @@ impl Streams {
             buffer: vec![0; READ_BUFFER_BYTES].into(),
             next_listener_poll: 0,
             accept_resume_time: Nanos::MAX,
-            ipsec_generation: 0,
+            policy: Default::default(),
             delegated: None,
         })
     }
@@ -186,12 +191,10 @@ impl Streams {
             return self.read_probes(now, engine);
         }
         if key == IPSEC_KEY {
-            self.enforce_ipsec(now, engine);
-            // Only one engine reads each notification.
-            return self
-                .transfer_queues
-                .iter()
-                .for_each(|queue| queue.signal.raise(signal::STREAM));
+            return self.enforce_ipsec(now, engine);
+        }
+        if key == ROUTES_KEY {
+            return self.enforce_routes(now, engine);
         }
         let id = StreamId(key);
         let Some(socket) = self.sockets.get_mut(&id) else {
@@ -366,12 +369,6 @@ impl Streams {
         }
     }
 
-    pub(super) fn send_through_host(&self, next_hop: IpAddr, packet: &[u8]) {
-        if let Some(sockets) = self.ports.get_raw_sockets() {
-            sockets.send_packet(next_hop, packet);
-        }
-    }
-
     pub(super) fn end_tracking(&self, packets: &[Vec<u8>]) {
         if let Some(sockets) = self.ports.get_raw_sockets() {
             sockets.send_to_tracker(packets);
@@ -401,19 +398,6 @@ impl Streams {
                 return;
             };
             engine.handle_host_probe(now, source, header);
-        }
-    }
-
-    /// Ends the flows that a new IPsec policy covers.
-    fn enforce_ipsec(&mut self, now: Nanos, engine: &mut Engine) {
-        let generation = self
-            .ports
-            .get_ipsec_policies()
-            .map_or(0, |policies| policies.read_changes());
-        if std::mem::replace(&mut self.ipsec_generation, generation) != generation {
-            engine.revoke_flows(now, |local_port, remote| {
-                self.ports.has_ipsec_policy(local_port, remote)
-            });
         }
     }
 

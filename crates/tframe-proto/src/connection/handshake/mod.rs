@@ -385,7 +385,9 @@ impl Handshake {
     }
 
     fn start_flow(&mut self, now: Nanos, setup: FlowSetup) {
-        let flow = Carrier::Flow(Flow::new(now, &setup));
+        let mut flow = Flow::new(now, &setup);
+        flow.origin = self.takeover.get_origin(setup.key != self.path.get_key());
+        let flow = Carrier::Flow(flow);
         let segment_size = setup.send_segment_size;
         self.first_sequence = setup.local_sequence;
         if let Carrier::Stream(stream) = std::mem::replace(self.path.get_carrier_mut(), flow) {

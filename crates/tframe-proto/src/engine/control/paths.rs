@@ -42,6 +42,9 @@ impl Engine {
         // A reset would disturb a newer connection on the 4-tuple.
         let has_successor = directory.streams.contains_key(&path.get_key());
         drop(directory);
+        if is_bound && !has_successor {
+            self.end_flow_tracking(&mut path);
+        }
         match path.get_carrier_mut() {
             Carrier::Flow(flow) => {
                 self.release_flow_key(flow.get_key());
@@ -90,7 +93,9 @@ impl Engine {
         for index in self.data.list_subflows_by_path(
             |path| !matches!(path.get_carrier(), Carrier::Stream(stream) if stream.is_loopback()),
         ) {
-            if let Some(path) = self.detach_path(now, index, PathLoss::Revoked) {
+            if let Some(mut path) = self.detach_path(now, index, PathLoss::Revoked) {
+                // Before the peer's RST, after which the tracker ignores a FIN.
+                self.end_flow_tracking(&mut path);
                 self.begin_closing(now, path, Some(Frame::Reject(Rejection::Retry)));
             }
         }

@@ -7,12 +7,34 @@ use crate::engine::group::Handoff;
 use crate::engine::{Engine, Route};
 use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
-use crate::wire::packet::{ACK, PSH, ParseError, RST, SYN, Segment};
-use crate::wire::{starts_with_offer, tag};
+use crate::wire::packet::{ACK, FIN, PSH, ParseError, RST, SYN, Segment};
+use crate::wire::{record, starts_with_offer, tag};
 use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
 
 /// Bounds the answers to a flood of stray packets between two `transmit` calls.
 pub(crate) const MAX_STRAY_RESETS: usize = 1024;
+
+/// Returns whether `segment` cannot be ordinary TCP. The device also sees the connections that the host
+/// masquerades on one of the endpoint's ports, and those of the port's previous owner. Without timestamps,
+/// their window can look like a tag.
+fn is_unambiguously_framed(segment: &Segment<'_>) -> bool {
+    if !segment.has_flag(ACK) || segment.has_flag(RST) {
+        return false;
+    }
+    let (window, has_timestamps) = (segment.header.window, segment.has_framed_timestamps());
+    if segment.payload.is_empty() {
+        // Some stacks set PSH on an empty FIN.
+        segment.has_flag(PSH)
+            && (has_timestamps || !segment.has_flag(FIN) || window == tag::RECORD_WINDOW)
+    } else if has_timestamps {
+        tag::has_marker(window)
+    } else {
+        let mut remainders = std::iter::successors(Some(segment.payload), |bytes| {
+            bytes.get(record::read_length(bytes)?..)
+        });
+        window == tag::RECORD_WINDOW && remainders.any(<[u8]>::is_empty)
+    }
+}
 
 impl Engine {
     /// Processes one IP packet, possibly coalesced. The engine checks the TCP checksum unless
@@ -171,13 +193,7 @@ impl Engine {
         } else if !segment.has_flag(SYN) && !self.group.lock_directory().streams.contains_key(&key)
         {
             self.counters.dropped_stray += 1;
-            let is_marked = if segment.payload.is_empty() {
-                segment.has_flag(PSH)
-            } else {
-                tag::has_marker(segment.header.window)
-            };
-            let is_framed = is_marked && segment.has_flag(ACK) && !segment.has_flag(RST);
-            if is_framed
+            if is_unambiguously_framed(segment)
                 && self.is_ip_allowed(key.remote_ip)
                 && self.data.final_packets.len() < MAX_STRAY_RESETS
             {

@@ -14,7 +14,7 @@ use super::loss::{RttEstimator, Sender, TimerOutcome};
 use super::{FlowKey, PathLoss};
 use crate::Nanos;
 use crate::collections::{RecordId, RecordStore, prefetch_value};
-use crate::driver::Class;
+use crate::driver::{Class, FlowOrigin};
 use crate::stats::Counters;
 use crate::wire::HeaderTemplate;
 use crate::wire::packet::{Timestamps, convert_to_timestamp};
@@ -72,6 +72,7 @@ pub struct Flow {
     tag_rejection_score: u16,
     /// The engine at which the device delivers this flow's packets.
     arrival_engine: u16,
+    pub origin: FlowOrigin,
 }
 
 impl Flow {
@@ -105,6 +106,7 @@ impl Flow {
             receives_tags: setup.receives_tags,
             tag_rejection_score: 0,
             arrival_engine: setup.arrival_engine as u16,
+            origin: FlowOrigin::default(),
         }
     }
 

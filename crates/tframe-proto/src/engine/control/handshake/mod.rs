@@ -1,6 +1,7 @@
 //! Paths that belong to no session: handshakes, and paths that are closing.
 
 mod exchange;
+mod host_policy;
 mod table;
 mod timers;
 
@@ -199,7 +200,7 @@ impl Engine {
         } else if parameters.has_ipsec_policy {
             "an IPsec policy covers the connection"
         } else if parameters.has_policy_route {
-            "a packet mark or a VRF can select another route"
+            "a packet mark, a DSCP, the user or a VRF can select another route"
         } else if dial.plan.local_port == Some(parameters.local_port) {
             return;
         } else if dial.plan.keeps_ephemeral_port && dial.plan.local_port.is_some() {
