@@ -1,13 +1,13 @@
 //! Runs a future on the calling thread, and while it waits, the engines that the thread has borrowed.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
 use std::time::Duration;
 
+use crossbeam_utils::sync::{Parker, Unparker};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use smallvec::SmallVec;
@@ -23,7 +23,7 @@ use crate::read_clock;
 
 /// A thread that uses [`block_on`]. It is also that function's waker.
 pub(crate) struct BlockedThread {
-    thread: Thread,
+    unparker: Unparker,
     is_notified: AtomicBool,
     /// Ends a sleep on wait sets. It is created for the first loan.
     signal: OnceLock<Signal>,
@@ -37,18 +37,17 @@ struct WatchedLoan {
     is_readable: bool,
 }
 
+/// What a thread needs in order to wait.
+struct WaitState {
+    thread: Arc<BlockedThread>,
+    waker: Waker,
+    /// The thread's own park token may belong to another executor.
+    parker: Parker,
+    spin_policy: RefCell<SpinPolicy>,
+}
+
 thread_local! {
-    static SPIN_POLICY: RefCell<SpinPolicy> =
-        SpinPolicy::new(DEFAULT_SPIN_US * 1000, read_real_time_offset()).into();
-    static CURRENT: (Arc<BlockedThread>, Waker) = {
-        let thread = Arc::new(BlockedThread {
-            thread: thread::current(),
-            is_notified: AtomicBool::new(false),
-            signal: OnceLock::new(),
-            lenders: Mutex::default(),
-        });
-        (thread.clone(), thread.into())
-    };
+    static CURRENT: WaitState = WaitState::new();
     static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -68,7 +67,7 @@ impl Wake for BlockedThread {
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_notified.swap(true, Ordering::AcqRel) {
-            self.thread.unpark();
+            self.unparker.unpark();
             if let Some(signal) = self.signal.get() {
                 signal.raise(signal::WORK);
             }
@@ -85,12 +84,12 @@ impl BlockedThread {
 
     /// Returns the calling thread if it is in [`block_on`].
     pub(crate) fn find_current() -> Option<Arc<Self>> {
-        Self::is_blocking().then(|| CURRENT.with(|(thread, _)| thread.clone()))
+        Self::is_blocking().then(|| CURRENT.with(|state| state.thread.clone()))
     }
 
     #[inline]
     pub(crate) fn is_current(&self) -> bool {
-        CURRENT.try_with(|(thread, _)| std::ptr::eq(self, &**thread)) == Ok(true)
+        CURRENT.try_with(|state| std::ptr::eq(self, &*state.thread)) == Ok(true)
     }
 
     /// Without a descriptor for the signal, the thread ignores the loan, which is then recalled.
@@ -176,31 +175,109 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
 /// Returns `None` if `future` is still pending at `deadline`.
 pub(crate) fn block_until<F: Future>(future: F, deadline: Nanos) -> Option<F::Output> {
     let mut future = pin!(future);
-    let _guard = BlockingGuard(IS_BLOCKING.replace(true));
-    CURRENT.with(|(current, waker)| {
-        loop {
-            if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(waker)) {
-                SPIN_POLICY.with_borrow_mut(|policy| policy.record_messages(1));
-                return Some(output);
-            }
-            let (mut now, mut loans) = (read_clock(), current.list_loans());
-            let spin_deadline =
-                SPIN_POLICY.with_borrow_mut(|policy| policy.begin_wait(now, ThreadTimes::read));
-            while now < deadline && !current.is_notified.load(Ordering::Relaxed) {
-                if !loans.is_empty() {
-                    current.drive_loans(&mut loans, (now >= spin_deadline).then_some(deadline));
-                } else if now < spin_deadline {
-                    std::hint::spin_loop();
-                } else {
-                    thread::park_timeout(Duration::from_nanos(deadline - now));
-                }
-                now = read_clock();
-            }
-            SPIN_POLICY.with_borrow_mut(|policy| policy.end_wait(now));
-            if now >= deadline {
-                return None;
-            }
-            current.is_notified.swap(false, Ordering::AcqRel);
+    CURRENT
+        .try_with(|state| {
+            let guard = BlockingGuard(IS_BLOCKING.replace(true));
+            state.run_future(future.as_mut(), deadline, guard.0)
+        })
+        // An `atexit` handler or a thread-local destructor can run after `CURRENT` has been destroyed.
+        .unwrap_or_else(|_| WaitState::new().run_future(future, deadline, false))
+}
+
+impl WaitState {
+    fn new() -> Self {
+        let parker = Parker::new();
+        let thread = Arc::new(BlockedThread {
+            unparker: parker.unparker().clone(),
+            is_notified: AtomicBool::new(false),
+            signal: OnceLock::new(),
+            lenders: Mutex::default(),
+        });
+        Self {
+            waker: thread.clone().into(),
+            thread,
+            parker,
+            spin_policy: SpinPolicy::new(DEFAULT_SPIN_US * 1000, read_real_time_offset()).into(),
         }
-    })
+    }
+
+    /// A wait that `is_nested` in another shares its waker, and so repeats the wake-ups that it consumes.
+    fn run_future<F: Future>(
+        &self,
+        mut future: Pin<&mut F>,
+        deadline: Nanos,
+        is_nested: bool,
+    ) -> Option<F::Output> {
+        let mut was_notified = false;
+        let output = loop {
+            if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&self.waker))
+            {
+                self.spin_policy.borrow_mut().record_messages(1);
+                break Some(output);
+            }
+            if !self.wait_for_notification(deadline) {
+                break None;
+            }
+            was_notified |= self.thread.is_notified.swap(false, Ordering::AcqRel);
+        };
+        if is_nested && was_notified {
+            self.waker.wake_by_ref();
+        }
+        output
+    }
+
+    /// Returns false if `deadline` has passed.
+    fn wait_for_notification(&self, deadline: Nanos) -> bool {
+        let thread = &self.thread;
+        let (mut now, mut loans) = (read_clock(), thread.list_loans());
+        let spin_deadline = self
+            .spin_policy
+            .borrow_mut()
+            .begin_wait(now, ThreadTimes::read);
+        while now < deadline && !thread.is_notified.load(Ordering::Relaxed) {
+            if !loans.is_empty() {
+                thread.drive_loans(&mut loans, (now >= spin_deadline).then_some(deadline));
+            } else if now < spin_deadline {
+                std::hint::spin_loop();
+            } else {
+                self.parker
+                    .park_timeout(Duration::from_nanos(deadline - now));
+            }
+            now = read_clock();
+        }
+        self.spin_policy.borrow_mut().end_wait(now);
+        now < deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, poll_fn};
+
+    use super::*;
+    use crate::clock::get_deadline;
+
+    #[test]
+    fn nested_wait_keeps_the_wake_up_of_the_outer_future() {
+        let mut poll_count = 0;
+        let outer = poll_fn(|context| {
+            poll_count += 1;
+            if poll_count > 1 {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            block_until(pending::<()>(), get_deadline(Duration::from_millis(5)));
+            Poll::Pending
+        });
+        assert!(block_until(outer, get_deadline(Duration::from_secs(30))).is_some());
+    }
+
+    #[test]
+    fn wait_keeps_the_park_token_of_another_executor() {
+        std::thread::current().unpark();
+        block_until(pending::<()>(), get_deadline(Duration::from_millis(5)));
+        let deadline = get_deadline(Duration::from_secs(30));
+        std::thread::park_timeout(Duration::from_secs(30));
+        assert!(read_clock() < deadline);
+    }
 }

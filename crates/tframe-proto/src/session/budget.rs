@@ -17,8 +17,12 @@ const REPLY_RESERVE_DIVISOR: usize = 8;
 pub struct Charge {
     peer_index: u32,
     generation: NonZeroU32,
-    length: u32,
+    /// The send's key in `SendBudget::open_sends`, or without that list its length.
+    key_or_length: u32,
 }
+
+/// The `peer_index` of a call that is open again, and takes nothing from the budget.
+const REOPENED_CALL_INDEX: u32 = u32::MAX;
 
 /// When a call was accepted, and its tag.
 pub type CallOrder = (Nanos, u64);
@@ -71,21 +75,79 @@ pub fn is_within_share(
     peer_usage + amount <= peer_limit.min(total_limit.saturating_sub(total_usage))
 }
 
+/// The tags and lengths of open sends. A key is twice the index, plus 1 for a long message. Unlike a slab,
+/// it removes a short message without reading its entry, which has left the cache by then.
+#[derive(Default)]
+struct OpenSends {
+    entries: Vec<(u64, u32)>,
+    free_indices: Vec<u32>,
+}
+
+impl OpenSends {
+    #[inline(always)]
+    fn insert(&mut self, tag: u64, length: usize) -> u32 {
+        let index = self.free_indices.pop().unwrap_or_else(|| {
+            self.entries.push((0, 0));
+            self.entries.len() as u32 - 1
+        });
+        self.entries[index as usize] = (tag, length as u32);
+        2 * index + u32::from(length > SHORT_MESSAGE_BYTES)
+    }
+
+    /// Returns the length of a long message, and 0 for a short one.
+    #[inline(always)]
+    fn remove(&mut self, key: u32) -> u32 {
+        self.free_indices.push(key / 2);
+        match key % 2 {
+            0 => 0,
+            _ => self.entries[key as usize / 2].1,
+        }
+    }
+
+    fn list_tags(&self) -> Vec<u64> {
+        let mut tags = Vec::from_iter(self.entries.iter().map(|entry| Some(entry.0)));
+        for &index in &self.free_indices {
+            tags[index as usize] = None;
+        }
+        tags.into_iter().flatten().collect()
+    }
+}
+
 /// Accepted sends whose outcome the application has not dequeued.
 pub struct SendBudget {
     limits: Limits,
     /// The generation and the usage of the last subflow at each index.
     by_peer: Vec<(NonZeroU32, Usage)>,
     total: Usage,
+    /// Present if another engine could lose a ticket.
+    open_sends: Option<OpenSends>,
 }
 
 impl SendBudget {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, has_siblings: bool) -> Self {
         Self {
             limits,
             by_peer: Vec::new(),
             total: Usage::default(),
+            open_sends: has_siblings.then(OpenSends::default),
         }
+    }
+
+    /// Returns the tags of the open sends of an engine that has siblings.
+    pub fn list_open_tags(&self) -> Vec<u64> {
+        self.open_sends
+            .iter()
+            .flat_map(OpenSends::list_tags)
+            .collect()
+    }
+
+    /// Lists a call as open again, because the application has given its reply back.
+    pub fn reopen_call(&mut self, tag: u64) -> Option<Charge> {
+        Some(Charge {
+            peer_index: REOPENED_CALL_INDEX,
+            generation: NonZeroU32::MIN,
+            key_or_length: self.open_sends.as_mut()?.insert(tag, 0),
+        })
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -95,7 +157,13 @@ impl SendBudget {
     /// A reply has twice the limits. Otherwise two endpoints whose budgets are full of calls to each
     /// other would refuse every reply, and stay full until the calls time out.
     #[inline(always)]
-    pub fn reserve(&mut self, subflow: SubflowId, length: usize, is_reply: bool) -> Option<Charge> {
+    pub fn reserve(
+        &mut self,
+        subflow: SubflowId,
+        tag: u64,
+        length: usize,
+        is_reply: bool,
+    ) -> Option<Charge> {
         let (peer_index, generation) = (subflow.index, NonZeroU32::MIN | subflow.generation << 1);
         if self.by_peer.len() <= peer_index as usize {
             self.by_peer
@@ -130,7 +198,10 @@ impl SendBudget {
             Charge {
                 peer_index,
                 generation,
-                length: length as u32,
+                key_or_length: match &mut self.open_sends {
+                    Some(sends) => sends.insert(tag, length),
+                    None => length as u32,
+                },
             }
         })
     }
@@ -138,11 +209,18 @@ impl SendBudget {
     #[inline(always)]
     pub fn release(&mut self, charge: Option<Charge>) {
         let Some(charge) = charge else { return };
+        let length = match &mut self.open_sends {
+            Some(sends) => sends.remove(charge.key_or_length),
+            None => charge.key_or_length,
+        } as usize;
+        if charge.peer_index == REOPENED_CALL_INDEX {
+            return;
+        }
         let (generation, peer) = &mut self.by_peer[charge.peer_index as usize];
         if *generation == charge.generation {
-            peer.remove_message(charge.length as usize);
+            peer.remove_message(length);
         }
-        self.total.remove_message(charge.length as usize);
+        self.total.remove_message(length);
     }
 
     #[inline(always)]
@@ -289,29 +367,35 @@ mod tests {
 
     #[test]
     fn a_new_subflow_inherits_no_charge_at_its_index() {
-        let mut budget = SendBudget::new(Limits {
-            short_messages_per_peer: 1,
-            ..Limits::default()
-        });
-        let old_charge = budget.reserve(create_id(0, 0), 1, false);
-        assert!(budget.reserve(create_id(0, 1), 1, false).is_some());
+        let mut budget = SendBudget::new(
+            Limits {
+                short_messages_per_peer: 1,
+                ..Limits::default()
+            },
+            false,
+        );
+        let old_charge = budget.reserve(create_id(0, 0), 0, 1, false);
+        assert!(budget.reserve(create_id(0, 1), 0, 1, false).is_some());
         budget.release(old_charge);
-        assert!(budget.reserve(create_id(0, 1), 1, false).is_none());
+        assert!(budget.reserve(create_id(0, 1), 0, 1, false).is_none());
         assert_eq!(budget.get_usage().short_messages, 1);
     }
 
     #[test]
     fn a_peer_takes_at_most_what_is_still_free() {
-        let mut budget = SendBudget::new(Limits {
-            short_messages: 16,
-            ..Limits::default()
-        });
+        let mut budget = SendBudget::new(
+            Limits {
+                short_messages: 16,
+                ..Limits::default()
+            },
+            false,
+        );
         let counts = [0, 1, 2].map(|peer| {
-            std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 1, false)).count()
+            std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 0, 1, false)).count()
         });
         assert_eq!(counts, [8, 4, 2]);
         assert!(
-            budget.reserve(create_id(0, 0), 1, true).is_some(),
+            budget.reserve(create_id(0, 0), 0, 1, true).is_some(),
             "a reply has twice the limit"
         );
     }

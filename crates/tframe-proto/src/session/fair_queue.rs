@@ -237,6 +237,25 @@ impl<T> FairQueue<T> {
         Some(self.pool.pop_end(&mut peer.entries, false)?.1)
     }
 
+    /// Removes up to `limit` of a peer's values for which `predicate` holds.
+    pub fn remove_matching(
+        &mut self,
+        peer_index: u32,
+        mut limit: usize,
+        predicate: impl Fn(&T) -> bool,
+    ) -> Vec<T> {
+        let mut removed = Vec::new();
+        let is_selected = |(_, value): &(QueueTimes, T)| {
+            let is_selected = limit > 0 && predicate(value);
+            limit -= usize::from(is_selected);
+            is_selected
+        };
+        let entries = &mut self.peers[peer_index as usize].entries;
+        self.pool
+            .remove_matching(entries, is_selected, |(_, value)| removed.push(value));
+        removed
+    }
+
     /// Removes the messages that can no longer finish in time.
     pub fn remove_late(&mut self, now: Nanos) -> Vec<T> {
         let (mut late, mut earliest, mut kept_count) = (Vec::new(), Nanos::MAX, 0);

@@ -11,6 +11,7 @@ mod service;
 mod shared;
 mod slots;
 mod worker;
+mod yielding;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
@@ -29,10 +30,11 @@ pub use self::service::Client;
 pub use self::shared::PeerChange;
 use self::shared::Shared;
 use self::worker::Worker;
+use self::yielding::yield_periodically;
 use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
-use crate::poller::RENEWAL_TIMEOUT_NS;
+use crate::poller::{RENEWAL_TIMEOUT_NS, signal};
 use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
 
 /// How often `try_recv` checks whether the message that it waits for is still expected.
@@ -141,11 +143,10 @@ impl Endpoint {
         };
         for (index, (poller, adapter)) in pollers.into_iter().zip(adapters).enumerate() {
             let worker = Worker::new(Runner { poller, adapter }, shared.clone());
-            threads.handles.push(spawn_worker(
-                worker,
-                index,
-                config.cores.get(index).copied(),
-            )?);
+            let handle = spawn_worker(worker, index, config.cores.get(index).copied())
+                // The started engines would wait for the drain of the others.
+                .inspect_err(|_| shared.monitor.signal_engines(signal::ABORT))?;
+            threads.handles.push(handle);
         }
         Ok(Self {
             threads: Arc::new(threads),
@@ -219,7 +220,8 @@ impl Endpoint {
         let shared = self.get_shared();
         let target = destination.map(Target::from);
         let channels = match &target {
-            Some(target) => std::slice::from_ref(shared.get_channel(target)),
+            // The owner's channel can change, and a later setting must not overtake this one.
+            Some(_) => &shared.channels[..1],
             None => &shared.channels,
         };
         for channel in channels {
@@ -371,15 +373,16 @@ impl Endpoint {
     }
 
     /// Waits for a one-way message or a request, and sends its receipt. Returns `None` once the
-    /// endpoint has shut down. Cancellation-safe: dropping the future loses no message.
+    /// endpoint has shut down. Cancellation-safe: dropping the future loses no message. After 64 messages
+    /// without a wait, it yields to the executor once.
     pub async fn recv(&self) -> Option<Received> {
-        self.dequeue_message(true).await
+        yield_periodically(self.dequeue_message(true)).await
     }
 
     /// Like [`recv`](Self::recv), but the receipt waits for [`confirm`](Self::confirm) or for the
     /// reply.
     pub async fn recv_deferred(&self) -> Option<Received> {
-        self.dequeue_message(false).await
+        yield_periodically(self.dequeue_message(false)).await
     }
 
     async fn dequeue_message(&self, is_confirmed: bool) -> Option<Received> {
@@ -472,6 +475,7 @@ impl Endpoint {
     ///
     /// New sends and calls are refused, and peers are told to stop sending. Keep receiving and
     /// replying until [`recv`](Self::recv) returns `None`. What is unresolved after `timeout` fails.
+    /// A later call, or the drop of the last clone, can shorten the drain but not extend it.
     pub fn shut_down(&self, timeout: Duration) -> impl Future<Output = ()> + use<'_> {
         let shared = self.get_shared();
         shared.shut_down(get_deadline(timeout));

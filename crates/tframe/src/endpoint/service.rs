@@ -111,6 +111,7 @@ impl Endpoint {
                     let Ok(()) = poll_fn(move |context| ready_service.poll_ready(context)).await;
                     self.recv().await
                 });
+                let mut is_receiving = false;
                 poll_fn(|context| {
                     while let Poll::Ready(Some(outcome)) = handlers.poll_next_unpin(context) {
                         let Some((request, response)): Option<(Received, Bytes)> = outcome else {
@@ -130,13 +131,18 @@ impl Endpoint {
                     if handlers.len() < concurrency
                         && waiting_replies.len() / WAITING_REPLY_RATIO < concurrency
                     {
-                        next_message.as_mut().poll(context)
+                        is_receiving = true;
+                        next_message.as_mut().poll(context).map(Some)
+                    } else if is_receiving {
+                        // A `recv` that is not polled would keep a wake-up from the other receivers.
+                        Poll::Ready(None)
                     } else {
                         Poll::Pending
                     }
                 })
                 .await
             };
+            let Some(message) = message else { continue };
             let Some(message) = message else { break };
             let request = message.is_request().then(|| Received {
                 data: Bytes::new(),

@@ -222,8 +222,14 @@ fn get_runner(runner: &mut Option<Box<Runner>>) -> &mut Runner {
 
 #[inline]
 fn publish_completions(adapter: &mut Adapter, channel: &Channel) {
-    adapter.reporter.completions.flush(Urgency::Immediate);
+    let completions = &mut adapter.reporter.completions;
+    let had_overflow = completions.has_overflow();
+    completions.flush(Urgency::Immediate);
     channel.announce_messages(adapter.reporter.get_reported_count());
+    if had_overflow {
+        // Receivers may have used their notifications before the announced messages were readable.
+        channel.wake_receivers();
+    }
 }
 
 fn drain_completions(adapter: &mut Adapter, channel: &Channel) {
@@ -256,5 +262,42 @@ impl Drop for Worker {
             drain_completions(&mut adapter, channel);
         });
         self.shared.remove_engine();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::interface::{Completion, Notice};
+    use crate::{Config, Event, MemoryNetwork, SendOptions};
+
+    #[test]
+    fn message_that_leaves_the_overflow_wakes_a_receiver() {
+        let network = MemoryNetwork::new();
+        let mut pollers = network.bind("192.0.2.1:0", &Config::default()).unwrap();
+        let address = pollers[0].get_info().address;
+        pollers[0]
+            .send(address, b"late", SendOptions::default())
+            .unwrap();
+        let message = loop {
+            match pollers[0].poll_event() {
+                Some(event @ Event::Message(_)) => break event,
+                _ => _ = pollers[0].poll(),
+            }
+        };
+        let (shared, mut adapters) = Shared::new(&pollers).unwrap();
+        let (adapter, channel) = (&mut adapters[0], &shared.channels[0]);
+        while !adapter.reporter.completions.has_overflow() {
+            let notice = Completion::Notice(Notice::Backlog(false));
+            adapter.reporter.completions.push(notice);
+        }
+        adapter.reporter.forward_event(message, true);
+        publish_completions(adapter, channel);
+        let listener = shared.notifications.arrival.listen();
+        assert!(shared.pop_message(false).is_none());
+        drain_completions(adapter, channel);
+        assert!(listener.now_or_never().is_some());
     }
 }

@@ -19,7 +19,7 @@ use tframe_proto::{
     SendError, SendOptions,
 };
 
-use self::backend::Backend;
+use self::backend::{Backend, PacketDevice};
 pub use self::handle::Poller;
 pub(crate) use self::handle::PollerKind;
 pub use self::send_batch::SendBatch;
@@ -121,11 +121,9 @@ impl EmbeddedPoller {
 
     pub(crate) fn run_pass(&mut self, handler: &mut Option<impl Handler>) -> bool {
         let flags = self.signal.take_flags();
-        // The sends that this engine has handed to that one would never get an outcome.
-        assert!(
-            flags & signal::PANIC == 0,
-            "another poller of this endpoint was dropped by a panic"
-        );
+        if flags & signal::ABORT != 0 {
+            self.abort_engine();
+        }
         if flags & signal::STREAM != 0
             && let Some(streams) = &mut self.backend.streams
         {
@@ -153,6 +151,22 @@ impl EmbeddedPoller {
             self.get_counters().messages_delivered + self.engine.count_queued_messages() as u64;
         self.has_extra_pass = false;
         is_busy || is_rare || flags != 0
+    }
+
+    /// Sends the queued receipts, closes the device and the sockets, and fails every open send.
+    #[cold]
+    fn abort_engine(&mut self) {
+        self.flush_all_output();
+        self.backend = Backend::new(PacketDevice::Absent, None)
+            .expect("an absent device has no descriptor to duplicate");
+        self.engine.abort(read_clock());
+    }
+
+    fn flush_all_output(&mut self) {
+        self.flush();
+        while self.driver.has_deferred_output() {
+            self.flush();
+        }
     }
 
     /// Runs a pass between two events of a slow application, so that its replies leave and the engine
@@ -455,12 +469,9 @@ impl EmbeddedPoller {
 impl Drop for EmbeddedPoller {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.resources.monitor.signal_engines(signal::PANIC);
+            self.resources.monitor.signal_engines(signal::ABORT);
         } else {
-            self.flush();
-            while self.driver.has_deferred_output() {
-                self.flush();
-            }
+            self.flush_all_output();
             self.publish_snapshot(true);
         }
     }

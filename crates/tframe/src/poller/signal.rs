@@ -14,8 +14,8 @@ pub(crate) const WORK: u8 = 1;
 pub(crate) const STATUS: u8 = 2;
 /// Another engine has transferred a stream.
 pub(crate) const STREAM: u8 = 4;
-/// Another engine of the endpoint has panicked.
-pub(crate) const PANIC: u8 = 16;
+/// Another engine of the endpoint has panicked, or could not be started.
+pub(crate) const ABORT: u8 = 16;
 const SLEEPING: u8 = 8;
 
 /// Flags for a thread that may sleep on the descriptor.

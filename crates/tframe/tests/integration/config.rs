@@ -197,3 +197,20 @@ fn framing_survives_dropped_capabilities_and_a_later_bind_names_the_fix() {
     )
     .connect();
 }
+
+#[test]
+fn unavailable_core_of_a_later_engine_is_an_error() {
+    let allowed_cores = rustix::thread::sched_getaffinity(None).unwrap();
+    let allowed_core = (0..).find(|&core| allowed_cores.is_set(core)).unwrap();
+    let config = Config {
+        engines: 2,
+        cores: vec![allowed_core, 1023],
+        ..create_tcp_config()
+    };
+    let binder = std::thread::spawn(move || Endpoint::bind("127.0.0.1:0", &config));
+    wait_until("the bind returns", || binder.is_finished());
+    assert!(matches!(
+        binder.join().unwrap(),
+        Err(BindError::Core { core: 1023, .. })
+    ));
+}

@@ -232,3 +232,18 @@ fn padded_records_share_a_burst_on_an_idle_link_of_known_rate() {
         end.bytes_sent - start.bytes_sent >= 16 * 800 && end.packets_sent - start.packets_sent <= 4
     });
 }
+
+#[test]
+fn idle_runtime_gets_at_most_one_driver_task() {
+    let (client, address) = connect_to_echo_server(&MemoryNetwork::new());
+    let runtime = create_runtime();
+    runtime.block_on(wait_until_borrowed(&client, address));
+    // This covers the first three back-offs.
+    let end = Instant::now() + Duration::from_millis(2500);
+    while Instant::now() < end {
+        drop(client.send(address, b"one-way").unwrap());
+        thread::sleep(Duration::from_millis(5));
+    }
+    assert!(runtime.metrics().num_alive_tasks() <= 1);
+    runtime.block_on(wait_until_borrowed(&client, address));
+}

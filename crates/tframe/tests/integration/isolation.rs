@@ -204,3 +204,29 @@ fn slow_poller_transmits_and_reads_between_events() {
     server.flush();
     assert!(caller.join().unwrap().iter().all(Result::is_ok));
 }
+
+#[test]
+fn busy_serve_yields_to_its_executor() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let _calls = start_calls(&client, address, 400);
+    wait_until_received(&server, 401);
+    let served_count = std::cell::Cell::new(0);
+    // The engine's thread refills the inbox during each handler.
+    let service = tower::service_fn(|_| async {
+        thread::sleep(Duration::from_millis(2));
+        served_count.set(served_count.get() + 1);
+        Ok::<_, Infallible>(Bytes::new())
+    });
+    let mut serving = std::pin::pin!(server.serve(service, 1));
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    wait_until("all requests are served", || {
+        let previous_count = served_count.get();
+        assert!(serving.as_mut().poll(&mut context).is_pending());
+        assert!(served_count.get() - previous_count <= 64);
+        served_count.get() == 400
+    });
+}

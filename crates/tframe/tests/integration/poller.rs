@@ -174,3 +174,50 @@ fn timeout_counts_from_its_own_send() {
         assert!(start.elapsed() >= SEND_TIMEOUT, "{:?}", start.elapsed());
     }
 }
+
+#[test]
+fn panic_of_one_poller_fails_the_sends_of_the_others() {
+    let network = MemoryNetwork::new();
+    let config = Config {
+        engines: 2,
+        ..Config::default()
+    };
+    let mut pollers = network.bind("192.0.2.1:0", &config).unwrap();
+    let (mut sibling, mut poller) = (pollers.pop().unwrap(), pollers.pop().unwrap());
+    let addresses = ["192.0.2.2:7000", "192.0.2.3:7000"]
+        .map(|address| address.parse::<std::net::SocketAddr>().unwrap());
+    // The sibling owns the first peer, so the calls to it are handed off.
+    sibling.connect(addresses[0]).unwrap();
+    for tag in 0..4 {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        let payload = create_payload(0, [10, 10_000][tag as usize / 2]);
+        poller
+            .call(addresses[tag as usize % 2], &payload, options)
+            .unwrap();
+    }
+    let panicking_thread = thread::spawn(move || {
+        let _sibling = sibling;
+        panic!("injected panic");
+    });
+    assert!(panicking_thread.join().is_err());
+    poller.poll();
+    let get_tag = |event| match event {
+        Event::Failed {
+            tag,
+            reason: tframe::FailureReason::Closed,
+            ..
+        } => tag,
+        event => panic!("unexpected event {event:?}"),
+    };
+    let mut tags = Vec::from_iter(std::iter::from_fn(|| poller.poll_event()).map(get_tag));
+    tags.sort_unstable();
+    assert_eq!(tags, [0, 1, 2, 3]);
+    assert!(poller.is_closed());
+    assert_eq!(
+        poller.send(addresses[1], b"", SendOptions::default()),
+        Err(tframe::SendError::Closed)
+    );
+}

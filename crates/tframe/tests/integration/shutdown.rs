@@ -289,3 +289,47 @@ fn rolling_restart_on_tcp_gives_no_unknown_outcome() {
         check_rolling_restart(&create_tcp_config());
     }
 }
+
+#[test]
+fn later_shutdown_or_drop_shortens_a_drain() {
+    for drops in [false, true] {
+        let Pair {
+            client,
+            server: _server,
+            address,
+        } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+        let start_time = std::time::Instant::now();
+        let call = client.call(address, b"unanswered").unwrap();
+        drop(client.shut_down(TIMEOUT));
+        if drops {
+            drop(client);
+        } else {
+            drop(client.shut_down(Duration::from_millis(50)));
+            drop(client.shut_down(TIMEOUT));
+        }
+        assert_eq!(call.wait().unwrap_err().reason, FailureReason::Closed);
+        assert!(start_time.elapsed() < TIMEOUT / 3);
+    }
+}
+
+#[test]
+fn blocking_shutdown_works_in_a_thread_local_destructor() {
+    struct ShutdownGuard(Endpoint);
+    impl Drop for ShutdownGuard {
+        fn drop(&mut self) {
+            self.0.shut_down_blocking(TIMEOUT);
+        }
+    }
+    thread_local! {
+        static GUARD: std::cell::Cell<Option<ShutdownGuard>> = const { std::cell::Cell::new(None) };
+    }
+    let endpoint = bind_in_memory(&MemoryNetwork::new(), "192.0.2.1:0", &Config::default());
+    let guard = ShutdownGuard(endpoint.clone());
+    let thread = thread::spawn(move || {
+        // Destructors run in the reverse order of first use.
+        GUARD.set(Some(guard));
+        block_on(async {});
+    });
+    thread.join().unwrap();
+    assert!(!block_on(endpoint.wait_until_ready()));
+}

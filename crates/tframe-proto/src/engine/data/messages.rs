@@ -191,7 +191,10 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
-        let charge = self.delivery.send_budget.reserve(primary, length, is_reply);
+        let charge = self
+            .delivery
+            .send_budget
+            .reserve(primary, options.tag, length, is_reply);
         if charge.is_none() {
             self.counters.messages_refused += 1;
             return Err(SendError::Backpressure);

@@ -206,7 +206,11 @@ impl Engine {
     /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
     /// gone becomes a `Failed` event.
     pub fn requeue(&mut self, now: Nanos, message: Message) {
-        self.hold_message(now, message, None);
+        let charge = match message.kind {
+            MessageKind::Reply { tag } => self.delivery.send_budget.reopen_call(tag),
+            _ => None,
+        };
+        self.hold_message(now, message, charge);
     }
 
     fn hold_message(&mut self, now: Nanos, message: Message, charge: Option<Charge>) {
@@ -251,14 +255,18 @@ impl Engine {
     /// While delivery is paused, one-way messages and requests stay in the engine, where the
     /// receive limits bound them. Outcomes, replies and peer events are still returned.
     pub fn set_delivery_paused(&mut self, is_paused: bool) {
-        self.delivery.events.set_delivery_paused(is_paused);
+        self.delivery
+            .events
+            .set_delivery_paused(is_paused, &mut self.delivery.receive_budget);
     }
 
     /// Like `set_delivery_paused`, for the messages with one [sender index](MessageId::get_sender_index).
     pub fn set_sender_paused(&mut self, sender_index: u32, is_paused: bool) {
-        self.delivery
-            .events
-            .set_sender_paused(sender_index, is_paused);
+        self.delivery.events.set_sender_paused(
+            sender_index,
+            is_paused,
+            &mut self.delivery.receive_budget,
+        );
     }
 
     /// Returns how many one-way messages and requests are queued, paused or not.

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashSet;
+
 use crate::Nanos;
 use crate::event::{Event, FailureReason, PathKind};
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
@@ -26,6 +28,8 @@ pub struct EventQueues {
     /// One-way messages, requests and cancellations.
     inbound: FairQueue<Event>,
     is_delivery_paused: bool,
+    /// The peers that may have cancellations in `inbound`.
+    cancelling_peers: FxHashSet<u32>,
     /// The span in which the endpoint was created, and so the parent of its peer events.
     pub span: tracing::Span,
 }
@@ -46,16 +50,45 @@ impl EventQueues {
             remote_outcomes: Vec::new(),
             inbound: FairQueue::default(),
             is_delivery_paused: false,
+            cancelling_peers: FxHashSet::default(),
             span: tracing::Span::current(),
         }
     }
 
-    pub fn set_delivery_paused(&mut self, is_paused: bool) {
+    #[inline]
+    pub fn set_delivery_paused(&mut self, is_paused: bool, budget: &mut ReceiveBudget) {
         self.is_delivery_paused = is_paused;
+        if is_paused && !self.cancelling_peers.is_empty() {
+            self.promote_cancellations(budget);
+        }
     }
 
-    pub fn set_sender_paused(&mut self, peer_index: u32, is_paused: bool) {
+    pub fn set_sender_paused(
+        &mut self,
+        peer_index: u32,
+        is_paused: bool,
+        budget: &mut ReceiveBudget,
+    ) {
         self.inbound.set_paused(peer_index, is_paused);
+        if is_paused && !self.cancelling_peers.is_empty() {
+            self.promote_cancellations(budget);
+        }
+    }
+
+    /// Moves the queued cancellations ahead of a pause, which the reader may end only once it has them.
+    #[cold]
+    fn promote_cancellations(&mut self, budget: &mut ReceiveBudget) {
+        for peer_index in std::mem::take(&mut self.cancelling_peers) {
+            let room = MAX_OUTCOMES_BEFORE_CANCELLATION.saturating_sub(self.outcomes.len());
+            let is_cancellation = |event: &Event| matches!(event, Event::Cancelled(_));
+            for event in self
+                .inbound
+                .remove_matching(peer_index, room, is_cancellation)
+            {
+                budget.remove_message(0);
+                self.push_outcome(event, None);
+            }
+        }
     }
 
     pub fn reset_sender(&mut self, peer_index: u32) {
@@ -148,12 +181,14 @@ impl EventQueues {
         event: Event,
         budget: &mut ReceiveBudget,
     ) {
-        // A reader may be waiting for the cancellation before it dequeues again.
         if matches!(event, Event::Cancelled(_))
-            && (self.is_delivery_paused || self.inbound.has_paused_peers())
             && self.outcomes.len() < MAX_OUTCOMES_BEFORE_CANCELLATION
         {
-            return self.push_outcome(event, None);
+            // A reader may be waiting for the cancellation before it dequeues again.
+            if self.is_delivery_paused || self.inbound.has_paused_peers() {
+                return self.push_outcome(event, None);
+            }
+            self.cancelling_peers.insert(peer_index);
         }
         budget.add_message(get_event_length(&event));
         self.inbound.push(peer_index, times, event);

@@ -1,5 +1,6 @@
 //! Messages and outcomes on their way to the application.
 
+mod abort;
 mod dequeue;
 pub(super) mod events;
 pub(super) mod held;
@@ -23,7 +24,7 @@ impl DeliveryQueue {
             accepts_delay: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),
-            send_budget: SendBudget::new(config.limits.clone()),
+            send_budget: SendBudget::new(config.limits.clone(), config.engine_count > 1),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
         }
     }

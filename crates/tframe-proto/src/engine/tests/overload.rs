@@ -168,3 +168,32 @@ fn backlog_of_an_outage_refuses_no_send() {
         assert_eq!(result, expected);
     }
 }
+
+#[test]
+fn queued_cancellation_passes_a_later_pause() {
+    for pauses_all_senders in [false, true] {
+        let mut pair = super::deadlines::create_connected_pair([4096; 2]);
+        super::cancellation::start_calls(&mut pair, 0..1, 10);
+        pair.run(MILLISECOND);
+        super::cancellation::start_calls(&mut pair, 1..10, 10);
+        for is_cancelled in [false, true] {
+            if is_cancelled {
+                pair.engines[0].cancel(pair.now, super::get_address(1).into(), 0);
+            }
+            let mut packets = Packets::default();
+            pair.engines[0].transmit(pair.now, &mut packets);
+            for packet in packets.0 {
+                pair.engines[1].handle_packet(pair.now, &packet, true);
+            }
+        }
+        assert_eq!(pair.engines[1].count_queued_messages(), 10);
+        if pauses_all_senders {
+            pair.engines[1].set_delivery_paused(true);
+        } else {
+            pair.engines[1].set_sender_paused(0, true);
+        }
+        pair.run(MILLISECOND);
+        assert_eq!(super::cancellation::count_cancellations(&pair), 1);
+        assert_eq!(pair.engines[1].get_receive_usage(), (9, 0));
+    }
+}

@@ -10,7 +10,7 @@ use tframe_io::queue::Urgency;
 use tframe_proto::Nanos;
 
 use super::{Channel, Phase, State};
-use crate::endpoint::direct::{BorrowedRunner, Borrower, Loan, Work};
+use crate::endpoint::direct::{BorrowedRunner, Borrower, Loan, Work, spawn_driver};
 use crate::poller::wait_set::WaitSet;
 use crate::read_clock;
 
@@ -203,14 +203,15 @@ impl Channel {
 /// The side of the engine's thread.
 impl Channel {
     pub(in crate::endpoint) fn has_borrower(&self) -> bool {
-        let state = self.state.lock();
+        let state = &mut *self.state.lock();
         state.phase == Phase::Open
-            && match state.waiter {
+            && match &state.waiter {
                 // Between its waits, a thread would leave the other receivers without an engine.
                 Some(Borrower::Thread(_)) => {
                     self.notifications.arrival.total_listeners() <= state.is_waiter_receiving.into()
                 }
-                ref waiter => waiter.is_some(),
+                Some(Borrower::Runtime(runtime)) => !state.driver_tasks.has_task_on(runtime),
+                None => false,
             }
     }
 
@@ -229,7 +230,13 @@ impl Channel {
             .wait_set
             .clone();
         drop(state);
-        borrower.start_loan(self, wait_set);
+        match borrower {
+            Borrower::Thread(thread) => thread.add_loan(self),
+            Borrower::Runtime(runtime) => {
+                let task = spawn_driver(&runtime, self, &wait_set);
+                self.state.lock().driver_tasks.add_task(&runtime, task);
+            }
+        }
         None
     }
 

@@ -23,7 +23,7 @@ use tframe_proto::{
     PeerIdentity, SHORT_MESSAGE_BYTES, SendError,
 };
 
-use super::direct::{Borrower, Loan, Work};
+use super::direct::{Borrower, DriverTasks, Loan, Work};
 use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
 use super::shared::{Notifications, PeerChange};
@@ -49,7 +49,9 @@ pub(super) enum Success {
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Open,
-    Draining,
+    Draining {
+        deadline: Nanos,
+    },
     /// The engine has stopped.
     Closed,
 }
@@ -64,6 +66,7 @@ struct State {
     waiter: Option<Borrower>,
     /// Whether that one has waited for a message.
     is_waiter_receiving: bool,
+    driver_tasks: DriverTasks,
     slots: Slots,
     inbox: Inbox,
     /// By sender index.
@@ -111,6 +114,7 @@ impl Channel {
             loan: None,
             waiter: None,
             is_waiter_receiving: false,
+            driver_tasks: DriverTasks::default(),
             slots: Slots::new(limits),
             inbox: Inbox::default(),
             senders: Vec::new(),
@@ -147,6 +151,11 @@ impl Channel {
         self.notifications
             .arrival
             .notify(reported_count.saturating_sub(previous_count).additional())
+    }
+
+    #[cold]
+    pub(super) fn wake_receivers(&self) {
+        self.notifications.arrival.notify(usize::MAX);
     }
 
     /// Takes the lock after reading the waiting completions, or running a lent engine's late turn.
@@ -546,15 +555,18 @@ impl Channel {
         self.lock_updated().slots.has_open_sends(includes_awaited)
     }
 
-    /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones.
+    /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones. A further
+    /// call can only advance the deadline.
     pub(super) fn shut_down(&self, deadline: Nanos) {
         let mut state = self.state.lock();
-        if state.phase == Phase::Open {
-            state.phase = Phase::Draining;
-            self.recall_loan(&mut state, false);
-            self.push_and_unlock(state, Command::ShutDown { deadline });
-            self.capacity.notify(usize::MAX);
+        match state.phase {
+            Phase::Closed => return,
+            Phase::Draining { deadline: current } if current <= deadline => return,
+            _ => state.phase = Phase::Draining { deadline },
         }
+        self.recall_loan(&mut state, false);
+        self.push_and_unlock(state, Command::ShutDown { deadline });
+        self.capacity.notify(usize::MAX);
     }
 
     /// Fails every send that has no outcome once the engine has stopped, and discards the messages,
@@ -608,8 +620,10 @@ impl State {
             length,
             is_reply: matches!(operation, Operation::Reply(_)),
         };
-        if self.phase != Phase::Open && !(self.phase == Phase::Draining && charge.is_reply) {
-            return Err(SendError::Closed);
+        match self.phase {
+            Phase::Open => {}
+            Phase::Draining { .. } if charge.is_reply => {}
+            _ => return Err(SendError::Closed),
         }
         self.slots.check_capacity(target, charge).map(|()| charge)
     }

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 
 use super::BorrowedRunner;
 use crate::blocking::BlockedThread;
-use crate::endpoint::channel::{Channel, Completions};
+use crate::endpoint::channel::Completions;
 use crate::interface::{Command, Completion};
 use crate::poller::wait_set::WaitSet;
 
@@ -52,16 +52,6 @@ impl Borrower {
             Self::Thread(thread) => thread.is_current(),
             Self::Runtime(runtime) => {
                 Handle::try_current().is_ok_and(|current| current.id() == runtime.id())
-            }
-        }
-    }
-
-    /// Makes it run the loan of `channel` that has `wait_set`.
-    pub(crate) fn start_loan(&self, channel: &Arc<Channel>, wait_set: Arc<WaitSet>) {
-        match self {
-            Self::Thread(thread) => thread.add_loan(channel),
-            Self::Runtime(runtime) => {
-                super::runtime::spawn_driver(runtime, channel.clone(), wait_set)
             }
         }
     }

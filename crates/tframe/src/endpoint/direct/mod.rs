@@ -12,3 +12,4 @@ mod runtime;
 pub(super) use self::borrowed::BorrowedRunner;
 pub(super) use self::loan::{Borrower, Loan, Work, is_in_turn};
 pub(super) use self::policy::LendingSchedule;
+pub(super) use self::runtime::{DriverTasks, spawn_driver};

@@ -9,10 +9,27 @@ use std::task::{Context, Poll};
 
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::{Handle, Id, RuntimeFlavor};
+use tokio::task::JoinHandle;
 
 use crate::endpoint::channel::Channel;
 use crate::poller::wait_set::WaitSet;
+
+/// The driver tasks of one channel. A runtime that nothing runs would collect one for each loan.
+#[derive(Default)]
+pub(crate) struct DriverTasks(Vec<(Id, JoinHandle<()>)>);
+
+impl DriverTasks {
+    pub(crate) fn add_task(&mut self, runtime: &Handle, task: JoinHandle<()>) {
+        self.0.push((runtime.id(), task));
+    }
+
+    /// Returns whether `runtime` has yet to finish the task of an earlier loan.
+    pub(crate) fn has_task_on(&mut self, runtime: &Handle) -> bool {
+        self.0.retain(|(_, task)| !task.is_finished());
+        self.0.iter().any(|(id, _)| *id == runtime.id())
+    }
+}
 
 /// Dropping it ends the loan, also when the runtime shuts down.
 struct DriverTask {
@@ -21,18 +38,27 @@ struct DriverTask {
     is_multi_thread: bool,
 }
 
-pub(super) fn spawn_driver(runtime: &Handle, channel: Arc<Channel>, wait_set: Arc<WaitSet>) {
+/// The task owns neither `channel` nor `wait_set` until it runs, which it may never do.
+pub(crate) fn spawn_driver(
+    runtime: &Handle,
+    channel: &Arc<Channel>,
+    wait_set: &Arc<WaitSet>,
+) -> JoinHandle<()> {
     let is_multi_thread = runtime.runtime_flavor() != RuntimeFlavor::CurrentThread;
-    let task = DriverTask {
-        channel,
-        wait_set,
-        is_multi_thread,
-    };
+    let (channel, wait_set) = (Arc::downgrade(channel), Arc::downgrade(wait_set));
     runtime.spawn(async move {
+        let (Some(channel), Some(wait_set)) = (channel.upgrade(), wait_set.upgrade()) else {
+            return;
+        };
+        let task = DriverTask {
+            channel,
+            wait_set,
+            is_multi_thread,
+        };
         if let Some(registration) = register_wait_set(task.wait_set.clone()) {
             poll_fn(|context| task.poll_engine(&registration, context)).await;
         }
-    });
+    })
 }
 
 /// Returns `None` on a runtime without an I/O driver. Tokio reports that only by a panic, which must

@@ -1,0 +1,38 @@
+//! Closing an engine whose group has lost a member.
+
+use crate::{Config, Delivery, Engine, Event, FailureReason, MessageKind, Nanos};
+
+impl Engine {
+    /// Closes the engine at once, because another of its group will never run again and may have any of its
+    /// sends. Each send that has no outcome fails as closed. The driver closes the device and the streams.
+    pub fn abort(&mut self, now: Nanos) {
+        let config = Config {
+            engine_count: 1,
+            min_engine_count: 1,
+            ..Config::clone(&self.config)
+        };
+        let mut previous = std::mem::replace(self, Self::create_group(config, now).remove(0));
+        let build_failure = |tag, delivery| Event::Failed {
+            tag,
+            reason: FailureReason::Closed,
+            delivery,
+        };
+        previous.set_delivery_paused(true);
+        while let Some(mut event) = previous.poll_event_deferred(now) {
+            // No engine is left to confirm a reply.
+            if let Event::Message(message) = &event
+                && let MessageKind::Reply { tag } = message.kind
+            {
+                event = build_failure(tag, Delivery::Yes);
+            }
+            self.delivery.events.push_outcome(event, None);
+        }
+        for tag in previous.delivery.send_budget.list_open_tags() {
+            let event = build_failure(tag, Delivery::Unknown);
+            self.delivery.events.push_outcome(event, None);
+        }
+        self.counters = previous.counters;
+        self.shut_down(now, now);
+        self.drain_peers(now);
+    }
+}
