@@ -239,10 +239,13 @@ const _: () = assert!(
 );
 /// How long `connect` keeps dialling.
 pub const CONNECT_NS: Nanos = 5 * SECOND;
-/// An initiator redials a lost path for this long even if no message waits.
+/// For this long an initiator redials a lost path at once even if no message waits, and a series of
+/// dials that has reached its peer outlasts its messages.
 pub const REDIAL_NS: Nanos = SECOND;
-/// Behind NAT, where the peer cannot dial, it continues without end. An engine starts at most one such
-/// dial in this time.
+/// The initiator then continues in the background, because the peer may be unable to dial it, at
+/// intervals of between half of this and this.
+pub const PERSISTENT_DIAL_INTERVAL_NS: Nanos = MAX_CONNECT_TIMEOUT_NS;
+/// An engine starts at most one such dial in this time.
 pub const PERSISTENT_DIAL_GAP_NS: Nanos = 10 * MILLISECOND;
 /// The interval between attempts to dial while the flow budget is exhausted.
 pub const RESOURCE_RETRY_NS: Nanos = 10 * MILLISECOND;

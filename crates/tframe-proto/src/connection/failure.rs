@@ -20,6 +20,8 @@ pub enum DialFailure {
     FramingDeclined,
     /// The handshake succeeded, and the session that it reached kept another path.
     Redundant,
+    /// A refusal or another endpoint answered at an address that the peer is not known to have.
+    Inconclusive,
     /// The peer shares no protocol version. This is its highest.
     VersionMismatch(u8),
     Lost(PathLoss),

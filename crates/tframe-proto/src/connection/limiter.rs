@@ -1,9 +1,11 @@
 //! The limit on an engine's concurrent dials.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::net::SocketAddr;
 
+use hashlink::LinkedHashMap;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::Nanos;
@@ -18,7 +20,7 @@ const BURST_DIAL_COUNT: usize = 8;
 /// Returns whether the endpoint at `local` lets the one at `remote` dial first. It is true for exactly
 /// one of the two, and for about half of an endpoint's peers.
 pub fn yields_first_dial(local: SocketAddr, remote: SocketAddr) -> bool {
-    let hash = rustc_hash::FxBuildHasher.hash_one((local.min(remote), local.max(remote)));
+    let hash = FxBuildHasher.hash_one((local.min(remote), local.max(remote)));
     (local < remote) == hash.count_ones().is_multiple_of(2)
 }
 
@@ -34,7 +36,11 @@ pub struct DialLimiter<K> {
     /// Requests that wait for the other side, and since when.
     yielded: VecDeque<(K, Nanos)>,
     burst_until: Nanos,
+    /// Background dials in the order of their requests, each with the time at which its path ended.
+    persistent: LinkedHashMap<K, Nanos, FxBuildHasher>,
     next_persistent_at: Nanos,
+    /// Whether the last of them was the one whose path ended last.
+    was_latest_loss: bool,
 }
 
 impl<K> Default for DialLimiter<K> {
@@ -44,13 +50,14 @@ impl<K> Default for DialLimiter<K> {
             waiting: VecDeque::new(),
             yielded: VecDeque::new(),
             burst_until: 0,
-
+            persistent: LinkedHashMap::default(),
             next_persistent_at: 0,
+            was_latest_loss: false,
         }
     }
 }
 
-impl<K: Copy + PartialEq> DialLimiter<K> {
+impl<K: Copy + Eq + Hash> DialLimiter<K> {
     pub fn request_slot(&mut self, now: Nanos, key: K, can_yield: bool) {
         if self.slots.len() + self.waiting.len() >= BURST_DIAL_COUNT {
             self.burst_until = now + MIN_YIELD_NS;
@@ -62,13 +69,45 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
         }
     }
 
-    /// Returns whether a dial for which no message waits may request a slot.
-    pub fn admit_persistent_dial(&mut self, now: Nanos) -> bool {
-        let is_admitted = now >= self.next_persistent_at;
-        if is_admitted {
-            self.next_persistent_at = now + PERSISTENT_DIAL_GAP_NS;
+    /// Queues a background dial to a peer whose path ended at `lost_at`.
+    pub fn request_persistent_dial(&mut self, key: K, lost_at: Nanos) {
+        self.persistent.insert(key, lost_at);
+    }
+
+    /// Returns the next background dial that is due and that `is_needed` accepts, and drops those that
+    /// it does not.
+    ///
+    /// The peer that was lost last, which is the likeliest to return, alternates with the oldest
+    /// request. So departed peers neither delay the former nor starve one that returns late.
+    #[inline]
+    pub fn pop_persistent_dial(
+        &mut self,
+        now: Nanos,
+        mut is_needed: impl FnMut(K) -> bool,
+    ) -> Option<K> {
+        while now >= self.get_persistent_time() {
+            let (&key, _) = match self.was_latest_loss {
+                true => self.persistent.front(),
+                false => self.persistent.iter().max_by_key(|&(_, lost_at)| lost_at),
+            }?;
+            self.persistent.remove(&key);
+            let is_started = is_needed(key);
+            // A stale latest request ends its turn too, which bounds the scans to one per gap.
+            self.was_latest_loss = !(self.was_latest_loss && is_started);
+            if is_started {
+                self.next_persistent_at = now + PERSISTENT_DIAL_GAP_NS;
+                return Some(key);
+            }
         }
-        is_admitted
+        None
+    }
+
+    #[inline]
+    fn get_persistent_time(&self) -> Nanos {
+        match self.persistent.is_empty() {
+            true => Nanos::MAX,
+            false => self.next_persistent_at,
+        }
     }
 
     /// Records that the peer's kernel has answered the dial of `key`.
@@ -96,7 +135,7 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
         {
             self.waiting.push_back(key);
         }
-        if now < self.get_deadline() {
+        if now < self.get_slot_time() {
             return None;
         }
         let key = self
@@ -112,9 +151,14 @@ impl<K: Copy + PartialEq> DialLimiter<K> {
         self.slots.retain(|&(holder, _)| holder != key);
     }
 
-    /// Returns when `assign_slot` next succeeds.
+    /// Returns when `assign_slot` or `pop_persistent_dial` is next due.
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
+        self.get_slot_time().min(self.get_persistent_time())
+    }
+
+    #[inline]
+    fn get_slot_time(&self) -> Nanos {
         if !self.waiting.is_empty() {
             return self.get_free_time(SLOT_COUNT);
         }

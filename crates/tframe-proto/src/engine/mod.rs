@@ -261,6 +261,8 @@ impl Engine {
         self.data
             .subflows
             .iter()
+            // An incoming handshake that has not completed is no peer yet.
+            .filter(|subflow| subflow.identity.is_some() || subflow.dialer.address.is_some())
             .map(|subflow| subflow.get_status(self.polled_at))
             .collect()
     }

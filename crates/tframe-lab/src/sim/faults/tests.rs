@@ -33,10 +33,12 @@ fn seeded_schedules_keep_every_promise() {
     // 119735: a flush breaks several idle subflows of one pair.
     // 169236: the peer still has an old flow on the 4-tuple of a ping.
     // 7001142, 9198754: an incumbent is challenged after the hello of a dial to it.
+    // 7059288: a full peer table has a known peer between its hello and its `Bind`.
+    // 7088130: a refused process is the only one of its name in a full peer table.
     // 7122262: two processes of one name start within a round trip.
     let mixed_seeds = (300..500).chain([
-        18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236, 7_001_142, 7_122_262,
-        9_198_754,
+        18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236, 7_001_142, 7_059_288,
+        7_088_130, 7_122_262, 9_198_754,
     ]);
     let runs = unmixed_seeds
         .map(|seed| (seed, true))

@@ -2,6 +2,7 @@
 
 mod availability;
 mod ports;
+mod redial;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use self::availability::Availability;
 pub use self::availability::MessageFailure;
 pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
+use self::redial::RedialPolicy;
 use super::failure::DialFailure;
 use super::fallback::FallbackPolicy;
 use super::stall::StallWait;
@@ -20,8 +22,8 @@ use crate::timeouts::{
     CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS,
     FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS,
     MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS,
-    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, REDIAL_NS, RESPONDER_DELAY_NS,
-    RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
+    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS,
+    RESPONDER_DELAY_NS, RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind};
@@ -31,6 +33,9 @@ enum DialState {
     /// Nothing to do. Without a path, the peer is forgotten at this time.
     Idle(Nanos),
     Scheduled(Nanos),
+    /// A background dial waits until this time, and then with `Nanos::MAX` for its turn in the engine's
+    /// `DialLimiter`. A message ends either wait.
+    Deferred(Nanos),
     /// The dial waits for a slot of the engine's `DialLimiter`.
     Queued,
     /// The handshake with this index is in progress.
@@ -104,6 +109,7 @@ pub struct Dialer {
     pub is_forced_tcp: bool,
     pub fallback: FallbackPolicy,
     pub stall_wait: StallWait,
+    pub redial: RedialPolicy,
     ports: PortSelector,
     availability: Availability,
     /// Dials in a row whose SYN got no answer.
@@ -114,8 +120,6 @@ pub struct Dialer {
     earliest_at: Nanos,
     /// Until this time a path is opened even if no message waits.
     required_until: Nanos,
-    /// Whether dials continue without messages after that, because the peer cannot dial this side.
-    is_persistent: bool,
     /// After a message has failed without a dial, dials continue until this time or a refusal.
     retry_until: Nanos,
     /// The session's count of sent messages when the peer last proved its address.
@@ -142,6 +146,7 @@ impl Dialer {
             is_forced_tcp: false,
             fallback: FallbackPolicy::default(),
             stall_wait: StallWait::default(),
+            redial: RedialPolicy::default(),
             ports: PortSelector::new(random.usize(..1 << 16)),
             availability: Availability::default(),
             dialled_at: now,
@@ -152,7 +157,6 @@ impl Dialer {
             backoff_count: 0,
             earliest_at: 0,
             required_until: 0,
-            is_persistent: false,
             retry_until: 0,
             sent_count_at_proof: 0,
             budget_wait_start: None,
@@ -173,7 +177,7 @@ impl Dialer {
     #[inline]
     fn get_dial_time(&self) -> Nanos {
         match self.state {
-            DialState::Idle(time) | DialState::Scheduled(time) => time,
+            DialState::Idle(time) | DialState::Scheduled(time) | DialState::Deferred(time) => time,
             DialState::Queued | DialState::Active(_) | DialState::Binding => Nanos::MAX,
         }
     }
@@ -230,13 +234,27 @@ impl Dialer {
         now < self.required_until.max(self.retry_until)
     }
 
-    pub fn is_persistent(&self) -> bool {
-        self.is_persistent
+    /// Delays a due background dial. Returns whether its interval has passed, so that it waits for its turn.
+    pub fn defer_dial(&mut self, random: &mut fastrand::Rng) -> bool {
+        let has_waited = self.is_deferred();
+        self.state = DialState::Deferred(match has_waited {
+            true => Nanos::MAX,
+            false => {
+                self.dialled_at.max(self.redial.get_loss_time())
+                    + add_jitter(random, PERSISTENT_DIAL_INTERVAL_NS)
+            }
+        });
+        has_waited
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.state, DialState::Deferred(_))
     }
 
     /// Schedules a dial, and keeps trying for `duration` even if no message waits.
     pub fn request_path(&mut self, now: Nanos, duration: Nanos) {
         self.required_until = self.required_until.max(now + duration);
+        self.redial.handle_request();
         if self.availability.handle_request(now) && !self.is_dialing() {
             self.schedule_dial(now);
         }
@@ -244,7 +262,7 @@ impl Dialer {
             // The message may fail, and a later one must find the peer if it is back.
             self.retry_until = now + MAX_DIAL_BACKOFF_NS;
         }
-        if let DialState::Idle(_) = self.state {
+        if let DialState::Idle(_) | DialState::Deferred(_) = self.state {
             self.state = DialState::Scheduled(self.earliest_at);
         }
     }
@@ -347,6 +365,7 @@ impl Dialer {
         self.ports.finish_series();
         self.connect_rtt_ns = None;
         self.stall_wait = StallWait::default();
+        self.redial.handle_path_opened();
         self.retry_until = 0;
         self.was_responder = !path.is_initiator;
         self.backoff_count = 0;
@@ -380,9 +399,12 @@ impl Dialer {
             loss,
             PathLoss::Finished | PathLoss::Goodbye | PathLoss::Replaced | PathLoss::Rejected(_)
         );
-        let is_early = path.received_at
-            < path.opened_at + MIN_FLOW_LIFETIME_NS + 8 * path.rtt_ns.min(MIN_FLOW_LIFETIME_NS)
-            && now < path.opened_at + EARLY_LOSS_NS;
+        let established_at =
+            path.opened_at + MIN_FLOW_LIFETIME_NS + 8 * path.rtt_ns.min(MIN_FLOW_LIFETIME_NS);
+        let is_early = path.received_at < established_at && now < path.opened_at + EARLY_LOSS_NS;
+        if now >= established_at {
+            self.redial.reset_interruptions();
+        }
         if !is_orderly && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);
@@ -400,12 +422,8 @@ impl Dialer {
             // The peer may have messages for this side and no way to dial it.
             self.required_until = now + REDIAL_NS;
         }
-        self.is_persistent = self.is_behind_nat
-            && path.is_initiator
-            && !matches!(
-                loss,
-                PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
-            );
+        self.redial
+            .handle_path_lost(now, loss, path.is_initiator, self.is_behind_nat);
         // The next connection must be new to every connection tracker.
         if matches!(loss, PathLoss::Displaced | PathLoss::Revoked)
             || (loss == PathLoss::Rejected(Rejection::Retry) && !is_early)
@@ -416,7 +434,14 @@ impl Dialer {
             return None;
         }
         let delay = match loss {
-            PathLoss::Rejected(_) if is_early || loss != PathLoss::Rejected(Rejection::Retry) => {
+            // This answers the `Bind`, unless the peer's operator has just replaced the connection.
+            PathLoss::Rejected(Rejection::Retry) if is_early && path.is_initiator => {
+                if !self.redial.record_interruption() {
+                    return self.handle_failure(now, loss.into(), false, random);
+                }
+                add_jitter(random, MIN_DIAL_BACKOFF_NS)
+            }
+            PathLoss::Rejected(rejection) if rejection != Rejection::Retry => {
                 return self.handle_failure(now, loss.into(), false, random);
             }
             PathLoss::Stalled
@@ -472,7 +497,8 @@ impl Dialer {
             // A connection tracker may keep translating this port to a former backend.
             DialFailure::Lost(
                 PathLoss::ResetByPeer | PathLoss::ProtocolError | PathLoss::Refused,
-            ) => self.ports.rotate_port(),
+            )
+            | DialFailure::Inconclusive => self.ports.rotate_port(),
             _ => {}
         }
         self.unanswered_count = if failure == DialFailure::Unanswered && !has_path {
@@ -489,6 +515,7 @@ impl Dialer {
             }
             return None;
         }
+        self.redial.handle_failure(now, failure);
         let fatal_failure = match failure {
             // Both sides find the end of an outage at about the same time, and one handshake is enough.
             DialFailure::EphemeralPort if std::mem::take(&mut self.was_responder) => {
@@ -503,6 +530,18 @@ impl Dialer {
             DialFailure::Redundant | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
                 self.schedule_dial(now + add_jitter(random, MIN_DIAL_BACKOFF_NS));
                 return None;
+            }
+            DialFailure::Lost(PathLoss::Revoked | PathLoss::ResetByPeer | PathLoss::Forgotten)
+                if self.redial.record_interruption() =>
+            {
+                return None;
+            }
+            DialFailure::Inconclusive => {
+                self.back_off(now, failure, random);
+                if self.redial.record_interruption() {
+                    return None;
+                }
+                None
             }
             // A timeout is its own backoff.
             DialFailure::Unanswered | DialFailure::Lost(PathLoss::Stalled) => None,

@@ -6,7 +6,7 @@ use super::{Registry, SubflowKey};
 use crate::Nanos;
 use crate::connection::local::HelloPair;
 use crate::event::{PeerId, SubflowId};
-use crate::timeouts::LEASE_NS;
+use crate::timeouts::{FORGET_NS, LEASE_NS};
 use crate::wire::frame::Rejection;
 use crate::wire::hello::{Credentials, Hello, SubflowRequest};
 
@@ -138,6 +138,27 @@ impl Registry {
         Ok(admission)
     }
 
+    /// Protects the subflow of a handshake until its verdict. Call under the lock of the admission.
+    pub fn record_admission(&mut self, now: Nanos, admission: &Admission) {
+        let entry = &mut self.entries[admission.subflow.index as usize];
+        entry.admitted_at = Some(now);
+        entry.has_answered_hello |= !admission.hellos.is_initiator;
+    }
+
+    /// Returns whether a subflow has a handshake in progress, and so must not be evicted.
+    pub fn has_recent_admission(&self, now: Nanos, id: SubflowId) -> bool {
+        (self.get_entry(id).and_then(|entry| entry.admitted_at))
+            .is_some_and(|admitted_at| now < admitted_at + LEASE_NS)
+    }
+
+    /// Returns whether the peer may count messages behind a lost or retried `Bind` as sent. They
+    /// would fail if the subflow were forgotten, because its successor has another session number.
+    pub fn awaits_bind(&self, now: Nanos, id: SubflowId) -> bool {
+        (self.get_entry(id).filter(|entry| entry.has_answered_hello))
+            .and_then(|entry| entry.admitted_at)
+            .is_some_and(|admitted_at| now < admitted_at + FORGET_NS)
+    }
+
     fn check_hellos(&self, hellos: &HelloPair) -> Result<(), AdmissionError> {
         if hellos.remote.name == hellos.local.name || self.local.is_name_fenced(&hellos.remote.name)
         {
@@ -165,6 +186,10 @@ impl Registry {
             let (id, _) = subflows.find(|(_, entry)| entry.key == Some(create_key(peer)))?;
             Some((peer, id))
         });
+        // Another engine may be removing the subflow, after which its session number would be stale.
+        if existing.is_some_and(|(_, id)| self.entries[id.index as usize].is_being_evicted) {
+            return Err(RETRY);
+        }
         let dialer_entry = match dialer {
             Some(dialer) => Some(self.get_entry(dialer).ok_or(RETRY)?.clone()),
             None => None,

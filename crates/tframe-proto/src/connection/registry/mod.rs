@@ -94,6 +94,10 @@ struct Entry {
     has_reconnected: bool,
     /// The address whose messages the subflow carries, or dials for if it has no connection.
     address: Option<SocketAddr>,
+    /// When the latest hello was admitted, unless a handshake has had a final verdict since.
+    admitted_at: Option<Nanos>,
+    /// Whether this side has answered a hello under `key`, so that messages may follow a `Bind`.
+    has_answered_hello: bool,
     is_being_evicted: bool,
     /// Passes to the peer that answers.
     is_forced_tcp: bool,
@@ -187,6 +191,10 @@ impl Registry {
             Some((id, (entry.connection.is_some(), number.is_primary())))
         });
         Some(candidates.max_by_key(|&(_, preference)| preference)?.0)
+    }
+
+    pub fn is_primary(&self, id: SubflowId) -> bool {
+        (self.get_entry(id).and_then(|entry| entry.key)).is_some_and(|key| key.number.is_primary())
     }
 
     pub fn get_engine(&self, id: SubflowId) -> Option<usize> {
@@ -287,7 +295,9 @@ impl Registry {
     }
 
     fn clear_key(&mut self, id: SubflowId) {
-        if let Some(key) = self.entries[id.index as usize].key.take() {
+        let entry = &mut self.entries[id.index as usize];
+        (entry.admitted_at, entry.has_answered_hello) = (None, false);
+        if let Some(key) = entry.key.take() {
             self.peers.remove_subflow(key.peer, id);
             self.version += 1;
         }
@@ -375,6 +385,15 @@ impl Registry {
         let entry = &mut self.entries[id.index as usize];
         self.eviction_count += usize::from(!std::mem::replace(&mut entry.is_being_evicted, true));
         Some(id)
+    }
+
+    /// Frees the name of a subflow that has never had a connection, and only dials an address.
+    pub fn release_candidate(&mut self, id: SubflowId) {
+        if self.get_entry(id).is_some_and(|entry| {
+            entry.remote_session.is_none() && entry.key.is_some_and(|key| !key.number.is_extra())
+        }) {
+            self.clear_key(id);
+        }
     }
 
     /// Keeps a subflow that is in use, as the last candidate for eviction.

@@ -54,8 +54,15 @@ impl Registry {
         completion: &Completion,
         notices: &mut Notices,
     ) -> Verdict {
-        self.accept_handshake(now, admission, completion, notices)
-            .unwrap_or_else(Verdict::Reject)
+        let verdict = self
+            .accept_handshake(now, admission, completion, notices)
+            .unwrap_or_else(Verdict::Reject);
+        if !matches!(verdict, Verdict::Reject(Rejection::Retry))
+            && let Some(entry) = self.get_entry_mut(admission.subflow)
+        {
+            entry.admitted_at = None;
+        }
+        verdict
     }
 
     fn accept_handshake(

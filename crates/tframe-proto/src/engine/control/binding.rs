@@ -66,7 +66,10 @@ impl Engine {
         let engine = self.index;
         let admission = self
             .retry_with_eviction(now, |registry| match admit(registry, engine) {
-                Ok(admission) => Some(Ok(admission)),
+                Ok(admission) => {
+                    registry.record_admission(now, &admission);
+                    Some(Ok(admission))
+                }
                 Err(AdmissionError::Rejected(rejection)) => Some(Err(rejection)),
                 Err(AdmissionError::Full) => None,
             })

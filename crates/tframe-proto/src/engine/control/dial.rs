@@ -5,7 +5,7 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{DEPARTURE_NS, MAX_DIAL_BACKOFF_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -30,22 +30,32 @@ impl Engine {
         };
 
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
-        let is_needed = match subflow.session.get_path() {
+        let is_running = self.control.shutdown_deadline.is_none();
+        let is_urgent = match subflow.session.get_path() {
             Some(path) => {
                 path.get_kind() == PathKind::Tcp
                     && path.is_initiator()
                     && !self.config.dial_ports.is_empty()
             }
             None => {
+                let is_series_open =
+                    subflow.dialer.redial.is_series_open(now) && subflow.extra.is_none();
                 subflow.session.has_unresolved_messages()
-                    || ((subflow.dialer.is_required(now)
-                        || subflow.dialer.is_persistent() && subflow.extra.is_none())
-                        && self.control.shutdown_deadline.is_none())
+                    || ((subflow.dialer.is_required(now) || is_series_open) && is_running)
             }
         };
+        let is_needed = is_urgent
+            || (!has_path
+                && subflow.dialer.redial.is_persistent(now)
+                && subflow.extra.is_none()
+                && is_running);
         if !is_needed || subflow.dialer.address.is_none() {
-            let is_unused =
-                subflow.dialer.is_idle() && !has_path && !subflow.session.has_unresolved_messages();
+            let is_unused = subflow.dialer.is_idle()
+                && !has_path
+                && !subflow.session.has_unresolved_messages()
+                && !self
+                    .group
+                    .with_registry(|registry| registry.awaits_bind(now, id));
             // The subflow of a peer's failed handshake is no destination, so it has no setting to keep.
             let is_destination = subflow.identity.is_some() || subflow.address.is_some();
             if is_unused && !(subflow.dialer.is_forced_tcp && is_destination) {
@@ -68,18 +78,12 @@ impl Engine {
         {
             return subflow.dialer.schedule_probe(now, &mut self.random);
         }
-        if !(has_path
-            || subflow.session.has_unresolved_messages()
-            || subflow.dialer.is_required(now)
-            || self
-                .control
-                .handshakes
-                .dial_limiter
-                .admit_persistent_dial(now))
-        {
-            return subflow
-                .dialer
-                .postpone_dial(now + add_jitter(&mut self.random, MAX_DIAL_BACKOFF_NS / 2));
+        if !is_urgent {
+            if subflow.dialer.defer_dial(&mut self.random) {
+                let lost_at = subflow.dialer.redial.get_loss_time();
+                (self.control.handshakes.dial_limiter).request_persistent_dial(id, lost_at);
+            }
+            return;
         }
         subflow.dialer.enter_queue();
         let local = self
@@ -105,6 +109,11 @@ impl Engine {
         if now >= self.control.handshakes.table_check.get_deadline() {
             self.start_test_dial(now);
         }
+        if let Some(id) = (self.control.handshakes.dial_limiter).pop_persistent_dial(now, |id| {
+            (self.data.subflows.find(id)).is_some_and(|subflow| subflow.dialer.is_deferred())
+        }) {
+            self.queue_persistent_dial(now, id);
+        }
         for _ in 0..MAX_DIALS_PER_CALL {
             let Some(id) = self.control.handshakes.dial_limiter.assign_slot(now) else {
                 return;
@@ -112,6 +121,25 @@ impl Engine {
             if self.start_dial(now, id).is_none() {
                 self.control.handshakes.dial_limiter.release_slot(id);
             }
+        }
+    }
+
+    /// Queues a background dial. Unless the peer certainly cannot dial this side, it leaves half of the
+    /// flow budget to the paths that have messages.
+    #[cold]
+    fn queue_persistent_dial(&mut self, now: Nanos, id: SubflowId) {
+        let has_spare_budget =
+            self.group.lock_directory().path_count < self.config.limits.flow_budget / 2;
+        let Some(subflow) = self.data.subflows.activate(id) else {
+            return;
+        };
+        if self.control.shutdown_deadline.is_none()
+            && (has_spare_budget || subflow.dialer.is_behind_nat)
+        {
+            subflow.dialer.enter_queue();
+            (self.control.handshakes.dial_limiter).request_slot(now, id, false);
+        } else {
+            (subflow.dialer).postpone_dial(now + PERSISTENT_DIAL_INTERVAL_NS);
         }
     }
 
@@ -214,9 +242,14 @@ impl Engine {
         };
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
         let failure = match result {
-            DialResult::Failed(failure) => failure,
+            DialResult::Failed(failure) => {
+                (subflow.dialer.redial).classify_failure(now, failure, subflow.has_verified_address)
+            }
             // The peer itself answered and kept another path, or a load balancer chose another backend.
             DialResult::Reached(answering) if answering == id || has_path => DialFailure::Redundant,
+            DialResult::Reached(_) if subflow.dialer.redial.is_address_taken() => {
+                DialFailure::Inconclusive
+            }
             // The peer may have stated an address that is not its own, and be about to redial.
             DialResult::Reached(_)
                 if subflow.identity.is_some()
@@ -239,8 +272,7 @@ impl Engine {
                         .group
                         .with_registry(|registry| registry.ran_concurrently(id, answering)) =>
             {
-                subflow.dialer.address = None;
-                return subflow.dialer.set_idle(now, false);
+                return self.suspend_dials(now, id);
             }
             DialResult::Reached(_) => return self.abandon_address(now, id),
         };

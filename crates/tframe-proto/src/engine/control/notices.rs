@@ -1,6 +1,6 @@
 //! Carrying out what the registry has decided about a subflow.
 
-use crate::connection::{Notice, Notices};
+use crate::connection::{Notice, Notices, is_default_name};
 use crate::engine::Engine;
 use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
@@ -180,15 +180,29 @@ impl Engine {
         }
     }
 
-    /// Ends the dialling of a subflow at whose address another endpoint has answered.
+    /// Ends the dials of a subflow whose address another endpoint has. Later messages for an explicitly
+    /// named peer dial its own address again, because that address may return to it.
+    pub(crate) fn suspend_dials(&mut self, now: Nanos, id: SubflowId) {
+        if let Some(subflow) = self.data.subflows.activate(id) {
+            let may_return = subflow.address.is_none()
+                && (subflow.identity.as_ref())
+                    .is_some_and(|peer| !is_default_name(&peer.name, peer.incarnation))
+                && self.group.with_registry(|registry| registry.is_primary(id));
+            let dialer = &mut subflow.dialer;
+            dialer.address = subflow.address.or(dialer.address.filter(|_| may_return));
+            dialer.redial.handle_other_endpoint(may_return);
+            dialer.set_idle(now, false);
+        }
+    }
+
+    /// Fails the messages of a subflow at whose address another endpoint has answered.
     pub(crate) fn abandon_address(&mut self, now: Nanos, id: SubflowId) {
         self.reroute_messages(now, id);
         if let Some(subflow) = self.data.subflows.activate(id) {
-            subflow.dialer.address = subflow.address;
-            subflow.dialer.set_idle(now, false);
             if subflow.identity.is_none() && subflow.address.is_none() {
                 return self.forget_subflow(id, FailureReason::PeerRestarted);
             }
+            self.suspend_dials(now, id);
             self.fail_all_messages(id.index, FailureReason::PeerRestarted);
         }
     }

@@ -138,9 +138,15 @@ impl Engine {
     /// Removes a peer's path and plans its replacement.
     pub(crate) fn detach_path(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<Path> {
         let subflow = self.data.subflows.get_mut(index)?;
-        if subflow.session.is_peer_closing() {
+        let is_peer_closing = subflow.session.is_peer_closing();
+        if is_peer_closing {
             subflow.dialer.record_unavailable(now);
         }
+        // A stream ends with `Goodbye` at a shutdown too, where a flow ends with FIN.
+        let loss = match loss {
+            PathLoss::Goodbye if is_peer_closing => PathLoss::Finished,
+            _ => loss,
+        };
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;

@@ -8,7 +8,7 @@ use crate::engine::data::subflow::Subflow;
 use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
-use crate::timeouts::{DEPARTURE_NS, LEASE_NS};
+use crate::timeouts::DEPARTURE_NS;
 use crate::{Destination, FailureReason, Nanos, PeerStatus, SECOND, SendError};
 
 /// Bounds the work for one new subflow when the oldest disconnected ones are still in use.
@@ -75,19 +75,25 @@ impl Engine {
 
     /// Forgets a subflow that is unused, or whose peer has been unreachable for a while.
     pub(crate) fn evict_subflow(&mut self, now: Nanos, id: SubflowId) {
-        let is_evictable = self.data.subflows.find(id).is_some_and(|subflow| {
+        let subflow = self.data.subflows.find(id).filter(|subflow| {
+            subflow.session.get_path().is_none()
+                && !self
+                    .group
+                    .with_registry(|registry| registry.has_recent_admission(now, id))
+        });
+        let is_evictable = subflow.as_ref().is_some_and(|subflow| {
             let is_used = subflow.dialer.is_dialing() || subflow.session.has_unresolved_messages();
             let has_departed =
                 subflow.identity.is_some() && now >= subflow.disconnected_at + DEPARTURE_NS;
-            let awaits_bind = subflow.identity.is_none()
-                && subflow.address.is_none()
-                && now < subflow.disconnected_at + LEASE_NS;
-            subflow.session.get_path().is_none() && !awaits_bind && (!is_used || has_departed)
+            !is_used || has_departed
         });
         if !is_evictable {
-            return self
-                .group
-                .with_registry(|registry| registry.cancel_eviction(id));
+            return self.group.with_registry(|registry| {
+                if subflow.is_some() {
+                    registry.release_candidate(id);
+                }
+                registry.cancel_eviction(id)
+            });
         }
         self.cancel_dial(now, id.index);
         self.group

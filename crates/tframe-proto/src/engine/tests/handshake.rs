@@ -140,6 +140,9 @@ fn forced_tcp_during_an_extra_handshake_leaves_no_subflow_without_a_path() {
                 !peers.is_empty() && peers.iter().all(|peer| peer.path == Some(PathKind::Tcp)),
                 "opening_side = {opening_side}, step_count = {step_count}: {peers:?}"
             );
+            pair.run(crate::timeouts::FORGET_NS);
+            let mut subflows = pair.engines[0].data.subflows.iter();
+            assert!(subflows.all(|subflow| subflow.session.get_path().is_some()));
         }
     }
 }

@@ -1,0 +1,154 @@
+//! Who dials while no message waits, until when, and what a failed dial proves.
+//!
+//! The initiator of a lost path redials it, because nothing shows that the peer can dial back. For the
+//! same reason, a responder's refused dial does not show that the initiator has exited.
+
+use crate::Nanos;
+use crate::connection::failure::DialFailure;
+use crate::path::PathLoss;
+use crate::timeouts::{FORGET_NS, MAX_STALL_NS, REDIAL_NS};
+use crate::wire::frame::Rejection;
+
+/// Fail-fast messages outlast this many interrupted dials in a row. A reconnect command on either side
+/// interrupts a handshake, and so does a restart, which the next dial then finds.
+const MAX_INTERRUPTIONS: u8 = 3;
+
+#[derive(Default)]
+pub struct RedialPolicy {
+    lost_at: Nanos,
+    /// Background dials continue until this time. Behind NAT it is `Nanos::MAX`.
+    persistent_until: Nanos,
+    /// Whether a path has been requested since the last series began.
+    has_request: bool,
+    /// Until this time, the dials that follow an answered one need no message.
+    series_until: Nanos,
+    /// If the peer is expected to redial, the time by which it does unless it has exited.
+    peer_redial_deadline: Option<Nanos>,
+    /// Whether another endpoint has answered at the address, which may still return to the peer.
+    is_address_taken: bool,
+    interruption_count: u8,
+}
+
+impl RedialPolicy {
+    pub fn get_loss_time(&self) -> Nanos {
+        self.lost_at
+    }
+
+    pub fn is_persistent(&self, now: Nanos) -> bool {
+        now < self.persistent_until
+    }
+
+    pub fn is_series_open(&self, now: Nanos) -> bool {
+        now < self.series_until
+    }
+
+    pub fn is_address_taken(&self) -> bool {
+        self.is_address_taken
+    }
+
+    /// Returns `failure`, or `Inconclusive` if it would fail all messages without being about the peer.
+    pub fn classify_failure(
+        &self,
+        now: Nanos,
+        failure: DialFailure,
+        has_verified_address: bool,
+    ) -> DialFailure {
+        let may_be_filtered = failure == PathLoss::Refused.into()
+            && !has_verified_address
+            && Some(now) < self.peer_redial_deadline;
+        match may_be_filtered || (self.is_address_taken && failure.get_fatal_reason().is_some()) {
+            true => DialFailure::Inconclusive,
+            false => failure,
+        }
+    }
+
+    /// Records that another endpoint has answered at the peer's address.
+    pub fn handle_other_endpoint(&mut self, may_return: bool) {
+        *self = Self {
+            is_address_taken: may_return,
+            ..Self::default()
+        };
+    }
+
+    pub(super) fn handle_request(&mut self) {
+        self.has_request = true;
+    }
+
+    pub(super) fn handle_path_opened(&mut self) {
+        *self = Self {
+            interruption_count: self.interruption_count,
+            ..Self::default()
+        };
+    }
+
+    pub(super) fn handle_path_lost(
+        &mut self,
+        now: Nanos,
+        loss: PathLoss,
+        is_initiator: bool,
+        is_behind_nat: bool,
+    ) {
+        let is_final = matches!(
+            loss,
+            PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
+        );
+        self.lost_at = now;
+        self.persistent_until = match (is_initiator && !is_final, is_behind_nat) {
+            (false, _) => 0,
+            (true, false) => now + FORGET_NS,
+            (true, true) => Nanos::MAX,
+        };
+        self.peer_redial_deadline = match loss {
+            _ if is_initiator || is_final => None,
+            PathLoss::Finished => None,
+            PathLoss::ResetByPeer | PathLoss::Forgotten | PathLoss::Rejected(_) => {
+                Some(now + REDIAL_NS)
+            }
+            // This side has ended the path, and a paused peer has not noticed yet.
+            _ => Some(now + MAX_STALL_NS + REDIAL_NS),
+        };
+    }
+
+    pub(super) fn handle_failure(&mut self, now: Nanos, failure: DialFailure) {
+        let has_next_step = match failure {
+            DialFailure::EphemeralPort
+            | DialFailure::FramingBlocked
+            | DialFailure::SlowVerification
+            | DialFailure::SegmentTooLarge
+            | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
+                std::mem::take(&mut self.has_request) || self.is_persistent(now)
+            }
+            // A draining peer gives this answer to every background dial.
+            DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) => {
+                std::mem::take(&mut self.has_request)
+            }
+            _ => false,
+        };
+        if has_next_step {
+            self.series_until = now + REDIAL_NS;
+        }
+        if failure.get_fatal_reason().is_some() {
+            self.series_until = 0;
+            // A port may open again, but a rejection is repeated until one side restarts.
+            if failure != PathLoss::Refused.into() && self.persistent_until != Nanos::MAX {
+                self.persistent_until = 0;
+            }
+        }
+        // The peer's dials get no answer during an outage either.
+        if let (DialFailure::Unanswered, Some(deadline)) = (failure, &mut self.peer_redial_deadline)
+        {
+            *deadline = (now + REDIAL_NS).max(*deadline);
+        }
+    }
+
+    /// Counts a dial that ended without showing the peer's state. Returns whether fail-fast messages
+    /// wait for the next one.
+    pub(super) fn record_interruption(&mut self) -> bool {
+        self.interruption_count = self.interruption_count.saturating_add(1);
+        self.interruption_count <= MAX_INTERRUPTIONS
+    }
+
+    pub(super) fn reset_interruptions(&mut self) {
+        self.interruption_count = 0;
+    }
+}

@@ -1,0 +1,174 @@
+//! Who dials, until when, and what a refused dial proves.
+
+use tframe_proto::{Destination, FailureReason};
+
+use crate::network::{MILLISECOND, Network, SECOND, get_address};
+
+const NAT_HOST: u8 = 200;
+
+/// Starts a process that cannot be dialled, and connects it to the server on host 1.
+fn start_client(network: &mut Network, is_behind_nat: bool) -> usize {
+    let client = network.start_process("client", 2);
+    network.processes[client].listener_address = None;
+    if is_behind_nat {
+        network.processes[client].source_address = get_address(NAT_HOST);
+    }
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    client
+}
+
+fn drain_process(network: &mut Network, index: usize) {
+    let now = network.now;
+    network.processes[index].engine.shut_down(now, now + SECOND);
+    while !network.processes[index].engine.is_closed() {
+        network.run_for(MILLISECOND);
+    }
+    network.kill_process(index);
+}
+
+/// Asserts that a new server on host 1 reaches the client by name, one second after it is ready.
+fn assert_client_redials(network: &mut Network) -> usize {
+    let server = network.start_process("server", 1);
+    network.run_for(SECOND);
+    let outcome = network.send_message(server, Destination::Name("client"), 10 * MILLISECOND);
+    assert_eq!(outcome, Ok(()));
+    server
+}
+
+fn count_dials(network: &Network, index: usize) -> u64 {
+    network.processes[index].engine.get_counters().syns_sent
+}
+
+#[test]
+fn fallback_completes_after_its_message_has_timed_out() {
+    let mut network = Network::default();
+    let [client, _] = [1, 2].map(|host| {
+        network.start_process_with("", host, |config| {
+            config.dial_ports = vec![40_000, 40_001];
+            config.has_separate_link = true;
+        })
+    });
+    let outcomes = [(); 2].map(|()| {
+        network.run_for(3 * SECOND);
+        let destination = Destination::Address(get_address(2));
+        network.send_message(client, destination, 50 * MILLISECOND)
+    });
+    assert_eq!(outcomes, [Err(FailureReason::Unreachable), Ok(())]);
+}
+
+#[test]
+fn succession_completes_after_its_message_has_timed_out() {
+    let mut network = Network::default();
+    let client = network.start_process("client", 1);
+    let predecessor = network.start_process("server", 2);
+    assert_eq!(network.send_to_host(client, 2), Ok(()));
+    drain_process(&mut network, predecessor);
+    network.start_process("server", 3);
+    let outcomes = [(); 2].map(|()| {
+        network.run_for(3 * SECOND);
+        let destination = Destination::Address(get_address(3));
+        network.send_message(client, destination, 100 * MILLISECOND)
+    });
+    assert_eq!(outcomes, [Err(FailureReason::Unreachable), Ok(())]);
+}
+
+#[test]
+fn client_behind_nat_redials_after_a_drain_on_kernel_tcp() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    start_client(&mut network, true);
+    drain_process(&mut network, server);
+    network.run_for(1000 * SECOND);
+    assert_client_redials(&mut network);
+}
+
+#[test]
+fn client_behind_a_one_way_firewall_redials() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    start_client(&mut network, false);
+    network.kill_process(server);
+    network.run_for(30 * SECOND);
+    assert_client_redials(&mut network);
+}
+
+#[test]
+fn redials_to_a_departed_peer_are_bounded() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    network.kill_process(server);
+    network.run_for(601 * SECOND);
+    let dial_count = count_dials(&network, client);
+    assert!(dial_count < 4 * 600, "{dial_count} dials in 600 s");
+    network.run_for(1000 * SECOND);
+    assert_eq!(count_dials(&network, client), dial_count);
+    assert!(network.processes[client].engine.list_peers().is_empty());
+}
+
+#[test]
+fn departed_peers_do_not_delay_a_redial() {
+    let mut network = Network::default();
+    let mut server = network.start_process("server", 1);
+    let client = start_client(&mut network, true);
+    for host in 3..NAT_HOST {
+        let peer = network.start_process("", host);
+        assert_eq!(network.send_to_host(client, host), Ok(()));
+        network.kill_process(peer);
+    }
+    for _ in 0..8 {
+        network.kill_process(server);
+        network.run_for(2 * SECOND);
+        server = assert_client_redials(&mut network);
+    }
+}
+
+#[test]
+fn name_is_reached_when_its_address_returns() {
+    let mut network = Network::default();
+    let client = network.start_process("client", 1);
+    let owner = network.start_process("owner", 2);
+    assert_eq!(network.send_to_host(client, 2), Ok(()));
+    network.processes[owner].is_partitioned = true;
+    let standby = network.start_process("standby", 2);
+    assert_eq!(
+        network.send_message(client, Destination::Name("owner"), 5 * SECOND),
+        Err(FailureReason::PeerRestarted)
+    );
+    // The owner must not be the one that dials.
+    network.processes[client].listener_address = None;
+    let tag = (network.start_send(client, Destination::Name("owner"), 3 * SECOND)).unwrap();
+    network.run_for(2 * SECOND);
+    network.processes[standby].listener_address = None;
+    network.processes[owner].is_partitioned = false;
+    assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
+}
+
+#[test]
+fn refused_reverse_dial_fails_no_message_for_a_live_client() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    for outage_ns in [0, 5 * SECOND] {
+        network.run_for(SECOND);
+        network.processes[client].is_partitioned = true;
+        let now = network.now;
+        network.processes[server].engine.reconnect_all(now);
+        let tag = (network.start_send(server, Destination::Name("client"), 60 * SECOND)).unwrap();
+        network.run_for(outage_ns + 10 * MILLISECOND);
+        network.processes[client].is_partitioned = false;
+        assert_eq!(network.wait_for_outcome(server, tag), Ok(()));
+    }
+}
+
+#[test]
+fn message_for_a_dead_client_fails_before_its_timeout() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    network.kill_process(client);
+    let start = network.now;
+    let outcome = network.send_message(server, Destination::Name("client"), 60 * SECOND);
+    assert_eq!(outcome, Err(FailureReason::Unreachable));
+    assert!(network.now < start + 1300 * MILLISECOND);
+}
