@@ -1,24 +1,77 @@
-"""A silent DNS server delays no other send, and no timeout."""
+"""Sends to `HOST:PORT`: a look-up delays no other send, and every address of the name is tried."""
 
 import socket
 
 from tframe_checker.lab import Lab
-from tframe_checker.load import by_address
+from tframe_checker.load import Destination, by_address
+from tframe_checker.network import PORT, Host
+from tframe_checker.process import PipeProcess
 from tframe_checker.record import Outcome
+
+
+def start_client(
+    lab: Lab, host: Host, hosts_text: str = "", *, has_silent_server: bool = True
+) -> PipeProcess:
+    """Starts a process whose /etc/hosts is `hosts` in the output directory, and whose DNS server is host."""
+    if has_silent_server:
+        with host.namespace.enter():
+            lab.resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((host.address, 53))
+    (lab.output_directory / "resolv.conf").write_text(f"nameserver {host.address}\noptions timeout:30\n")
+    (lab.output_directory / "hosts").write_text(hosts_text)
+    script = 'for file in resolv.conf hosts; do mount --bind "$0/$file" /etc/$file || exit; done; exec "$@"'
+    wrapper = ["unshare", "--mount", "sh", "-c", script, str(lab.output_directory)]
+    return lab.cluster.start_process("client", host, wrapper=wrapper)
+
+
+def by_host_name(server: PipeProcess, host_name: str = "server.example") -> Destination:
+    return by_address(server)._replace(to=f"{host_name}:{PORT}")
 
 
 def test_sends_keep_their_timeouts_while_a_look_up_hangs(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
-    host = network.hosts[0]
-    with host.namespace.enter():
-        lab.resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((host.address, 53))
-    path = lab.output_directory / "resolv.conf"
-    path.write_text(f"nameserver {host.address}\noptions timeout:30\n")
     server = cluster.start_process("server", network.hosts[1])
-    script = 'mount --bind "$0" /etc/resolv.conf && exec "$@"'
-    client = cluster.start_process(
-        "client", host, wrapper=["unshare", "--mount", "sh", "-c", script, str(path)]
-    )
-    unresolved = cluster.send(client, by_address(server)._replace(to="silent.example:7000"), 100, 200)
+    client = start_client(lab, network.hosts[0])
+    unresolved = cluster.send(client, by_host_name(server, "silent.example"), 100, 200)
     lab.check_delivery(client, by_address(server), server)
     assert cluster.wait_for_outcome(unresolved) == Outcome("failed", "timeout", "no")
+
+
+def test_many_hanging_look_ups_delay_no_other_look_up(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    server = cluster.start_process("server", network.hosts[1])
+    client = start_client(lab, network.hosts[0], f"{server.host.address} server.example\n")
+    cluster.send_all([(client, by_host_name(server, f"silent{index}.example")) for index in range(800)], 200)
+    lab.check_delivery(client, by_host_name(server), server)
+
+
+def test_failed_look_up_is_repeated(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    server = cluster.start_process("server", network.hosts[1])
+    client = start_client(lab, network.hosts[0], has_silent_server=False)
+    assert cluster.send_and_wait(client, by_host_name(server)) == Outcome("failed", "unreachable", "no")
+    (lab.output_directory / "hosts").write_text(f"{server.host.address} server.example\n")
+    cluster.run_for(0.5)
+    lab.check_delivery(client, by_host_name(server), server)
+
+
+def test_send_reaches_whichever_address_of_a_name_listens(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    for port, host in enumerate(network.hosts[1:], PORT):
+        server = cluster.start_process(f"server{port}", host, port=port)
+        lab.check_delivery(client, by_address(server)._replace(to=f"server.example:{port}"), server)
+    cluster.check_promises()
+
+
+def test_later_sends_avoid_an_address_that_does_not_answer(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    for port, host in enumerate(network.hosts[1:], PORT):
+        network.set_rules(f"port{port}", f"tcp dport {port} ip daddr != {host.address} drop")
+        server = cluster.start_process(f"server{port}", host, port=port)
+        destination = by_address(server)._replace(to=f"server.example:{port}")
+        cluster.send_and_wait(client, destination, timeout_ms=1000)
+        lab.check_delivery(client, destination, server)
+    cluster.check_promises(allow_failures=True)

@@ -1,8 +1,10 @@
 """A peer of another protocol version gets an error that names both versions, and no message."""
 
+import contextlib
 import json
 import re
 import socket
+import threading
 
 import pytest
 
@@ -46,3 +48,23 @@ def test_responder_states_its_version_and_counts_the_mismatch(lab: Lab) -> None:
     )
     lab.connect_pair(pair)
     lab.check_all_framed()
+
+
+def test_doctor_advises_an_upgrade(lab: Lab) -> None:
+    client_host, host = lab.create_network().hosts
+    with host.namespace.enter():
+        listener = lab.resources.enter_context(socket.create_server((host.address, PORT)))
+
+    def answer_connections() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                connection = lab.resources.enter_context(listener.accept()[0])
+                RawSession(connection).send_record(encode_offer(VERSION + 1))
+
+    threading.Thread(target=answer_connections, daemon=True).start()
+    lab.resources.callback(listener.shutdown, socket.SHUT_RD)
+    command = f"{lab.cluster.binary} doctor --json {host.address}:{PORT}"
+    findings = json.loads(client_host.namespace.run_command(command, statuses=(1,)))["findings"]
+    fixes = {finding["check"]: finding["fix"] for finding in findings if finding["verdict"] == "failure"}
+    assert list(fixes) == ["kernel tcp", "framing"]
+    assert all("protocol version" in fix for fix in fixes.values()), fixes

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tframe::{Config, Poller};
@@ -91,10 +92,29 @@ pub fn wait_until_ready(poller: &mut Poller) {
     }
 }
 
-/// Resolves `IP:PORT` or `HOST:PORT`, to the IP version of `local_ip` if that is given.
-pub fn resolve_peer(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<SocketAddr> {
-    text.to_socket_addrs()
+/// Resolves `IP:PORT` or `HOST:PORT` to at least one address, of the IP version of `local_ip` if
+/// that is given.
+pub fn resolve_addresses(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<Vec<SocketAddr>> {
+    let addresses: Vec<_> = text
+        .to_socket_addrs()
         .with_context(|| format!("cannot resolve {text:?} as IP:PORT or HOST:PORT"))?
-        .find(|address| local_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4()))
-        .with_context(|| format!("{text:?} has no address of the local address's IP version"))
+        .filter(|address| local_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4()))
+        .collect();
+    ensure!(
+        !addresses.is_empty(),
+        "{text:?} has no address of the local address's IP version"
+    );
+    Ok(addresses)
+}
+
+/// Returns the first address of `resolve_addresses`.
+pub fn resolve_peer(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<SocketAddr> {
+    Ok(resolve_addresses(text, local_ip)?[0])
+}
+
+/// Raises the soft limit on descriptors to the hard limit.
+pub fn raise_descriptor_limit() -> anyhow::Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).context("cannot raise the descriptor limit")
 }

@@ -102,12 +102,14 @@ impl Prober {
         }
     }
 
-    /// Returns the state of the peer's session, once the handshake has completed.
+    /// Returns the state of the connected session. The endpoint also remembers the former owners of
+    /// the peer's address.
     pub fn get_peer_status(&self) -> Option<PeerStatus> {
         self.poller
             .list_peers()
             .into_iter()
-            .find(|peer| peer.name.is_some())
+            .filter(|status| status.name.is_some() && status.path.is_some())
+            .max_by_key(|status| status.address == Some(self.peer))
     }
 }
 

@@ -18,6 +18,9 @@ use crate::text::{escape_text, format_duration};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough to need grants and several bursts.
 const LONG_PROBE_BYTES: usize = 256 << 10;
+/// The shortest message that needs a grant on every flow, and so can travel as tagged segments.
+const MIN_GRANTED_BYTES: usize = (16 << 10) + 1;
+const VERSION_FIX: &str = "run a tframe version that shares a protocol version with the peer's";
 
 /// Check this machine and the path to a peer, and print the fix for each problem
 #[derive(clap::Args)]
@@ -60,7 +63,11 @@ struct Diagnosis {
 
 /// Prints the findings. Fails if one of them is a failure.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = anonymize_config(args.config.load_config()?);
+    let config = Config {
+        // The checks bind several times on this thread.
+        drop_capabilities: false,
+        ..anonymize_config(args.config.load_config()?)
+    };
     let local_ip = args.bind.map(|address| address.ip());
     let peer = args
         .peer
@@ -89,8 +96,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 "choose an address from `ip address`",
             );
         }
-        if let Some(peer) = peer {
-            diagnosis.check_path((address.ip(), 0).into(), peer, &config, can_frame)?;
+        if let Some(peer) = peer
+            && let Err(error) =
+                diagnosis.check_path((address.ip(), 0).into(), peer, &config, can_frame)
+        {
+            diagnosis.add_finding("bind", Verdict::Failure, format!("{error:#}"), None);
         }
     }
     diagnosis.print(args.json)?;
@@ -129,6 +139,18 @@ fn list_interface_addresses() -> anyhow::Result<Vec<SocketAddr>> {
 /// Quotes `text` as one shell word.
 fn quote_word(text: &str) -> String {
     shlex::try_quote(text).unwrap_or_default().into()
+}
+
+/// Sends the longest probe that both endpoints accept, halving from `LONG_PROBE_BYTES`, and returns
+/// its length.
+fn send_long_probe(prober: &mut Prober) -> Result<usize, FailureReason> {
+    let mut length = LONG_PROBE_BYTES;
+    loop {
+        match prober.send_probe(length, PROBE_TIMEOUT) {
+            Err(FailureReason::TooLarge) if length > 0 => length /= 2,
+            result => return result.map(|_| length),
+        }
+    }
 }
 
 impl Diagnosis {
@@ -343,20 +365,27 @@ impl Diagnosis {
                     .get_peer_status()
                     .and_then(|status| status.name)
                     .unwrap_or_default();
+                if let Err(reason) = send_long_probe(&mut prober) {
+                    self.fail(
+                        CHECK,
+                        format!("{peer} answers as {name}, but a long probe failed ({reason}), so the path probably drops full-size segments"),
+                        "set the interface's MTU to the path's, clamp the MSS at the smaller link, or set net.ipv4.tcp_mtu_probing=1",
+                    );
+                    return false;
+                }
                 self.pass(
                     CHECK,
                     format!("{peer} answers as {name}, so fallback works"),
                 );
                 return true;
             }
+            Err(reason @ FailureReason::VersionMismatch { .. }) => {
+                self.fail(CHECK, reason.to_string(), VERSION_FIX);
+                return false;
+            }
             Err(reason) => reason,
         };
         match TcpStream::connect_timeout(&peer, PROBE_TIMEOUT) {
-            Ok(_) if reason == FailureReason::Rejected => self.fail(
-                CHECK,
-                format!("{peer} rejected the handshake"),
-                "run a tframe version that shares a protocol version with the peer's",
-            ),
             Ok(_) => self.fail(
                 CHECK,
                 format!("{peer} accepts connections, but the probe failed: {reason}"),
@@ -379,16 +408,16 @@ impl Diagnosis {
     fn check_framing(&mut self, mut prober: Prober, peer: SocketAddr) {
         const CHECK: &str = "framing";
         // The first probe pays for the handshake, and the long one exposes problems with the tag.
-        let long_bytes = LONG_PROBE_BYTES.min(prober.poller.get_config().limits.max_message_bytes);
-        let mut probe = |length| match prober.send_probe(length, PROBE_TIMEOUT) {
-            Err(FailureReason::TooLarge) => prober.send_probe(0, PROBE_TIMEOUT),
-            result => result,
+        let mut send_probes = || {
+            prober.send_probe(0, PROBE_TIMEOUT)?;
+            let long_bytes = send_long_probe(&mut prober)?;
+            Ok((long_bytes, prober.send_probe(0, PROBE_TIMEOUT)?))
         };
-        let answer = match probe(0)
-            .and_then(|_| probe(long_bytes))
-            .and_then(|_| probe(0))
-        {
-            Ok(answer) => answer,
+        let (long_bytes, answer) = match send_probes() {
+            Ok(result) => result,
+            Err(reason @ FailureReason::VersionMismatch { .. }) => {
+                return self.fail(CHECK, reason.to_string(), VERSION_FIX);
+            }
             Err(reason) => {
                 let fix = format!(
                     "fix kernel TCP first, then allow framed segments to port {}",
@@ -431,6 +460,11 @@ impl Diagnosis {
         );
         self.mode = Some(if status.tagged { "tagged" } else { "chunked" });
         match (status.tagged, cause) {
+            (true, None) if long_bytes < MIN_GRANTED_BYTES => self.warn(
+                "long messages",
+                format!("not tested: the longest accepted probe, of {long_bytes} bytes, needs no tagged segments"),
+                "run the check with a max_message_bytes of at least 32768 on both endpoints",
+            ),
             (true, None) => self.pass("long messages", "full-size tagged segments pass"),
             (true, Some(cause)) => self.warn(
                 "long messages",

@@ -329,3 +329,16 @@ fn exits_after_a_signal_although_errors_share_the_blocked_output() {
     }
     assert_eq!(child.wait().unwrap().code(), Some(1));
 }
+
+#[test]
+fn cancel_finds_an_id_that_is_escaped_differently() {
+    if !isolate_test() {
+        return;
+    }
+    let (mut sender, receiver) = (Pipe::start(""), Pipe::start(""));
+    send_signal(&receiver.child, Signal::STOP);
+    sender.write_line(json!({"id": "é", "to": receiver.address, "data": ""}));
+    sender.write_line(r#"{"command":"cancel","id":"\u00e9"}"#);
+    sender.expect_event("done");
+    assert_eq!(sender.expect_event("failed")["reason"], "cancelled");
+}

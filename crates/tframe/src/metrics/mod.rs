@@ -1,11 +1,12 @@
-//! The HTTP listener for `/metrics`, `/status` and `/health`. It serves one connection at a time.
+//! The HTTP listener for `/metrics`, `/status` and `/health`. Each connection has a thread.
 
 mod prometheus;
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::thread::{self, JoinHandle, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
@@ -15,6 +16,8 @@ use crate::{BindError, DaemonStatus, Monitor};
 const MAX_REQUEST_BYTES: usize = 8192;
 /// Limits the time to read a request, and the time to write a response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A further connection closes the oldest.
+const MAX_CONNECTIONS: usize = 64;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
 /// What a [`MetricsServer`] reports on.
@@ -78,17 +81,7 @@ impl MetricsServer {
         let accepting = listener.clone();
         let thread = thread::Builder::new()
             .name("tframe-metrics".into())
-            .spawn(move || {
-                for connection in accepting.incoming() {
-                    match connection {
-                        // An error concerns that client alone.
-                        Ok(connection) => _ = serve_connection(connection, &source),
-                        // The listener has been shut down.
-                        Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => return,
-                        Err(_) => thread::sleep(ACCEPT_BACKOFF),
-                    }
-                }
-            })?;
+            .spawn(move || serve_connections(&accepting, &Mutex::new(source)))?;
         Ok(Self {
             listener,
             thread: Some(thread),
@@ -104,8 +97,45 @@ impl Drop for MetricsServer {
     }
 }
 
-fn serve_connection(mut connection: TcpStream, source: &impl StatusSource) -> io::Result<()> {
-    let request = read_request(&mut connection)?;
+/// Runs until `listener` is shut down.
+fn serve_connections(listener: &TcpListener, source: &Mutex<impl StatusSource>) {
+    let close_connection = |(connection, thread): (Weak<TcpStream>, ScopedJoinHandle<'_, _>)| {
+        if let Some(connection) = connection.upgrade() {
+            _ = connection.shutdown(Shutdown::Both);
+        }
+        // An error concerns that client alone.
+        _ = thread.join();
+    };
+    thread::scope(|scope| {
+        let mut open = VecDeque::new();
+        for accepted in listener.incoming() {
+            let served = accepted.map(Arc::new).and_then(|connection| {
+                let handle = Arc::downgrade(&connection);
+                let thread = thread::Builder::new()
+                    .name("tframe-metrics".into())
+                    .spawn_scoped(scope, move || serve_connection(&connection, source))?;
+                Ok((handle, thread))
+            });
+            match served {
+                Ok(entry) => open.push_back(entry),
+                // The listener has been shut down.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => break,
+                Err(_) => thread::sleep(ACCEPT_BACKOFF),
+            }
+            open.retain(|(_, thread)| !thread.is_finished());
+            let excess_count = open.len().saturating_sub(MAX_CONNECTIONS);
+            open.drain(..excess_count).for_each(close_connection);
+        }
+        open.into_iter().for_each(close_connection);
+    });
+}
+
+fn serve_connection(
+    mut connection: &TcpStream,
+    source: &Mutex<impl StatusSource>,
+) -> io::Result<()> {
+    let request = read_request(connection)?;
+    let source = source.lock().unwrap_or_else(PoisonError::into_inner);
     let (status, content_type, body) =
         match request.as_ref().map(|(method, path)| (&**method, &**path)) {
             Some(("GET", "/metrics")) => (
@@ -131,6 +161,7 @@ fn serve_connection(mut connection: TcpStream, source: &impl StatusSource) -> io
                 format!("expected an HTTP request of at most {MAX_REQUEST_BYTES} bytes\n"),
             ),
         };
+    drop(source);
     let response = format!(
         "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
          X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}",
@@ -146,7 +177,7 @@ fn serve_connection(mut connection: TcpStream, source: &impl StatusSource) -> io
 }
 
 /// Returns the method and the path without its query, or `None` for a malformed request.
-fn read_request(connection: &mut TcpStream) -> io::Result<Option<(String, String)>> {
+fn read_request(mut connection: &TcpStream) -> io::Result<Option<(String, String)>> {
     let deadline = Instant::now() + TRANSFER_TIMEOUT;
     let mut buffer = [0; MAX_REQUEST_BYTES];
     let mut length = 0;

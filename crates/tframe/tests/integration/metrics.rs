@@ -83,3 +83,21 @@ fn listener_survives_bad_clients_and_closes_with_the_endpoint() {
     drop(pair);
     assert!(TcpStream::connect(address).is_err());
 }
+
+#[test]
+fn silent_connections_do_not_delay_a_request() {
+    let (_pair, address) = start_pair();
+    let silent_clients: Vec<_> = (0..100)
+        .map(|_| TcpStream::connect(address).unwrap())
+        .collect();
+    // One second for each of the silent clients would exceed this timeout.
+    let mut connection = TcpStream::connect(address).unwrap();
+    connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+    connection
+        .write_all(b"GET /health HTTP/1.0\r\n\r\n")
+        .unwrap();
+    let mut response = String::new();
+    connection.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200 OK"), "{response}");
+    drop(silent_clients);
+}

@@ -14,7 +14,7 @@ use tframe::{Bytes, Nanos};
 
 const DEFAULT_TIMEOUT_MS: f64 = 5000.0;
 const MAX_TIMEOUT_MS: f64 = 86_400_000.0;
-/// Limit on the JSON text of `id` and `to`, which are kept until the outcome.
+/// Limit on the decoded length of `id` and `to`, which are kept until the outcome.
 const MAX_FIELD_BYTES: usize = 1024;
 /// Bytes kept from each end of an overlong line, to find its `id`.
 const OVERLONG_END_BYTES: usize = 8 * MAX_FIELD_BYTES;
@@ -33,6 +33,11 @@ pub enum Target {
     Address(SocketAddr),
     /// A peer's name or `HOST:PORT`.
     Text(Box<str>),
+    /// `HOST:PORT` after its look-up. The first of `addresses` is in use.
+    Resolved {
+        host: Box<str>,
+        addresses: Vec<SocketAddr>,
+    },
 }
 
 /// What an input line asks for.
@@ -204,10 +209,14 @@ impl<R: Read> LineReader<R> {
 
     /// Discards the middle of the line. The cut falls inside `data`, so the ends still form JSON.
     fn skip_overlong_line(&mut self) -> io::Result<Request> {
+        // The first part must not end inside an escape, which has at most six bytes.
+        let cut_index = (OVERLONG_END_BYTES - 5..OVERLONG_END_BYTES)
+            .find(|&index| self.text[index] == b'\\')
+            .unwrap_or(OVERLONG_END_BYTES);
         loop {
             let has_ended = self.append_line(READ_BUFFER_BYTES)?;
             self.text
-                .drain(OVERLONG_END_BYTES..self.text.len() - OVERLONG_END_BYTES);
+                .drain(cut_index..self.text.len() - OVERLONG_END_BYTES);
             if has_ended {
                 break;
             }
@@ -296,9 +305,21 @@ fn parse_target(text: &str) -> Result<Target, String> {
         .map_or_else(|_| Target::Text(text.into()), Target::Address))
 }
 
+/// Returns the value of a string `id`, or else its JSON text.
+fn decode_id(id: &RawValue) -> Result<Cow<'_, str>, &str> {
+    serde_json::from_str(id.get())
+        .map(|text: Text| text.0)
+        .map_err(|_| id.get())
+}
+
+/// Returns whether two identifiers are equal, however their characters are escaped.
+pub fn is_same_id(first: &RawValue, second: &RawValue) -> bool {
+    decode_id(first) == decode_id(second)
+}
+
 fn is_valid_id(id: &RawValue) -> bool {
-    let text = id.get();
-    text.len() <= MAX_FIELD_BYTES && matches!(text.as_bytes(), [b'"' | b'-' | b'0'..=b'9', ..])
+    decode_id(id).map_or_else(str::len, |text| text.len()) <= MAX_FIELD_BYTES
+        && matches!(id.get().as_bytes(), [b'"' | b'-' | b'0'..=b'9', ..])
 }
 
 /// Returns the `id` of a line that is JSON and not a command, whatever its other fields hold.
@@ -356,6 +377,32 @@ mod tests {
                 request: Request::Status
             }
         ));
+    }
+
+    #[test]
+    fn finds_id_of_overlong_line_wherever_its_escapes_fall() {
+        for padding_length in 0..8 {
+            let data = "A".repeat(padding_length) + &r"\/\u002b".repeat(1 << 16);
+            let lines = read_lines(format!(r#"{{"id":1,"data":"{data}"}}"#).as_bytes());
+            let request = &lines[0].request;
+            assert!(
+                matches!(request, Request::TooLarge { .. }),
+                "{padding_length}: {request:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn limit_on_id_counts_decoded_bytes() {
+        for (character_count, is_valid) in [(512, true), (513, false)] {
+            let id = r"\u00e9".repeat(character_count);
+            let request = parse_line(format!(r#"{{"id":"{id}","to":"a","data":""}}"#).as_bytes());
+            assert_eq!(
+                matches!(request, Request::Send { .. }),
+                is_valid,
+                "{request:?}"
+            );
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! and senders see backpressure.
 
 mod input;
+mod open_send;
 mod output;
 mod resolver;
 mod waiting;
@@ -25,12 +26,15 @@ use tframe::{
     Delivery, Destination, Event, FailureReason, PeerEvent, Poller, SendError, SendOptions,
 };
 
-use self::input::{Batches, Id, Line, Request, Target};
+use self::input::{Batches, Line, Request, Target, is_same_id};
+use self::open_send::OpenSend;
 use self::output::{Output, Report};
 use self::resolver::Resolver;
 use self::waiting::WaitingSends;
 use self::writer::{NonBlockingWriter, is_same_file};
-use crate::endpoint::{ConfigOptions, StopFlag, bind_poller, wait_until_ready};
+use crate::endpoint::{
+    ConfigOptions, StopFlag, bind_poller, raise_descriptor_limit, wait_until_ready,
+};
 use crate::text::escape_text;
 
 /// Lines submitted between two runs of the engine.
@@ -83,6 +87,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut config = args.config.load_config()?;
     config.name = args.name.or(config.name);
     config.fencing_token = args.fencing_token.or(config.fencing_token);
+    // Each running look-up has a socket.
+    raise_descriptor_limit()?;
     let mut poller = bind_poller(args.bind, &config)?;
     let stop = StopFlag::install(poller.get_waker())?;
     wait_until_ready(&mut poller);
@@ -151,7 +157,7 @@ struct Pipe {
     resolver: Resolver,
     waiting_sends: WaitingSends,
     /// Accepted sends by tag, which is their line number.
-    unresolved: FxHashMap<u64, (Id, Target)>,
+    unresolved: FxHashMap<u64, OpenSend>,
     wait_for_capacity: bool,
     /// The first invalid line or read error, reported at exit.
     input_error: Option<String>,
@@ -251,7 +257,7 @@ impl Pipe {
         match event {
             Event::Message(message) => self.output.push_message(message),
             Event::Confirmed { tag, path } => {
-                let (id, _) = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                let id = self.unresolved.remove(&tag).expect(ONE_OUTCOME).id;
                 self.output.push_report(&Report::Confirmed {
                     id: &id,
                     path: path.as_str(),
@@ -262,9 +268,15 @@ impl Pipe {
                 reason,
                 delivery,
             } => {
-                let (id, _) = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                let mut send = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                if (reason, delivery) == (FailureReason::Unreachable, Delivery::No)
+                    && send.try_next_address(&mut self.poller, &mut self.resolver, tag)
+                {
+                    self.unresolved.insert(tag, send);
+                    return;
+                }
                 self.output.push_report(&Report::Failed {
-                    id: &id,
+                    id: &send.id,
                     reason: reason.as_str(),
                     delivery: delivery.as_str(),
                     line: None,
@@ -340,7 +352,7 @@ impl Pipe {
             && let Target::Text(text) = to
             && self.poller.get_owner(Destination::Name(text)).is_none()
         {
-            match self.resolver.poll_address(text) {
+            match self.resolver.poll_addresses(text) {
                 Poll::Pending if !is_send => return Err(line),
                 Poll::Pending => {
                     if self.waiting_sends.has_capacity() {
@@ -352,7 +364,10 @@ impl Pipe {
                     }
                     return Ok(());
                 }
-                Poll::Ready(Ok(address)) => *to = Target::Address(address),
+                Poll::Ready(Ok(addresses)) => {
+                    let host = std::mem::take(text);
+                    *to = Target::Resolved { host, addresses };
+                }
                 Poll::Ready(Err(error)) => {
                     match &line.request {
                         Request::Send { id, .. } => {
@@ -384,7 +399,9 @@ impl Pipe {
                 self.poller.set_fail_fast(is_fail_fast);
                 match self.poller.send(get_destination(&to), &data, options) {
                     Ok(()) => {
-                        self.unresolved.insert(number, (id, to));
+                        let timeout = Duration::from_nanos(timeout_ns);
+                        let send = OpenSend::new(id, to, data, timeout, is_fail_fast);
+                        self.unresolved.insert(number, send);
                     }
                     Err(SendError::Backpressure) if self.wait_for_capacity => {
                         let request = Request::Send {
@@ -415,13 +432,13 @@ impl Pipe {
             Request::Cancel { id } => {
                 for line in self
                     .waiting_sends
-                    .take_selected(|other| other.get() == id.get())
+                    .take_selected(|other| is_same_id(other, &id))
                 {
                     self.fail_waiting_send(&line, FailureReason::Cancelled);
                 }
-                for (&tag, (sent_id, to)) in &self.unresolved {
-                    if sent_id.get() == id.get() {
-                        self.poller.cancel(get_destination(to), tag);
+                for (&tag, send) in &mut self.unresolved {
+                    if is_same_id(&send.id, &id) {
+                        send.cancel(&mut self.poller, tag);
                     }
                 }
                 self.output.push_report(&Report::Done {
@@ -514,6 +531,7 @@ impl Pipe {
 fn get_destination(target: &Target) -> Destination<'_> {
     match target {
         Target::Address(address) => Destination::Address(*address),
+        Target::Resolved { addresses, .. } => addresses[0].into(),
         Target::Text(name) => Destination::Name(name),
     }
 }

@@ -6,20 +6,29 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use crate::endpoint::resolve_peer;
+use crate::endpoint::resolve_addresses;
 
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
+/// Long enough for the sends that waited for a failed look-up to read its error.
+const ERROR_LIFETIME: Duration = Duration::from_millis(250);
+/// Also the limit on running look-ups.
 const MAX_CACHE_ENTRIES: usize = 4096;
-const MAX_THREADS: usize = 64;
 
-type Answer = (Instant, Result<SocketAddr, String>);
+type Answer = (Instant, Result<Vec<SocketAddr>, String>);
+
+#[derive(Default)]
+struct Entry {
+    /// Empty while the look-up runs.
+    answer: Arc<OnceLock<Answer>>,
+    /// When a send to each of the name's addresses last failed as unreachable.
+    failure_times: HashMap<SocketAddr, Instant>,
+}
 
 /// A cache of look-ups, each made on its own thread.
 pub struct Resolver {
-    cache: HashMap<Box<str>, Arc<OnceLock<Answer>>>,
+    cache: HashMap<Box<str>, Entry>,
     local_address: SocketAddr,
-    /// Each running look-up has one reference.
-    waker: Arc<Waker>,
+    waker: Waker,
 }
 
 impl Resolver {
@@ -28,12 +37,13 @@ impl Resolver {
         Self {
             cache: HashMap::new(),
             local_address,
-            waker: waker.into(),
+            waker,
         }
     }
 
-    /// Returns the address of `HOST:PORT`, or starts to look it up.
-    pub fn poll_address(&mut self, text: &str) -> Poll<Result<SocketAddr, String>> {
+    /// Returns the addresses of `HOST:PORT`, at least one, or starts to look them up. Those that
+    /// have not failed come first, and the one that failed last comes last.
+    pub fn poll_addresses(&mut self, text: &str) -> Poll<Result<Vec<SocketAddr>, String>> {
         if text
             .rsplit_once(':')
             .is_none_or(|(_, port)| port.parse::<u16>().is_err())
@@ -42,26 +52,54 @@ impl Resolver {
                 "no connected peer is named {text:?}; give IP:PORT or HOST:PORT"
             )));
         }
-        match self.cache.get(text).map(|entry| entry.get()) {
-            Some(None) => return Poll::Pending,
-            Some(Some((time, result))) if time.elapsed() < CACHE_LIFETIME => {
-                return Poll::Ready(result.clone());
+        if let Some(entry) = self.cache.get_mut(text) {
+            match entry.answer.get() {
+                None => return Poll::Pending,
+                Some((time, Ok(addresses))) if time.elapsed() < CACHE_LIFETIME => {
+                    let mut addresses = addresses.clone();
+                    addresses.sort_by_key(|address| entry.failure_times.get(address));
+                    return Poll::Ready(Ok(addresses));
+                }
+                Some((_, Ok(addresses))) => entry
+                    .failure_times
+                    .retain(|address, _| addresses.contains(address)),
+                Some((time, Err(error))) if time.elapsed() < ERROR_LIFETIME => {
+                    return Poll::Ready(Err(error.clone()));
+                }
+                Some((_, Err(_))) => {}
             }
-            _ if Arc::strong_count(&self.waker) > MAX_THREADS => return Poll::Pending,
-            _ => {}
         }
-        if self.cache.len() == MAX_CACHE_ENTRIES {
-            self.cache.clear();
+        match self.start_look_up(text) {
+            Ok(()) => Poll::Pending,
+            Err(error) => Poll::Ready(Err(format!("cannot look up {text:?}: {error}"))),
         }
-        let entry = Arc::new(OnceLock::new());
-        self.cache.insert(text.into(), entry.clone());
-        let (text, local_ip, waker) =
-            (text.to_owned(), self.local_address.ip(), self.waker.clone());
-        std::thread::spawn(move || {
-            let result = resolve_peer(&text, Some(local_ip)).map_err(|error| format!("{error:#}"));
-            entry.get_or_init(|| (Instant::now(), result));
-            waker.wake_by_ref();
-        });
-        Poll::Pending
+    }
+
+    /// Makes `address` the last choice among the addresses of `text`.
+    pub fn record_failure(&mut self, text: &str, address: SocketAddr) {
+        if let Some(entry) = self.cache.get_mut(text) {
+            entry.failure_times.insert(address, Instant::now());
+        }
+    }
+
+    fn start_look_up(&mut self, text: &str) -> anyhow::Result<()> {
+        if self.cache.len() == MAX_CACHE_ENTRIES && !self.cache.contains_key(text) {
+            self.cache.retain(|_, entry| entry.answer.get().is_none());
+            anyhow::ensure!(
+                self.cache.len() < MAX_CACHE_ENTRIES,
+                "{MAX_CACHE_ENTRIES} other look-ups are running"
+            );
+        }
+        let answer = Arc::new(OnceLock::new());
+        let (host, local_ip) = (text.to_owned(), self.local_address.ip());
+        let (result_slot, waker) = (answer.clone(), self.waker.clone());
+        std::thread::Builder::new().spawn(move || {
+            let result =
+                resolve_addresses(&host, Some(local_ip)).map_err(|error| format!("{error:#}"));
+            result_slot.get_or_init(|| (Instant::now(), result));
+            waker.wake();
+        })?;
+        self.cache.entry(text.into()).or_default().answer = answer;
+        Ok(())
     }
 }

@@ -71,7 +71,7 @@ impl WaitingSends {
             };
             match timeout_ns.checked_sub((now - read_at).as_nanos() as u64) {
                 None => finished.push((line, Some(FailureReason::Timeout))),
-                Some(remaining_ns) if resolver.poll_address(text).is_ready() => {
+                Some(remaining_ns) if resolver.poll_addresses(text).is_ready() => {
                     *timeout_ns = remaining_ns;
                     finished.push((line, None));
                 }

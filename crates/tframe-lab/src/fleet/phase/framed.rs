@@ -93,6 +93,13 @@ impl FramedPhase {
         let config = Config {
             name: Some(format!("{NAME_PREFIX}{endpoint}")),
             advertised_address: binding.get_advertised_address(),
+            // Each framed phase binds again on this thread.
+            drop_capabilities: false,
+            // Only one of a machine's endpoints can hold the port.
+            metrics_address: plan
+                .config
+                .metrics_address
+                .filter(|_| endpoint.is_multiple_of(plan.workload.endpoints.into())),
             ..plan.config.clone()
         };
         let mut poller = Poller::bind(binding.local, &config)?.remove(0);

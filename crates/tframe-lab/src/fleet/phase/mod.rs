@@ -95,7 +95,9 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
             }
             if phase.transport != TransportKind::Framed {
                 let mut baseline = BaselinePhase::open(plan, endpoint, round_trip)?;
-                Worker::create(plan, endpoint, phase, index)?.run_phase(&mut baseline)?;
+                if let Some(mut worker) = Worker::create(plan, endpoint, phase, index)? {
+                    worker.run_phase(&mut baseline)?;
+                }
                 continue;
             }
             if let Some(thread) = closing_thread.take() {
@@ -104,7 +106,9 @@ pub fn run_endpoint(plan: &Plan, local_index: u16) -> anyhow::Result<()> {
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             }
             let mut framed = FramedPhase::open(plan, endpoint)?;
-            Worker::create(plan, endpoint, phase, index)?.run_phase(&mut framed)?;
+            if let Some(mut worker) = Worker::create(plan, endpoint, phase, index)? {
+                worker.run_phase(&mut framed)?;
+            }
             (plan.report_progress)(format_args!(
                 "endpoint {endpoint}: {}",
                 framed.format_counters()?
@@ -141,14 +145,18 @@ struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    /// Creates the record file of a transport that has just become ready.
+    /// Creates the record file of a transport that has just become ready. Returns `None` if `phase`
+    /// has ended meanwhile, because the next phase's file could then get the same `ready_ms` and name.
     fn create(
         plan: &'a Plan,
         endpoint: u32,
         phase: PhasePlan,
         phase_index: u32,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<Option<Self>> {
         let ready_ms = plan.clock.read_time().div_euclid(MILLISECOND as i64);
+        if ready_ms >= (phase.end / MILLISECOND) as i64 {
+            return Ok(None);
+        }
         let header = Header {
             format: FORMAT.into(),
             endpoint,
@@ -166,7 +174,7 @@ impl<'a> Worker<'a> {
                 .is_some(),
             workload: plan.workload.clone(),
         };
-        Ok(Self {
+        Ok(Some(Self {
             plan,
             endpoint,
             epoch: header.epoch,
@@ -175,7 +183,7 @@ impl<'a> Worker<'a> {
             pending: FxHashMap::default(),
             sent_count: 0,
             payload: Vec::new(),
-        })
+        }))
     }
 
     fn run_phase(&mut self, phase: &mut impl Phase) -> anyhow::Result<()> {

@@ -1,0 +1,92 @@
+"""`doctor`, `ping` and `fleet run` give the right verdict, and accept a service's settings."""
+
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tframe_checker.lab import Lab
+from tframe_checker.network import TAGGED, Host, Network
+
+
+def run_doctor(lab: Lab, host: Host, arguments: str) -> tuple[str | None, dict[str, dict[str, Any]]]:
+    """Returns the mode, and the last finding of each check."""
+    output = host.namespace.run_command(f"{lab.cluster.binary} doctor --json {arguments}", statuses=(0, 1))
+    assert output, "doctor printed no findings"
+    diagnosis = json.loads(output)
+    return diagnosis["mode"], {finding["check"]: finding for finding in diagnosis["findings"]}
+
+
+def write_config(lab: Lab, text: str) -> Path:
+    path = lab.output_directory / "service.toml"
+    path.write_text(text)
+    return path
+
+
+def test_doctor_accepts_a_file_that_drops_capabilities(lab: Lab) -> None:
+    network = lab.create_network()
+    server = lab.cluster.start_process("server", network.hosts[1])
+    path = write_config(lab, "drop_capabilities = true")
+    mode, findings = run_doctor(lab, network.hosts[0], f"{server.address} --config {path}")
+    assert mode == "tagged", findings
+    assert "failure" not in {finding["verdict"] for finding in findings.values()}
+
+
+def test_doctor_finds_a_black_hole_on_kernel_tcp(lab: Lab) -> None:
+    network = lab.create_network()
+    network.hosts[0].namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 0)
+    network.router.run_command("ethtool -K port0 gro off")
+    network.set_rules("black_hole", "meta length > 1400 drop")
+    server = lab.cluster.start_process("server", network.hosts[1])
+    mode, findings = run_doctor(lab, network.hosts[0], f"{server.address} --tcp-only")
+    assert (mode, findings["kernel tcp"]["verdict"]) == (None, "failure")
+    assert "MTU" in findings["kernel tcp"]["fix"]
+
+
+@pytest.mark.parametrize(("limit", "expected_detail"), [(100_000, "chunk frames"), (4000, "not tested")])
+def test_doctor_tests_tags_below_the_peers_size_limit(lab: Lab, limit: int, expected_detail: str) -> None:
+    network = lab.create_network()
+    network.set_rules("tags", f"{TAGGED} drop")
+    config = f"[limits]\nmax_message_bytes = {limit}"
+    server = lab.cluster.start_process("server", network.hosts[1], config=config)
+    finding = run_doctor(lab, network.hosts[0], server.address)[1]["long messages"]
+    assert finding["verdict"] == "warning"
+    assert expected_detail in finding["detail"]
+
+
+def test_ping_names_the_new_owner_of_an_address(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    former = cluster.start_process("former", network.hosts[1])
+    command = [str(cluster.binary), "ping", former.address, "--count", "1000", "--interval-ms", "20"]
+    lab.start_program(network.hosts[0].namespace, command, "ping.log")
+    log_path = lab.output_directory / "ping.log"
+    cluster.wait_until(lambda: "to former" in log_path.read_text(), 10, "answer from former")
+    assert cluster.terminate_process(former) == 0
+    cluster.start_process("latter", network.hosts[1])
+    cluster.wait_until(lambda: "to latter" in log_path.read_text(), 10, "answer from latter")
+
+
+def run_fleet_machine(lab: Lab, network: Network, start_s: int, options: str) -> None:
+    """Runs the first of two machines, which must exit with status 0."""
+    hosts = ",".join(host.address for host in network.hosts)
+    network.hosts[0].namespace.run_command(
+        f"{lab.cluster.binary} fleet run --hosts {hosts} --start {start_s} --duration-s 1 --timeout-ms 500"
+        f" --output {lab.output_directory}/records {options}"
+    )
+
+
+@pytest.mark.parametrize("config", ["drop_capabilities = true", 'metrics_address = "127.0.0.1:9400"'])
+def test_fleet_accepts_a_services_settings(lab: Lab, config: str) -> None:
+    options = f"--endpoints 2 --rounds 2 --no-baseline --config {write_config(lab, config)}"
+    run_fleet_machine(lab, lab.create_network(), int(time.time()) + 1, options)
+
+
+def test_fleet_skips_a_phase_that_ends_while_its_endpoint_starts(lab: Lab) -> None:
+    """The framed phase ends after 2.5 s, and a framed endpoint needs 300 ms to become ready."""
+    network, start_s = lab.create_network(), int(time.time()) - 1
+    time.sleep(max(0, start_s + 2.25 - time.time()))
+    run_fleet_machine(lab, network, start_s, "--endpoints 3")
+    paths = list(lab.output_directory.glob("records/*.tfr"))
+    assert len(paths) <= 3, f"an endpoint has a file for the phase that had ended: {paths}"
