@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -111,6 +111,9 @@ test_back_ends!(
     message_of_another_endpoint_completes_no_send,
     start_refuses_a_poller_with_an_undequeued_outcome,
     reply_is_not_delivered_after_the_timeout_of_its_call,
+    futures_complete_if_polled_later_than_a_lease_after_each_wake_up,
+    periodic_poller_gets_long_messages_and_replies,
+    long_message_waits_for_the_lease_of_a_paused_sender,
     cancel_spares_a_reply_with_the_same_tag,
     cancelled_reply_ends_its_call,
 );
@@ -347,4 +350,102 @@ fn cancelled_reply_ends_its_call(back_end: &BackEnd) {
         } => {}
         event => panic!("expected the call to fail with its reply, got {event:?}"),
     }
+}
+
+fn periodic_poller_gets_long_messages_and_replies(back_end: &BackEnd) {
+    let (endpoint, mut poller) = back_end.connect_to_poller();
+    let payload = Vec::from_iter((0..3 << 20).map(|index| (index % 251) as u8));
+    let options = SendOptions {
+        tag: 1,
+        timeout_ns: TIMEOUT.as_nanos() as Nanos,
+    };
+    poller
+        .call(endpoint.get_info().address, b"request", options)
+        .unwrap();
+    let _receipt = endpoint
+        .send(poller.get_info().address, &payload[..])
+        .unwrap();
+    let (start, mut received_count) = (Instant::now(), 0);
+    while received_count < 2 {
+        assert!(start.elapsed() < TIMEOUT, "{received_count} of 2 arrived");
+        sleep(Duration::from_millis(20));
+        if let Some(request) = endpoint.try_recv() {
+            endpoint.reply(&request, &payload[..]).unwrap();
+        }
+        poller.poll();
+        while let Some(event) = poller.poll_event() {
+            if let Event::Message(message) = event {
+                assert!(message.data == payload);
+                received_count += 1;
+            }
+        }
+    }
+}
+
+fn long_message_waits_for_the_lease_of_a_paused_sender(back_end: &BackEnd) {
+    // A daemon runs the engine of a paused application a little longer.
+    let mut sender = match back_end {
+        BackEnd::Attached { .. } => BackEnd::Tcp.bind_poller(),
+        _ => back_end.bind_poller(),
+    };
+    let mut receiver = back_end.bind_poller();
+    let options = SendOptions {
+        tag: 1,
+        timeout_ns: TIMEOUT.as_nanos() as Nanos,
+    };
+    let address = receiver.get_info().address;
+    sender.send(address, &[7; 100_000], options).unwrap();
+    let dequeue_message = |receiver: &mut Poller| {
+        receiver.wait(Some(Duration::from_millis(1)));
+        std::iter::from_fn(|| receiver.poll_event_deferred()).find_map(|event| match event {
+            Event::Message(message) => Some(message),
+            _ => None,
+        })
+    };
+    let run_until_message = |sender: &mut Poller, receiver: &mut Poller| {
+        let start = Instant::now();
+        loop {
+            assert!(start.elapsed() < TIMEOUT, "no message within {TIMEOUT:?}");
+            sender.poll();
+            if let Some(message) = dequeue_message(receiver) {
+                break message;
+            }
+        }
+    };
+    let message = run_until_message(&mut sender, &mut receiver);
+    let lease = Duration::from_nanos(tframe_proto::LEASE_NS);
+    sleep(lease);
+    receiver.requeue(message);
+    let start = Instant::now();
+    while start.elapsed() < 2 * lease {
+        assert!(dequeue_message(&mut receiver).is_none());
+    }
+    let message = run_until_message(&mut sender, &mut receiver);
+    assert!(message.data == [7; 100_000][..]);
+}
+
+fn futures_complete_if_polled_later_than_a_lease_after_each_wake_up(back_end: &BackEnd) {
+    let (busy, peer) = (back_end.bind_endpoint(), back_end.bind_endpoint());
+    let mut call = busy.call(peer.get_info().address, b"request").unwrap();
+    let request = peer.recv_timeout(TIMEOUT).unwrap();
+    let mut recv = std::pin::pin!(busy.recv());
+    assert!(is_pending(&mut call) && is_pending(&mut recv));
+    peer.reply(&request, b"reply").unwrap();
+    let _receipt = peer.send(request.get_peer(), b"message").unwrap();
+    let mut context = Context::from_waker(Waker::noop());
+    let (mut reply, mut message) = (Poll::Pending, Poll::Pending);
+    for _ in 0..20 {
+        sleep(Duration::from_millis(450));
+        if reply.is_pending() {
+            reply = Pin::new(&mut call).poll(&mut context);
+        }
+        if message.is_pending() {
+            message = recv.as_mut().poll(&mut context);
+        }
+        if let (Poll::Ready(reply), Poll::Ready(message)) = (&reply, &message) {
+            assert_eq!(reply.as_ref().unwrap(), "reply");
+            return assert_eq!(message.as_ref().unwrap().data, "message");
+        }
+    }
+    panic!("reply = {reply:?}, message = {message:?}");
 }

@@ -82,6 +82,24 @@ impl NumberSet {
             return self.merge_into_tree(numbers);
         }
         self.array.insert(numbers);
+        self.limit_array();
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        if !self.contains(number) {
+            return;
+        }
+        self.number_count -= 1;
+        let Some((&end, &start)) = self.tree.range(number + 1..).next() else {
+            self.array.remove(number);
+            return self.limit_array();
+        };
+        self.tree.remove(&end);
+        let parts = [(number, start), (end, number + 1)].into_iter();
+        self.tree.extend(parts.filter(|(end, start)| start < end));
+    }
+
+    fn limit_array(&mut self) {
         if self.array.get_ranges().len() > MAX_ARRAY_RANGES {
             let array = std::mem::take(&mut self.array);
             let prefix = Some(0..array.get_prefix_end()).filter(|prefix| !prefix.is_empty());
@@ -135,5 +153,25 @@ mod tests {
         let expected_count = expected.iter().filter(|is_present| **is_present).count();
         assert_eq!(set.get_number_count(), expected_count as u64);
         assert!(has_used_tree && set.tree.is_empty());
+    }
+
+    #[test]
+    fn removal_agrees_with_a_bitmap_in_both_representations() {
+        const END: u64 = 3000;
+        let mut numbers = Vec::from_iter((0..END).chain(0..END));
+        fastrand::Rng::with_seed(1).shuffle(&mut numbers);
+        let (mut set, mut expected) = (NumberSet::default(), vec![true; END as usize]);
+        set.insert(0..END);
+        let mut has_used_tree = false;
+        for number in numbers {
+            set.remove(number);
+            expected[number as usize] = false;
+            for other in number.saturating_sub(2)..END.min(number + 3) {
+                assert_eq!(set.contains(other), expected[other as usize]);
+            }
+            has_used_tree |= !set.tree.is_empty();
+        }
+        assert!(has_used_tree);
+        assert_eq!((set.get_number_count(), set.get_range_count()), (0, 0));
     }
 }

@@ -77,6 +77,18 @@ impl RangeSet {
         }
     }
 
+    pub fn remove(&mut self, value: u64) {
+        if value < self.prefix_end {
+            let rest = value + 1..std::mem::replace(&mut self.prefix_end, value);
+            self.ranges.splice(..0, (!rest.is_empty()).then_some(rest));
+        } else if let Some(range) = self.find_range(value).cloned() {
+            let index = self.ranges.partition_point(|range| range.end <= value);
+            let parts = [range.start..value, value + 1..range.end].into_iter();
+            self.ranges
+                .splice(index..=index, parts.filter(|part| !part.is_empty()));
+        }
+    }
+
     fn merge_range(&mut self, mut range: Range<u64>) {
         if self
             .ranges

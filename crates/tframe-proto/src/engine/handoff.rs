@@ -130,7 +130,13 @@ impl Engine {
             Command::Confirm(message) => {
                 peer.confirm_message(now, message, &mut self.delivery.receive_budget)
             }
-            Command::Requeue(held) => self.offer_message(now, *held),
+            Command::Requeue(mut held) => {
+                // The caller need not have kept it. The message of another session is not offered.
+                if let Some(identity) = &peer.identity {
+                    held.message.from = identity.clone();
+                }
+                self.offer_message(now, *held)
+            }
             Command::ApplyForcedTcp => {
                 peer.dialer.is_forced_tcp = self
                     .group

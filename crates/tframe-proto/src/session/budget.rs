@@ -268,6 +268,10 @@ impl ReceiveBudget {
         self.usage.long_bytes > self.limit.long_bytes / 2
     }
 
+    pub fn is_short_memory_scarce(&self) -> bool {
+        self.usage.short_messages > self.limit.short_messages / 2
+    }
+
     /// Returns whether a message can be accepted from a peer whose unfinished long messages
     /// already have `peer_bytes` reserved.
     #[inline]

@@ -129,6 +129,19 @@ impl Inbox {
         }
     }
 
+    /// Makes an undelivered message acceptable again, so that a query reports it as missing. Returns
+    /// false if its sender has an outcome for it, or will get one.
+    pub fn forget_number(&mut self, number: u64) -> bool {
+        let is_open = self.accepted.contains(number)
+            && !self.confirmed.contains(number)
+            && !self.refusals.contains_key(&number);
+        if is_open {
+            self.accepted.remove(number);
+            self.answered.remove(number);
+        }
+        is_open
+    }
+
     /// Records that a message is never accepted again, and what to answer a query for it.
     pub fn refuse_number(&mut self, number: u64, refusal: Refusal) {
         self.accepted.insert(number..number + 1);

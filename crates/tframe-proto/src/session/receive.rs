@@ -149,6 +149,16 @@ impl Session {
         self.inbox.is_duplicate(number)
     }
 
+    /// Makes the sender repeat an accepted message that was not delivered. Returns whether it will.
+    pub fn forget_message(&mut self, number: u64) -> bool {
+        self.inbox.forget_number(number)
+    }
+
+    /// Accepts a reply after [`forget_message`](Self::forget_message). Its first copy ended the call.
+    pub fn accept_repeated_reply(&mut self, number: u64, role: Role) {
+        self.inbox.accept_number(number, role);
+    }
+
     /// Records that an accepted reply was confirmed or refused.
     #[inline(always)]
     pub fn release_reply(&mut self) {

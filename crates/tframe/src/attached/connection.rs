@@ -12,14 +12,17 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe_io::Ports;
 use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
-use tframe_proto::{Arena, Event, FencedPeer, Message, MessageKind, Nanos, PeerIdentity};
+use tframe_proto::{
+    Arena, Event, FencedPeer, Message, MessageId, MessageKind, Nanos, Payload, PeerIdentity,
+    SHORT_MESSAGE_BYTES,
+};
 
 use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
 use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
 use super::handshake::{Acceptance, Settings, request_engine};
 use super::outage::Watchdog;
 use super::sends::OpenSends;
-use crate::interface::{Command, Completion, Content, Notice, Sender, read_record};
+use crate::interface::{Command, Completion, Content, MessageHeader, Notice, Sender, read_record};
 use crate::poller::signal::Signal;
 
 /// How often a thread that does not sleep makes the system call for the listener and the control socket.
@@ -48,6 +51,8 @@ pub(super) struct Connection {
     long_commands: BulkSender,
     completions: Consumer,
     long_completions: BulkReceiver<(Message, bool)>,
+    /// Long messages that wait for a [`Notice::Renewal`].
+    renewing: FxHashMap<MessageId, Message>,
     control: ControlSocket,
     /// Control messages that have not fitted the socket.
     unsent: VecDeque<(ClientMessage, Option<TcpStream>)>,
@@ -81,6 +86,7 @@ impl Connection {
             completions: Consumer::new(completions),
             long_completions: BulkReceiver::new(long_completions),
             control,
+            renewing: FxHashMap::default(),
             unsent: VecDeque::new(),
             socket_poll_at: 0,
             accept_resume_time: 0,
@@ -112,6 +118,37 @@ impl Connection {
             _ = self.control.send_message(&ClientMessage::Wake, &[]);
         }
         has_copied
+    }
+
+    /// Gives back a message that the application has not seen. A reply has the daemon's tag. A long one
+    /// whose lease has ended stays here for the renewal.
+    pub(super) fn requeue(&mut self, message: Message) {
+        if message.data.len() > SHORT_MESSAGE_BYTES && crate::read_clock() >= message.valid_until {
+            self.commands.push(Command::Renew(message.id));
+            self.renewing.insert(message.id, message);
+        } else {
+            self.return_message(message);
+        }
+    }
+
+    fn return_message(&mut self, message: Message) {
+        let Message {
+            id,
+            from,
+            kind,
+            data,
+            valid_until,
+        } = message;
+        let command = Command::Requeue(
+            MessageHeader {
+                id,
+                kind,
+                valid_until,
+            },
+            from,
+        );
+        self.commands
+            .push_with_payload(command, Payload::Shared(&data));
     }
 
     /// Turns up to `limit` completions into events, and returns whether there were any.
@@ -163,7 +200,7 @@ impl Connection {
                     reason,
                     delivery,
                 }),
-                Completion::Notice(notice) => self.handle_notice(notice),
+                Completion::Notice(notice) => self.handle_notice(notice, sends, events),
             };
             events.extend(event.map(|event| (event, false)));
         }
@@ -185,12 +222,27 @@ impl Connection {
     }
 
     #[cold]
-    fn handle_notice(&mut self, notice: Notice) -> Option<Event> {
+    fn handle_notice(
+        &mut self,
+        notice: Notice,
+        sends: &mut OpenSends,
+        events: &mut EventQueue,
+    ) -> Option<Event> {
         match notice {
             Notice::Owner(..) => {}
             Notice::Sender(index, identity) => _ = self.senders.insert(index, identity),
             Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
             Notice::Fence(peer) => self.fences.push(*peer),
+            Notice::Renewal(id, valid_until) => {
+                let message = Message {
+                    valid_until,
+                    ..self.renewing.remove(&id)?
+                };
+                match valid_until {
+                    0 => self.return_message(message),
+                    _ => queue_message((message, false), sends, &mut self.commands, events),
+                }
+            }
             Notice::Cancelled(request) => return Some(Event::Cancelled(request)),
             Notice::Peer(peer, identity, event) => {
                 self.peers.insert(peer.get_index(), identity.clone());

@@ -84,6 +84,7 @@ fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHe
         (5, Some(header)) => Command::Confirm(header.id),
         (6, Some(header)) => Command::SetSenderBlocked(header.id, flag),
         (7, Some(header)) => Command::ReportOversizedReply(header.id),
+        (13, Some(header)) if flag => Command::Renew(header.id),
         (8, _) => Command::Cancel(target, tag),
         (9, _) if tag == 0 => Command::ShutDown {
             deadline: now + (1 << 30),
@@ -140,6 +141,7 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
             engine.handle_timers(now);
             streams.serve_engine(now, &mut engine, address);
             queues.adapter.reporter.report_events(now, &mut engine);
+            queues.adapter.reporter.report_renewals(now, &mut engine);
         }
         queues.publish_completions();
         completions.poll_entries();

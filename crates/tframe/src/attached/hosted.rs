@@ -233,10 +233,10 @@ impl HostedEndpoint {
             is_busy |=
                 reporter.report_events(self.poller.driver.get_pass_time(), &mut self.poller.engine);
         }
-        self.queues
-            .adapter
-            .reporter
-            .report_fences(&mut self.poller.engine);
+        let reporter = &mut self.queues.adapter.reporter;
+        reporter.report_fences(&mut self.poller.engine);
+        let renewal_deadline =
+            reporter.report_renewals(self.poller.driver.get_pass_time(), &mut self.poller.engine);
         let (has_copied, must_wake) = self.queues.publish_completions();
         if must_wake {
             // If the socket is full, the client is woken by what fills it.
@@ -252,7 +252,7 @@ impl HostedEndpoint {
         } else if has_unsent_dials || self.queues.has_unsent_completions() {
             self.poller.get_wake_time().min(now + FULL_QUEUE_RETRY_NS)
         } else {
-            self.poller.get_wake_time()
+            self.poller.get_wake_time().min(renewal_deadline)
         };
         Ok(is_busy)
     }

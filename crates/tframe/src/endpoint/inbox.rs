@@ -116,27 +116,53 @@ impl Inbox {
                 0 => self.overtake_count = 0,
                 _ => self.first_count -= 1,
             }
-            if now >= message.header.valid_until {
-                if message.get_deadline().is_none_or(|deadline| now < deadline) {
-                    self.renewal_count = if now < self.renewal_deadline {
-                        self.renewal_count + 1
-                    } else {
-                        1
-                    };
-                    self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+            if now < message.header.valid_until {
+                if !(message.is_request()
+                    && slots.is_full_of_replies(&Target::Peer(message.get_peer())))
+                {
+                    return Some(message);
                 }
-            } else if message.is_request()
-                && slots.is_full_of_replies(&Target::Peer(message.get_peer()))
-            {
                 self.block_sender(message.header.id, commands);
-            } else {
-                return Some(message);
             }
-            commands.push_with_payload(
-                Command::Requeue(message.header, message.from),
-                Payload::Shared(&message.data),
-            );
+            self.requeue_message(now, message, commands);
         }
+    }
+
+    /// Requeues the messages whose lease has ended, and returns when the next one's does.
+    pub(super) fn requeue_expired(&mut self, now: Nanos, commands: &mut Sender<Command>) -> Nanos {
+        let (mut expiry_time, first_count) = (Nanos::MAX, self.first_count);
+        for index in 0..self.messages.len() {
+            let message = self
+                .messages
+                .pop_front()
+                .expect("index is below the length");
+            if now < message.header.valid_until {
+                expiry_time = expiry_time.min(message.header.valid_until);
+                self.messages.push_back(message);
+            } else {
+                self.first_count -= usize::from(index < first_count);
+                self.requeue_message(now, message, commands);
+            }
+        }
+        expiry_time
+    }
+
+    #[cold]
+    fn requeue_message(&mut self, now: Nanos, message: Received, commands: &mut Sender<Command>) {
+        if now >= message.header.valid_until
+            && message.get_deadline().is_none_or(|deadline| now < deadline)
+        {
+            self.renewal_count = if now < self.renewal_deadline {
+                self.renewal_count + 1
+            } else {
+                1
+            };
+            self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+        }
+        commands.push_with_payload(
+            Command::Requeue(message.header, message.from),
+            Payload::Shared(&message.data),
+        );
     }
 
     #[cold]

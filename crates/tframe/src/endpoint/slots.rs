@@ -1,13 +1,14 @@
 //! The accepted sends of one channel, from their submission until the application has their outcome.
 
 use std::mem;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use tframe_proto::{Delivery, FailureReason, MessageId, Nanos, PathKind};
+use tframe_proto::{Delivery, FailureReason, MessageId, MessageKind, Nanos, PathKind, Payload};
 
 use super::outcome::Failure;
-use crate::interface::Target;
+use crate::interface::{Command, MessageHeader, Sender, Target};
 use crate::sends::SendTable;
 
 pub(super) enum Outcome {
@@ -30,7 +31,55 @@ pub(super) enum Progress {
 
 pub(super) type Slots = SendTable<Progress>;
 
+/// Gives a reply back to the engine for a lease renewal. Its slot must be pending.
+#[cold]
+pub(super) fn requeue_reply(
+    tag: u64,
+    id: MessageId,
+    valid_until: Nanos,
+    data: &Bytes,
+    commands: &mut Sender<Command>,
+) {
+    let header = MessageHeader {
+        id,
+        kind: MessageKind::Reply { tag },
+        valid_until,
+    };
+    // The engine restores the sender.
+    commands.push_with_payload(
+        Command::Requeue(header, Arc::default()),
+        Payload::Shared(data),
+    );
+}
+
 impl Slots {
+    /// Requeues the replies whose lease has ended, and returns when the next one's does. Their futures
+    /// have been woken, so they store a waker at their next poll.
+    pub(super) fn requeue_expired_replies(
+        &mut self,
+        now: Nanos,
+        commands: &mut Sender<Command>,
+    ) -> Nanos {
+        let mut expiry_time = Nanos::MAX;
+        for slot in self.iter_mut() {
+            let Progress::Complete(Outcome::Replied {
+                id,
+                valid_until,
+                data,
+            }) = &slot.state
+            else {
+                continue;
+            };
+            if now < *valid_until {
+                expiry_time = expiry_time.min(*valid_until);
+            } else {
+                requeue_reply(slot.tag, *id, *valid_until, data, commands);
+                slot.state = Progress::Pending(None);
+            }
+        }
+        expiry_time
+    }
+
     #[inline(always)]
     fn get_progress(&mut self, tag: u64) -> &mut Progress {
         &mut self.get_mut(tag).expect("a future owns its slot").state

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tframe_io::queue::Urgency;
-use tframe_proto::Nanos;
+use tframe_proto::{LEASE_NS, Nanos};
 
 use super::channel::Channel;
 use super::direct::{BorrowedRunner, LendingSchedule};
@@ -23,6 +23,10 @@ const READ_TIMEOUT_NS: Nanos = 4_000;
 const IDLE_TIMEOUT_NS: Nanos = 5_000_000_000;
 /// An engine is lent only this soon after a command, while further ones are likely.
 const RECENT_COMMAND_NS: Nanos = 10_000_000;
+/// The bounds of the interval between two searches for undequeued messages whose lease has ended. A
+/// renewed message is found before it expires again.
+const MIN_RENEWAL_INTERVAL_NS: Nanos = LEASE_NS / 30;
+const MAX_RENEWAL_INTERVAL_NS: Nanos = LEASE_NS / 2;
 
 pub(super) struct Worker {
     /// `None` during a loan.
@@ -36,6 +40,7 @@ pub(super) struct Worker {
     pacer: Pacer,
     exchange_at: Nanos,
     ready_at: Nanos,
+    renew_at: Nanos,
     /// When the last command was applied, until the memory is released.
     command_time: Option<Nanos>,
     /// How far the completions have been read, and when the application last read one.
@@ -58,6 +63,7 @@ impl Worker {
             shared,
             pacer: Pacer::default(),
             exchange_at: 0,
+            renew_at: 0,
             command_time: None,
             read_position: 0,
             read_at: 0,
@@ -190,8 +196,18 @@ impl Worker {
             .map_or(Nanos::MAX, |time| time + IDLE_TIMEOUT_NS)
     }
 
+    fn get_renewal_time(&self) -> Nanos {
+        match &self.runner {
+            Some(runner) if runner.adapter.reporter.count_undequeued() == 0 => Nanos::MAX,
+            _ => self.renew_at,
+        }
+    }
+
     fn get_next_deadline(&self) -> Nanos {
-        let deadline = self.ready_at.min(self.get_memory_release_time());
+        let deadline = self
+            .ready_at
+            .min(self.get_memory_release_time())
+            .min(self.get_renewal_time());
         match self.index {
             0 => deadline.min(self.shared.notifications.cancellations.get_next_deadline()),
             _ => deadline,
@@ -203,6 +219,12 @@ impl Worker {
         if now >= self.ready_at {
             self.ready_at = Nanos::MAX;
             self.shared.phase_change.notify(usize::MAX);
+        }
+        if now >= self.get_renewal_time() {
+            self.renew_at = self
+                .channel
+                .renew_leases(now)
+                .clamp(now + MIN_RENEWAL_INTERVAL_NS, now + MAX_RENEWAL_INTERVAL_NS);
         }
         if now >= self.get_memory_release_time() {
             self.command_time = None;

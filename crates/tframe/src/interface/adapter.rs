@@ -7,6 +7,7 @@ use tframe_proto::{
     Nanos, Payload, PeerEvent, PeerIdentity, SendError, SendOptions,
 };
 
+use super::renewals::Renewals;
 use super::window::Window;
 use super::{Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target};
 
@@ -35,6 +36,7 @@ pub(crate) struct Reporter {
     /// Whether a [`Notice::Sender`] precedes replies too.
     pub(crate) announces_repliers: bool,
     window: Window,
+    renewals: Renewals,
     /// By sender index.
     senders: Vec<SenderState>,
     paused_senders: Vec<u32>,
@@ -61,6 +63,7 @@ impl Adapter {
             completions,
             announces_repliers: false,
             window: Window::new(),
+            renewals: Renewals::default(),
             senders: Vec::new(),
             paused_senders: Vec::new(),
             reply_count: 0,
@@ -136,6 +139,14 @@ impl Reporter {
         if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
             self.report_notice(Notice::Backlog(has_backlog));
         }
+    }
+
+    /// Reports the renewals that have arrived or timed out, and returns when the next one times out.
+    #[inline]
+    pub(crate) fn report_renewals(&mut self, now: Nanos, engine: &mut Engine) -> Nanos {
+        self.renewals
+            .report_renewals(now, engine, &mut self.completions);
+        self.renewals.get_deadline()
     }
 
     /// Reports the fences behind the `Superseded` events since the last call.
@@ -294,6 +305,10 @@ impl Reporter {
                         valid_until,
                     },
                 );
+            }
+            Command::Renew(id) => {
+                self.renewals
+                    .request_renewal(now, engine, id, &mut self.completions)
             }
             Command::DiscardReply(id) => {
                 self.release_message(id, 0);

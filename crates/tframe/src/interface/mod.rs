@@ -8,6 +8,7 @@
 mod adapter;
 mod queue;
 mod records;
+mod renewals;
 mod window;
 
 pub(crate) use self::adapter::{Adapter, Reporter};

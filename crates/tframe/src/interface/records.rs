@@ -123,6 +123,8 @@ pub(crate) enum Command {
     RestoreFence(Box<FencedPeer>),
     /// Refuses a message that was dequeued without a receipt, and that the application will never see.
     Refuse(MessageId),
+    /// Asks for a [`Notice::Renewal`] of a message that the application keeps and has not seen.
+    Renew(MessageId),
 }
 
 /// What an engine reports to an application.
@@ -158,6 +160,8 @@ pub(crate) enum Notice {
     Peer(PeerId, Arc<PeerIdentity>, PeerEvent),
     /// Only for an application that can outlive the engine.
     Fence(Box<FencedPeer>),
+    /// The message's new `valid_until`, or 0 if it must be requeued.
+    Renewal(MessageId, Nanos),
 }
 
 #[cfg(test)]

@@ -281,6 +281,13 @@ impl Engine {
         role: Role,
     ) -> Option<(MessageId, Option<Ticket>)> {
         let subflow = self.data.subflows.get_mut(index)?;
+        if matches!(role, Role::Reply { .. })
+            && subflow.held.has_dropped_replies()
+            && let Some(reply) =
+                subflow.accept_repeated_reply(number, role, &mut self.delivery.receive_budget)
+        {
+            return Some(reply);
+        }
         Some(
             match subflow
                 .session

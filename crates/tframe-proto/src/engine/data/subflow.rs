@@ -8,14 +8,14 @@ use crate::Nanos;
 use crate::collections::{Queue, RecordStore, prefetch_bytes};
 use crate::connection::{Dialer, ExtraMonitor};
 use crate::engine::delivery::events::EventQueues;
-use crate::engine::delivery::held::HeldMessages;
+use crate::engine::delivery::held::{HeldMessage, HeldMessages};
 use crate::event::{
     Event, MessageId, MessageKind, PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SubflowId,
 };
 use crate::path::Path;
 use crate::session::{ReceiveBudget, Reservation, Session, Submission, Ticket};
 use crate::stats::{Counters, PeerStatus};
-use crate::wire::frame::Refusal;
+use crate::wire::frame::{Refusal, Role};
 use crate::wire::record::AckPolicy;
 
 /// What a valid lease says about a received message.
@@ -177,13 +177,49 @@ impl Subflow {
             Some(&mut self.session).filter(|session| session.get_serial() == id.session)?;
         if id.is_reply() {
             session.release_reply();
-            if !self.unread_replies.is_empty()
-                && let Some(reservation) = self.unread_replies.remove(&id.number)
-            {
-                budget.remove_reservation(reservation);
-            }
+            release_reservation(&mut self.unread_replies, id.number, budget);
         }
         Some(session)
+    }
+
+    pub fn hold_message(&mut self, now: Nanos, held: HeldMessage, budget: &mut ReceiveBudget) {
+        let deadline = self
+            .session
+            .get_lease()
+            .convert_peer_time(held.message.id.deadline);
+        self.held.push(now, held, deadline, budget);
+    }
+
+    /// Frees the memory of a held message that its sender will repeat, and returns any other.
+    pub fn drop_message(
+        &mut self,
+        now: Nanos,
+        mut held: HeldMessage,
+        budget: &mut ReceiveBudget,
+    ) -> Option<HeldMessage> {
+        let id = held.message.id;
+        if id.session != self.session.get_serial() || !self.session.forget_message(id.number) {
+            return Some(held);
+        }
+        if held.ticket.is_some() {
+            release_reservation(&mut self.unread_replies, id.number, budget);
+            held.drop_payload();
+            self.hold_message(now, held, budget);
+        }
+        None
+    }
+
+    /// Accepts the repetition of a dropped reply, and returns its identifier and its call's ticket.
+    #[cold]
+    pub fn accept_repeated_reply(
+        &mut self,
+        number: u64,
+        role: Role,
+        budget: &mut ReceiveBudget,
+    ) -> Option<(MessageId, Option<Ticket>)> {
+        let held = self.held.take_dropped_reply(number, budget)?;
+        self.session.accept_repeated_reply(number, role);
+        Some((held.message.id, held.ticket))
     }
 
     /// Records that the application has a message, and schedules its receipt.
@@ -312,6 +348,19 @@ impl Subflow {
             messages_received: self.session.get_received_count(),
             bytes_retransmitted: flow.map_or(0, |flow| flow.get_retransmitted_bytes()),
         }
+    }
+}
+
+#[inline(always)]
+fn release_reservation(
+    unread_replies: &mut BTreeMap<u64, Reservation>,
+    number: u64,
+    budget: &mut ReceiveBudget,
+) {
+    if !unread_replies.is_empty()
+        && let Some(reservation) = unread_replies.remove(&number)
+    {
+        budget.remove_reservation(reservation);
     }
 }
 

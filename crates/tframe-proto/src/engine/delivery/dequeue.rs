@@ -106,6 +106,32 @@ impl Engine {
         now < message.valid_until
     }
 
+    /// Returns a new [`Message::valid_until`] for a message from `poll_event_deferred` that the application
+    /// has not seen. It is 0 if the message must be requeued. `None` means that its sender has been asked
+    /// for a renewal, so call again after further input.
+    pub fn renew_validity(&mut self, now: Nanos, id: MessageId) -> Option<Nanos> {
+        let subflow = self.data.subflows.find(id.subflow);
+        let Some(subflow) = subflow.filter(|subflow| subflow.session.get_serial() == id.session)
+        else {
+            return Some(0);
+        };
+        if let Some(validity) = subflow.check_lease(now, id, None) {
+            return Some(if now < validity.valid_until {
+                validity.valid_until
+            } else {
+                0
+            });
+        }
+        if subflow.session.get_lease().get_request_time().is_none() {
+            self.data
+                .subflows
+                .activate(id.subflow)?
+                .session
+                .request_echo(now);
+        }
+        None
+    }
+
     /// Tells a message's sender that it was not delivered, because it could not finish in time.
     pub fn refuse_late_message(&mut self, now: Nanos, message: MessageId) {
         self.counters.dropped_overload += 1;
@@ -325,9 +351,7 @@ impl Engine {
             );
         }
         let Some(validity) = subflow.check_lease(now, id, held.ticket) else {
-            subflow
-                .held
-                .push(now, held, &mut self.delivery.receive_budget);
+            subflow.hold_message(now, held, &mut self.delivery.receive_budget);
             return subflow.session.request_echo(now);
         };
         held.message.kind = validity.kind;
@@ -349,7 +373,7 @@ impl Engine {
         }
     }
 
-    /// Offers a ready subflow's held messages again, and refuses those that have expired.
+    /// Offers a ready subflow's held messages again, and drops or refuses those whose time has come.
     pub(crate) fn offer_held_messages(&mut self, now: Nanos, index: u32) {
         let Some(subflow) = self
             .data
@@ -360,10 +384,18 @@ impl Engine {
             return;
         };
         for held in subflow.held.take_all(&mut self.delivery.receive_budget) {
-            if now >= held.expires_at {
-                self.refuse_held_message(now, held, Refusal::LeaseExpired);
-            } else {
-                self.offer_message(now, held);
+            let (subflows, budget) = (&mut self.data.subflows, &mut self.delivery.receive_budget);
+            match subflows.get_mut(index) {
+                _ if now >= held.expires_at => {
+                    self.refuse_held_message(now, held, Refusal::LeaseExpired)
+                }
+                Some(subflow) if held.is_dropped => subflow.hold_message(now, held, budget),
+                Some(subflow) if now >= held.drop_at => {
+                    if let Some(held) = subflow.drop_message(now, held, budget) {
+                        self.refuse_held_message(now, held, Refusal::LeaseExpired);
+                    }
+                }
+                _ => self.offer_message(now, held),
             }
         }
     }

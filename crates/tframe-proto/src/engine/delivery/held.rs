@@ -1,11 +1,20 @@
 //! Received messages that wait for their sender to renew its lease.
+//!
+//! No message fails before its deadline because it was held. To free its memory it is dropped, and its
+//! sender repeats it after the next query. A dropped reply leaves its call's ticket here until then.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 
 use crate::event::{Delivery, FailureReason, Message};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Failure, ReceiveBudget, Ticket};
-use crate::timeouts::{MAX_HOLD_NS, SCARCE_HOLD_NS};
+use crate::timeouts::{LEASE_NS, MAX_HOLD_NS, SCARCE_HOLD_NS};
 use crate::{MICROSECOND, Nanos};
 
+/// A message is held for at least this long. An echo that takes longer would renew nothing.
+const MIN_HOLD_NS: Nanos = LEASE_NS;
 /// Up to this many messages are scanned at every lease frame.
 const MAX_UNLIMITED_SCAN_LENGTH: usize = 8;
 
@@ -14,17 +23,51 @@ pub struct HeldMessage {
     pub message: Message,
     /// For a reply, its call's ticket.
     pub ticket: Option<Ticket>,
+    held_since: Nanos,
+    /// When a reply fails its call.
     pub expires_at: Nanos,
+    pub drop_at: Nanos,
+    /// Whether this is only the record of a dropped reply.
+    pub is_dropped: bool,
 }
 
 impl HeldMessage {
     #[inline(always)]
     pub fn new(now: Nanos, message: Message, ticket: Option<Ticket>) -> Self {
         Self {
-            expires_at: message.id.call_deadline.min(now + MAX_HOLD_NS),
+            held_since: now,
+            expires_at: Nanos::MAX,
+            drop_at: Nanos::MAX,
+            is_dropped: false,
             message,
             ticket,
         }
+    }
+
+    /// `deadline` is the estimate of when the sender stops waiting, if its clock is known.
+    fn schedule_end(&mut self, now: Nanos, deadline: Option<Nanos>, budget: &ReceiveBudget) {
+        let deadline = deadline.map_or(Nanos::MAX, |time| time.max(self.held_since + MIN_HOLD_NS));
+        let is_long = self.message.data.len() > SHORT_MESSAGE_BYTES;
+        if self.ticket.is_some() {
+            self.expires_at = deadline.min(self.message.id.call_deadline);
+            // Its record would take as much of the budget.
+            if !is_long {
+                return;
+            }
+        } else {
+            self.drop_at = self.drop_at.min(deadline);
+        }
+        let hold_ns = match is_long {
+            true if budget.is_long_memory_scarce() => SCARCE_HOLD_NS,
+            false if budget.is_short_memory_scarce() => MIN_HOLD_NS,
+            _ => MAX_HOLD_NS,
+        };
+        self.drop_at = self.drop_at.min(now + hold_ns);
+    }
+
+    pub fn drop_payload(&mut self) {
+        self.message.data = Bytes::new();
+        (self.drop_at, self.is_dropped) = (Nanos::MAX, true);
     }
 
     /// A long reply keeps the reservation of its reassembly.
@@ -48,6 +91,8 @@ impl HeldMessage {
 
 pub struct HeldMessages {
     messages: Vec<HeldMessage>,
+    /// By number.
+    dropped_replies: BTreeMap<u64, HeldMessage>,
     expiry_at: Nanos,
     /// No lease frame causes a scan before this time.
     requested_scan_at: Nanos,
@@ -57,6 +102,7 @@ impl Default for HeldMessages {
     fn default() -> Self {
         Self {
             messages: Vec::new(),
+            dropped_replies: BTreeMap::new(),
             expiry_at: Nanos::MAX,
             requested_scan_at: 0,
         }
@@ -66,7 +112,27 @@ impl Default for HeldMessages {
 impl HeldMessages {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty()
+        self.get_length() == 0
+    }
+
+    #[inline]
+    fn get_length(&self) -> usize {
+        self.messages.len() + self.dropped_replies.len()
+    }
+
+    #[inline(always)]
+    pub fn has_dropped_replies(&self) -> bool {
+        !self.dropped_replies.is_empty()
+    }
+
+    pub fn take_dropped_reply(
+        &mut self,
+        number: u64,
+        budget: &mut ReceiveBudget,
+    ) -> Option<HeldMessage> {
+        self.dropped_replies
+            .remove(&number)
+            .inspect(|held| budget.remove_held_message(held.get_charged_length()))
     }
 
     #[inline]
@@ -75,36 +141,48 @@ impl HeldMessages {
     }
 
     pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
-        self.messages.iter().map(HeldMessage::get_charged_length)
+        let messages = self.messages.iter().chain(self.dropped_replies.values());
+        messages.map(HeldMessage::get_charged_length)
     }
 
-    pub fn push(&mut self, now: Nanos, mut held: HeldMessage, budget: &mut ReceiveBudget) {
+    /// `deadline` is the message's own on this endpoint's clock, if the sender's is known.
+    pub fn push(
+        &mut self,
+        now: Nanos,
+        mut held: HeldMessage,
+        deadline: Option<Nanos>,
+        budget: &mut ReceiveBudget,
+    ) {
         budget.add_held_message(held.get_charged_length());
-        if held.message.data.len() > SHORT_MESSAGE_BYTES && budget.is_long_memory_scarce() {
-            held.expires_at = held.expires_at.min(now + SCARCE_HOLD_NS);
+        held.schedule_end(now, deadline, budget);
+        self.expiry_at = self.expiry_at.min(held.expires_at).min(held.drop_at);
+        if !held.is_dropped {
+            self.messages.push(held);
+        } else if let Some(copy) = self.dropped_replies.insert(held.message.id.number, held) {
+            budget.remove_held_message(copy.get_charged_length());
         }
-        self.expiry_at = self.expiry_at.min(held.expires_at);
-        self.messages.push(held);
     }
 
     pub fn take_all(&mut self, budget: &mut ReceiveBudget) -> Vec<HeldMessage> {
         self.iter_lengths()
             .for_each(|length| budget.remove_held_message(length));
         self.expiry_at = Nanos::MAX;
-        std::mem::take(&mut self.messages)
+        let mut messages = std::mem::take(&mut self.messages);
+        messages.extend(std::mem::take(&mut self.dropped_replies).into_values());
+        messages
     }
 
     /// Returns whether a lease frame may cause a scan now, and otherwise schedules one. A peer can send
     /// such frames much faster than many messages are scanned.
     pub fn request_scan(&mut self, now: Nanos) -> bool {
-        if self.messages.len() <= MAX_UNLIMITED_SCAN_LENGTH {
+        if self.get_length() <= MAX_UNLIMITED_SCAN_LENGTH {
             return true;
         }
         if now < self.requested_scan_at {
             self.expiry_at = self.expiry_at.min(self.requested_scan_at);
             return false;
         }
-        self.requested_scan_at = now + self.messages.len() as u64 * MICROSECOND;
+        self.requested_scan_at = now + self.get_length() as u64 * MICROSECOND;
         true
     }
 
@@ -112,6 +190,6 @@ impl HeldMessages {
     pub fn postpone_scan(&mut self, now: Nanos) {
         self.expiry_at = self
             .expiry_at
-            .max(now + self.messages.len() as u64 * MICROSECOND);
+            .max(now + self.get_length() as u64 * MICROSECOND);
     }
 }

@@ -8,6 +8,7 @@ mod frame_cost;
 mod fuzz;
 mod handler;
 mod handshake;
+mod held;
 mod lease;
 mod limits;
 mod messages;
@@ -79,6 +80,8 @@ struct Pair {
     connections: Vec<[(usize, StreamId); 2]>,
     /// Whether connection attempts get no answer.
     is_disconnected: bool,
+    /// Whether a dequeue sends no receipt.
+    defers_receipts: bool,
 }
 
 impl Pair {
@@ -89,6 +92,7 @@ impl Pair {
             engines,
             connections: Vec::new(),
             is_disconnected: false,
+            defers_receipts: false,
             events: [Vec::new(), Vec::new()],
         }
     }
@@ -116,7 +120,10 @@ impl Pair {
             for side in 0..2 {
                 let (engine, mut packets) = (&mut self.engines[side], Packets::default());
                 engine.handle_timers(self.now);
-                self.events[side].extend(std::iter::from_fn(|| engine.poll_event(self.now)));
+                self.events[side].extend(std::iter::from_fn(|| match self.defers_receipts {
+                    true => engine.poll_event_deferred(self.now),
+                    false => engine.poll_event(self.now),
+                }));
                 engine.transmit(self.now, &mut packets);
                 self.run_streams(side, packets.1);
                 for packet in packets.0.into_iter().flat_map(&mut forward) {

@@ -287,16 +287,10 @@ impl AttachedPoller {
         self.push_command(Command::Confirm(message));
     }
 
-    pub(crate) fn requeue(&mut self, message: Message) {
-        let Message {
-            id,
-            from,
-            mut kind,
-            data,
-            valid_until,
-        } = message;
+    pub(crate) fn requeue(&mut self, mut message: Message) {
+        let id = message.id;
         let Some(connection) = &mut self.connection else {
-            if let MessageKind::Reply { tag } = kind {
+            if let MessageKind::Reply { tag } = message.kind {
                 self.queue_failures(vec![Event::Failed {
                     tag,
                     reason: FailureReason::Closed,
@@ -305,7 +299,7 @@ impl AttachedPoller {
             }
             return;
         };
-        if let MessageKind::Reply { tag } = &mut kind {
+        if let MessageKind::Reply { tag } = &mut message.kind {
             let charge = Charge {
                 length: 0,
                 is_reply: false,
@@ -321,17 +315,7 @@ impl AttachedPoller {
             );
         }
         self.requeued_count += 1;
-        let command = Command::Requeue(
-            MessageHeader {
-                id,
-                kind,
-                valid_until,
-            },
-            from,
-        );
-        connection
-            .commands
-            .push_with_payload(command, Payload::Shared(&data));
+        connection.requeue(message);
     }
 
     pub(crate) fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {

@@ -6,6 +6,7 @@
 //! application that does not. See `journal/library-hand-off.md`.
 
 mod lending;
+mod renewal;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use super::direct::{Borrower, DriverTasks, Loan, Work};
 use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
 use super::shared::{Notifications, PeerChange};
-use super::slots::{Outcome, Progress, Slots};
+use super::slots::{Outcome, Progress, Slots, requeue_reply};
 use crate::interface::{
     Body, Command, Completion, MessageHeader, Notice, Operation, Receiver, Sender, Target,
 };
@@ -334,7 +335,7 @@ impl Channel {
             Notice::Owner(target, engine_index) => {
                 self.notifications.set_owner(&target, engine_index)
             }
-            Notice::Fence(_) => {}
+            Notice::Fence(_) | Notice::Renewal(..) => {}
             Notice::Cancelled(request) => deferred.cancelled.push(request),
             Notice::Peer(peer, identity, event) => deferred.peer_changes.push(PeerChange {
                 peer,
@@ -462,18 +463,7 @@ impl Channel {
                 _ = state
                     .slots
                     .poll_outcome(tag, context.waker(), &mut replaced_waker);
-                // A reply's sender is never shown to the application.
-                let command = Command::Requeue(
-                    MessageHeader {
-                        id,
-                        kind: MessageKind::Reply { tag },
-                        valid_until,
-                    },
-                    Arc::default(),
-                );
-                state
-                    .commands
-                    .push_with_payload(command, Payload::Shared(&data));
+                requeue_reply(tag, id, valid_until, &data, &mut state.commands);
                 self.flush_and_unlock(state, Urgency::Immediate);
                 return Poll::Pending;
             }
@@ -525,9 +515,7 @@ impl Channel {
         let length = inbox.get_length();
         let now = read_clock();
         let message = inbox.pop(now, slots, commands);
-        let removed_count =
-            self.removed_count.load(Ordering::Relaxed) + (length - inbox.get_length()) as u64;
-        self.removed_count.store(removed_count, Ordering::Relaxed);
+        self.record_removals(length - inbox.get_length());
         match &message {
             Some(message) => {
                 if !message.is_request()
@@ -542,6 +530,13 @@ impl Channel {
             None => self.flush_and_unlock(state, Urgency::Immediate),
         }
         message
+    }
+
+    /// Counts messages that have left the inbox. The caller has the lock.
+    #[inline(always)]
+    fn record_removals(&self, count: usize) {
+        let removed_count = self.removed_count.load(Ordering::Relaxed) + count as u64;
+        self.removed_count.store(removed_count, Ordering::Relaxed);
     }
 
     /// See [`Inbox::expects_messages`].

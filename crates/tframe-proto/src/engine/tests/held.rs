@@ -1,0 +1,187 @@
+//! Messages that wait for a lease renewal.
+
+use std::sync::Arc;
+
+use super::{Pair, create_payload, get_address};
+use crate::{
+    Config, Delivery, Destination, Engine, Event, FailureReason, Limits, MILLISECOND, Message,
+    MessageKind, Nanos, SECOND, SendOptions,
+};
+
+const LONG_BYTES: usize = 100_000;
+
+/// Returns a pair whose receive limits are more than half full with six messages.
+fn create_small_pair() -> Pair {
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let mut config = Config::clone(&engine.config);
+        config.limits = Limits {
+            max_message_bytes: LONG_BYTES,
+            receive_long_bytes: 10 * LONG_BYTES,
+            receive_short_messages: 10,
+            ..config.limits
+        };
+        *engine = Engine::create_group(config, 0).remove(0);
+    }
+    pair
+}
+
+/// Queues `count` messages at side 1, which dequeues none.
+fn queue_messages(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos) {
+    pair.engines[1].set_delivery_paused(true);
+    for tag in 0..count {
+        let payload = create_payload(tag, length);
+        let options = SendOptions { tag, timeout_ns };
+        pair.engines[0]
+            .send(pair.now, get_address(1).into(), payload[..].into(), options)
+            .unwrap();
+    }
+    pair.run(100 * MILLISECOND);
+    assert_eq!(pair.engines[1].count_queued_messages() as u64, count);
+}
+
+/// Returns the replies to `count` calls of side 0, which has dequeued them without a receipt.
+fn dequeue_replies(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos) -> Vec<Message> {
+    for tag in 0..count {
+        let options = SendOptions {
+            tag,
+            timeout_ns: 60 * SECOND,
+        };
+        let destination = Destination::Address(get_address(1));
+        pair.engines[0]
+            .call(pair.now, destination, (&[tag as u8]).into(), options)
+            .unwrap();
+    }
+    pair.run(10 * MILLISECOND);
+    for request in take_messages(pair, 1) {
+        let tag = request.data[0].into();
+        let (payload, options) = (create_payload(tag, length), SendOptions { tag, timeout_ns });
+        pair.engines[1]
+            .reply(pair.now, request.id, payload[..].into(), options)
+            .unwrap();
+    }
+    pair.defers_receipts = true;
+    pair.run(100 * MILLISECOND);
+    pair.defers_receipts = false;
+    let replies = take_messages(pair, 0);
+    assert_eq!(replies.len() as u64, count);
+    replies
+}
+
+fn take_messages(pair: &mut Pair, side: usize) -> Vec<Message> {
+    let events = std::mem::take(&mut pair.events[side]).into_iter();
+    let find_message = |event| match event {
+        Event::Message(message) => Some(message),
+        Event::Failed { .. } => panic!("{event:?}"),
+        _ => None,
+    };
+    events.filter_map(find_message).collect()
+}
+
+#[test]
+fn outage_fails_no_held_message() {
+    for (count, length, outage_s) in [
+        (2, 100, 12),
+        (2, LONG_BYTES, 12),
+        (6, 100, 3),
+        (6, LONG_BYTES, 3),
+    ] {
+        let mut pair = create_small_pair();
+        queue_messages(&mut pair, count, length, 60 * SECOND);
+        pair.run_disconnected(400 * MILLISECOND);
+        pair.engines[1].set_delivery_paused(false);
+        pair.run_disconnected(outage_s * SECOND);
+        assert!(pair.list_payloads(1).is_empty(), "the lease has ended");
+        assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
+        pair.run(3 * SECOND);
+
+        let mut tags = pair.list_confirmed_tags();
+        tags.sort();
+        assert_eq!(tags, Vec::from_iter(0..count), "{count} of {length} bytes");
+        let payloads = pair.list_payloads(1);
+        assert_eq!(payloads.len() as u64, count);
+        assert!((0..count).all(|tag| payloads.contains(&&create_payload(tag, length)[..])));
+    }
+}
+
+#[test]
+fn outage_fails_no_held_reply() {
+    for (count, length, outage_s) in [(2, 100, 12), (2, LONG_BYTES, 12), (6, LONG_BYTES, 3)] {
+        let mut pair = create_small_pair();
+        let replies = dequeue_replies(&mut pair, count, length, 60 * SECOND);
+        pair.run_disconnected(400 * MILLISECOND);
+        for reply in replies {
+            pair.engines[0].requeue(pair.now, reply);
+        }
+        pair.run_disconnected(outage_s * SECOND);
+        assert_eq!(pair.engines[0].get_receive_usage().1, 0);
+        pair.run(3 * SECOND);
+
+        let replies = take_messages(&mut pair, 0);
+        assert_eq!(replies.len() as u64, count, "{count} of {length} bytes");
+        for reply in replies {
+            let MessageKind::Reply { tag } = reply.kind else {
+                panic!("{:?} is not a reply", reply.kind);
+            };
+            assert!(reply.data == create_payload(tag, length));
+        }
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
+        let is_confirmed = |event: &&Event| matches!(event, Event::Confirmed { .. });
+        assert_eq!(
+            pair.events[1].iter().filter(is_confirmed).count() as u64,
+            count
+        );
+    }
+}
+
+#[test]
+fn held_reply_fails_its_call_when_it_expires() {
+    for (count, length) in [(1, 100), (6, LONG_BYTES)] {
+        let mut pair = create_small_pair();
+        let replies = dequeue_replies(&mut pair, count, length, 4 * SECOND);
+        pair.run_disconnected(400 * MILLISECOND);
+        for reply in replies {
+            pair.engines[0].requeue(pair.now, reply);
+        }
+        let count_failures = |pair: &Pair| {
+            let is_failure = |event: &&Event| {
+                matches!(
+                    event,
+                    Event::Failed {
+                        reason: FailureReason::ReplyFailed,
+                        delivery: Delivery::Yes,
+                        ..
+                    }
+                )
+            };
+            pair.events[0].iter().filter(is_failure).count() as u64
+        };
+        pair.run_disconnected(3400 * MILLISECOND);
+        assert_eq!(count_failures(&pair), 0);
+        pair.run_disconnected(200 * MILLISECOND);
+        assert_eq!(count_failures(&pair), count);
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
+    }
+}
+
+#[test]
+fn held_message_leaves_the_queue_when_it_expires() {
+    let mut pair = create_small_pair();
+    queue_messages(&mut pair, 2, 100, 2 * SECOND);
+    pair.run_disconnected(400 * MILLISECOND);
+    pair.engines[1].set_delivery_paused(false);
+    pair.run_disconnected(1400 * MILLISECOND);
+    assert_eq!(pair.engines[1].get_receive_usage(), (2, 0));
+    pair.run_disconnected(200 * MILLISECOND);
+    assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
+}
+
+#[test]
+fn requeued_message_names_the_sender_of_its_session() {
+    let mut pair = Pair::new();
+    let mut reply = dequeue_replies(&mut pair, 1, 100, SECOND).remove(0);
+    reply.from = Arc::default();
+    pair.engines[0].requeue(pair.now, reply);
+    pair.run(10 * MILLISECOND);
+    assert_eq!(take_messages(&mut pair, 0)[0].from.name, "side1");
+}
