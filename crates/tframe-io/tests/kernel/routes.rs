@@ -1,5 +1,6 @@
 //! Routes and neighbours that change while a device is open.
 
+use tframe_io::{DeviceChoice, Ports, open_devices};
 use tframe_lab::namespace::{self, Namespace};
 
 use crate::support::*;
@@ -59,6 +60,38 @@ fn follows_a_change_of_route() {
         .unwrap();
         sender.resolve_next_hop(&mut receivers[index]);
     }
+}
+
+#[test]
+fn first_packet_of_an_idle_device_takes_the_current_route() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    let mut receiver = peer.run(|| Host::open(IPV4[1])).unwrap();
+    let ports = Ports::reserve((parse_address(IPV4[0]), 0).into(), 2).unwrap();
+    let (mut devices, info) = open_devices(&ports, &DeviceChoice::Packet, 2).unwrap();
+    let mut sender = Host {
+        address: ports.get_address(),
+        ports,
+        device: devices.remove(0),
+        info,
+    };
+    sender.resolve_next_hop(&mut receiver);
+    let mut idle_device = std::mem::replace(&mut sender.device, devices.remove(0));
+    sender.resolve_next_hop(&mut receiver);
+
+    // The gateway is absent, so the resolver has published the route once a packet enters the IP layer.
+    let gateway = Some(parse_address("10.0.0.9"));
+    namespace::add_route("eth0", receiver.address.ip(), 32, gateway).unwrap();
+    let segment = Segment::new(sender.address, receiver.address, 1);
+    let passes_ip_layer = |device: &mut _| {
+        let count = read_kernel_counter("IpExt:", "OutOctets");
+        segment.send(device, None);
+        read_kernel_counter("IpExt:", "OutOctets") > count
+    };
+    wait_until(|| passes_ip_layer(&mut sender.device).then_some(()));
+    assert!(passes_ip_layer(&mut idle_device));
 }
 
 #[test]
