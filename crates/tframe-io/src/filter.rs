@@ -158,6 +158,19 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
     vec![build_return(0)]
 }
 
+/// Returns the filter of an rtnetlink socket that receives only the deletions of local routes.
+pub(crate) fn build_local_deletion_filter() -> Vec<SockFilter> {
+    // The offsets of `nlmsg_type` and `rtm_type`. A filter loads the former as big-endian.
+    const MESSAGE_TYPE_OFFSET: usize = 4;
+    const ROUTE_TYPE_OFFSET: usize = 23;
+    Program::default()
+        .load(BPF_H, MESSAGE_TYPE_OFFSET)
+        .require_equal(libc::RTM_DELROUTE.to_be())
+        .load(BPF_B, ROUTE_TYPE_OFFSET)
+        .require_equal(libc::RTN_LOCAL)
+        .assemble()
+}
+
 /// Returns the filter of the endpoint's listener. It passes what a kernel handshake needs and no
 /// framed packet other than RST, so the kernel never answers a framed flow or a claim probe.
 pub(crate) fn build_listener_filter() -> Vec<SockFilter> {

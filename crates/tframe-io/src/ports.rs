@@ -1,5 +1,6 @@
 //! The kernel sockets that hold an endpoint's ports, and connections to and from them.
 
+mod address;
 mod adopted;
 mod raw;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use socket2::Socket;
 use tframe_proto::TcpParameters;
 
+use self::address::AddressWatch;
 pub(crate) use self::adopted::get_namespace;
 pub use self::adopted::{PortSet, get_peer_credentials};
 pub use self::raw::RawSockets;
@@ -41,6 +43,8 @@ pub struct Ports {
     policy_routes: Option<PolicyRoutes>,
     /// Absent if the endpoint cannot frame, or the kernel has no IPsec.
     ipsec_policies: Option<IpsecPolicies>,
+    /// Absent if the endpoint cannot frame.
+    address_watch: Option<AddressWatch>,
     /// See `close_before`.
     duplicates: OnceLock<Vec<OwnedFd>>,
 }
@@ -114,6 +118,10 @@ impl Ports {
                 .transpose()
                 .context("read the routing rules")?,
             ipsec_policies,
+            address_watch: can_frame
+                .then(|| AddressWatch::open(address.ip()))
+                .transpose()
+                .context("follow the local routes")?,
             duplicates: OnceLock::new(),
             address: replace_port(address, port),
             listener,
@@ -256,6 +264,12 @@ impl Ports {
     /// Returns the routing rules, if they can affect this endpoint's flows.
     pub fn get_policy_routes(&self) -> Option<&PolicyRoutes> {
         self.policy_routes.as_ref()
+    }
+
+    /// Returns a number that increases whenever the bound address may have left the host. It stays 0
+    /// if the endpoint cannot frame.
+    pub fn read_address_removals(&self) -> u64 {
+        (self.address_watch.as_ref()).map_or(0, AddressWatch::read_removal_count)
     }
 
     /// Returns the raw sockets, if the endpoint can frame and had `CAP_NET_RAW`.

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure,
+    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure,
     replace_port,
 };
 use crate::error::{Context, Error};
@@ -80,6 +80,7 @@ impl Ports {
             raw_sockets: None,
             policy_routes: None,
             ipsec_policies: None,
+            address_watch: None,
             duplicates: OnceLock::new(),
         }
     }
@@ -157,6 +158,7 @@ impl Ports {
         ports.raw_sockets = RawSockets::open(address);
         ports.policy_routes = Some(PolicyRoutes::open(address)?);
         ports.ipsec_policies = IpsecPolicies::open()?;
+        ports.address_watch = Some(AddressWatch::open(address.ip())?);
         Ok(ports)
     }
 

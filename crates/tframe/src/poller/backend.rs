@@ -140,7 +140,7 @@ impl Platform for Backend {
     #[inline]
     fn enforce_policy(&mut self, now: Nanos, engine: &mut Engine) {
         if let Some(streams) = &mut self.streams {
-            streams.refresh_ipsec(now, engine);
+            streams.refresh_policy(now, engine);
         }
     }
 
@@ -158,7 +158,7 @@ impl Platform for Backend {
         device.receive_batches(&mut |batch| {
             // The process may have been stopped since the pass began.
             if let Some(streams) = &mut self.streams {
-                streams.refresh_ipsec(read_clock(), engine);
+                streams.refresh_policy(read_clock(), engine);
             }
             handle_batch(engine, batch)
         }) > 0

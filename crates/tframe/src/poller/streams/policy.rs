@@ -1,4 +1,5 @@
-//! Ends the flows that the host's IPsec policies or routing rules have come to cover.
+//! Ends the flows that the host's IPsec policies or routing rules have come to cover, and those of
+//! an address that has left the host.
 
 use std::net::SocketAddr;
 
@@ -8,8 +9,8 @@ use tframe_proto::{Engine, FlowOrigin, Nanos};
 use super::{ROUTES_KEY, Streams};
 use crate::poller::signal;
 
-/// No packet is read or sent later than this after a check for new IPsec policies.
-const IPSEC_INTERVAL_NS: Nanos = 1_000_000;
+/// No packet is read or sent later than this after a check of the bound address and the IPsec policies.
+const CHECK_INTERVAL_NS: Nanos = 1_000_000;
 /// Ending flows scans all of them, so diverted ones are ended in batches.
 const DIVERTED_BATCH_LENGTH: usize = 256;
 
@@ -17,7 +18,8 @@ const DIVERTED_BATCH_LENGTH: usize = 256;
 #[derive(Default)]
 pub(super) struct PolicyChecks {
     ipsec_generation: u64,
-    ipsec_check_at: Nanos,
+    address_removal_count: u64,
+    next_check_at: Nanos,
     route_generation: u64,
     /// The flows whose routes are still to be compared.
     unchecked_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
@@ -25,11 +27,22 @@ pub(super) struct PolicyChecks {
 }
 
 impl Streams {
-    /// Calls `enforce_ipsec` unless that was done within the last millisecond.
+    /// Checks the bound address and the IPsec policies, unless that was done within `CHECK_INTERVAL_NS`.
     #[inline]
-    pub(in crate::poller) fn refresh_ipsec(&mut self, now: Nanos, engine: &mut Engine) {
-        if now >= self.policy.ipsec_check_at {
+    pub(in crate::poller) fn refresh_policy(&mut self, now: Nanos, engine: &mut Engine) {
+        if now >= self.policy.next_check_at {
+            self.policy.next_check_at = now + CHECK_INTERVAL_NS;
+            self.enforce_address(now, engine);
             self.enforce_ipsec(now, engine);
+        }
+    }
+
+    /// Ends all flows if the bound address has left the host. If it is back, the kernel opens new ones.
+    #[inline(never)]
+    fn enforce_address(&mut self, now: Nanos, engine: &mut Engine) {
+        let count = self.ports.read_address_removals();
+        if std::mem::replace(&mut self.policy.address_removal_count, count) != count {
+            engine.revoke_flows(now, |_, _| true);
         }
     }
 
@@ -37,10 +50,8 @@ impl Streams {
     #[inline(never)]
     pub(super) fn enforce_ipsec(&mut self, now: Nanos, engine: &mut Engine) {
         let Some(policies) = self.ports.get_ipsec_policies() else {
-            self.policy.ipsec_check_at = Nanos::MAX;
             return;
         };
-        self.policy.ipsec_check_at = now + IPSEC_INTERVAL_NS;
         let generation = policies.read_changes();
         if std::mem::replace(&mut self.policy.ipsec_generation, generation) == generation {
             return;
