@@ -6,7 +6,7 @@ import pytest
 
 from tframe_checker.daemon import Daemon, ReattachingRecord
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, by_address
+from tframe_checker.load import Load, by_address, by_name
 
 
 @pytest.mark.parametrize("has_receiver_restarted", [False, True], ids=["age", "fence"])
@@ -39,6 +39,20 @@ def test_predecessor_stays_superseded_after_its_daemon_restarts(
     later_index = cluster.send(successor, by_address(server), 100)
     lab.check_undelivered(load.indices)
     cluster.check_confirmed([later_index])
+
+
+def test_client_behind_nat_is_reached_by_name_after_its_daemon_restarts(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    network.enable_masquerading(network.hosts[0])
+    daemon = Daemon(lab, network.hosts[0])
+    client, server = daemon.start_client("client"), cluster.start_process("server", network.hosts[1])
+    lab.check_delivery(client, by_address(server), server)
+    for _ in range(2):
+        daemon.kill()
+        daemon.start()
+        lab.wait_for_confirmation(server, by_name(client))
+    cluster.check_promises(allow_failures=True)
 
 
 def test_timeouts_are_on_time_while_the_daemon_is_paused(lab: Lab) -> None:

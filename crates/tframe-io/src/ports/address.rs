@@ -64,10 +64,13 @@ fn parse_prefix(message: Option<NetlinkPayload<RouteNetlinkMessage>>) -> Option<
     let NetlinkPayload::InnerMessage(RouteNetlinkMessage::DelRoute(route)) = message? else {
         return None;
     };
-    let ip = route.attributes.iter().find_map(|attribute| match *attribute {
-        RouteAttribute::Destination(RouteAddress::Inet(ip)) => Some(ip.into()),
-        RouteAttribute::Destination(RouteAddress::Inet6(ip)) => Some(ip.into()),
-        _ => None,
-    })?;
+    let ip = route
+        .attributes
+        .iter()
+        .find_map(|attribute| match *attribute {
+            RouteAttribute::Destination(RouteAddress::Inet(ip)) => Some(ip.into()),
+            RouteAttribute::Destination(RouteAddress::Inet6(ip)) => Some(ip.into()),
+            _ => None,
+        })?;
     IpNet::new(ip, route.header.destination_prefix_length).ok()
 }

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket, describe_failure,
-    replace_port,
+    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket,
+    describe_failure, replace_port,
 };
 use crate::error::{Context, Error};
 use crate::interface::{get_bound_interface, get_process_vrf};

@@ -34,6 +34,18 @@ impl From<PathLoss> for DialFailure {
 }
 
 impl DialFailure {
+    /// Returns whether the address has answered, and only needs another kind of connection.
+    pub fn has_next_step(self) -> bool {
+        matches!(
+            self,
+            Self::EphemeralPort
+                | Self::FramingBlocked
+                | Self::SlowVerification
+                | Self::SegmentTooLarge
+                | Self::Lost(PathLoss::Rejected(Rejection::UseTcp))
+        )
+    }
+
     /// Returns the reason with which all messages fail, if waiting for another dial is useless.
     pub(super) fn get_fatal_reason(self) -> Option<FailureReason> {
         match self {

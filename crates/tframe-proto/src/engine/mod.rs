@@ -17,6 +17,7 @@ use std::task::Waker;
 
 use self::bulk::BulkScheduler;
 use self::control::ControlPlane;
+pub use self::control::DialledPeer;
 use self::data::DataPath;
 use self::data::flow_table::Route;
 pub use self::data::handler::{Handler, MessageView, Replier};

@@ -58,6 +58,8 @@ pub struct Process {
 pub struct Network {
     pub now: Nanos,
     pub processes: Vec<Process>,
+    /// A load balancer's address, and the process that gets its new connections.
+    pub forwarded_address: Option<(SocketAddr, usize)>,
     /// For each sending end, the receiving end and the data in flight.
     streams: BTreeMap<StreamEnd, (StreamEnd, StreamQueue)>,
     last_tag: u64,
@@ -200,8 +202,10 @@ impl Network {
 
     fn open_stream(&mut self, dialer: StreamEnd, remote: SocketAddr, local_port: Option<u16>) {
         let (now, processes) = (self.now, &mut self.processes);
-        let listener =
-            (processes.iter()).rposition(|process| process.listener_address == Some(remote));
+        let listener = match self.forwarded_address {
+            Some((address, index)) if address == remote => Some(index),
+            _ => (processes.iter()).rposition(|process| process.listener_address == Some(remote)),
+        };
         let mut indices = listener.into_iter().chain([dialer.0]);
         if indices.any(|index| processes[index].is_partitioned) {
             return;

@@ -5,6 +5,7 @@ use tframe_proto::{Destination, FailureReason};
 use crate::network::{MILLISECOND, Network, SECOND, get_address};
 
 const NAT_HOST: u8 = 200;
+const BALANCER_HOST: u8 = 201;
 
 /// Starts a process that cannot be dialled, and connects it to the server on host 1.
 fn start_client(network: &mut Network, is_behind_nat: bool) -> usize {
@@ -171,4 +172,45 @@ fn message_for_a_dead_client_fails_before_its_timeout() {
     let outcome = network.send_message(server, Destination::Name("client"), 60 * SECOND);
     assert_eq!(outcome, Err(FailureReason::Unreachable));
     assert!(network.now < start + 1300 * MILLISECOND);
+}
+
+/// Returns a client that has reached backend `a` through a load balancer, and the backends `a` and `b`.
+/// The load balancer then selects `b`, and the client has no connection.
+fn start_balanced_client(network: &mut Network) -> [usize; 3] {
+    let client = network.start_process("client", 1);
+    network.processes[client].listener_address = None;
+    let [first, second] =
+        [("a", 2), ("b", 3)].map(|(name, host)| network.start_process(name, host));
+    network.forwarded_address = Some((get_address(BALANCER_HOST), first));
+    assert_eq!(network.send_to_host(client, BALANCER_HOST), Ok(()));
+    network.run_for(SECOND);
+    network.forwarded_address = Some((get_address(BALANCER_HOST), second));
+    let now = network.now;
+    network.processes[client].engine.reconnect_all(now);
+    [client, first, second]
+}
+
+#[test]
+fn backend_is_dialled_at_its_own_address_when_the_load_balancer_selects_another() {
+    let mut network = Network::default();
+    let [client, backend, _] = start_balanced_client(&mut network);
+    let tag = (network.start_send(backend, Destination::Name("client"), SECOND)).unwrap();
+    let outcome = network.send_message(client, Destination::Name("a"), SECOND);
+    assert_eq!(outcome, Ok(()));
+    assert_eq!(network.wait_for_outcome(backend, tag), Ok(()));
+}
+
+#[test]
+fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_again() {
+    let mut network = Network::default();
+    let [client, backend, _] = start_balanced_client(&mut network);
+    network.processes[backend].listener_address = None;
+    let outcome = network.send_message(client, Destination::Name("a"), SECOND);
+    assert_eq!(outcome, Err(FailureReason::PeerRestarted));
+    let tag = (network.start_send(client, Destination::Name("a"), 4 * SECOND)).unwrap();
+    network.run_for(3 * SECOND);
+    let counters = network.processes[client].engine.get_counters();
+    assert_eq!(counters.paths_opened, 2, "the path to b must stay");
+    network.forwarded_address = Some((get_address(BALANCER_HOST), backend));
+    assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
 }

@@ -1,7 +1,9 @@
 //! A client's connection to one engine in the daemon.
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
@@ -24,6 +26,9 @@ use super::outage::Watchdog;
 use super::sends::OpenSends;
 use crate::interface::{Command, Completion, Content, MessageHeader, Notice, Sender, read_record};
 use crate::poller::signal::Signal;
+
+/// The default of `max_peers`.
+const MAX_DIALLED_PEERS: usize = 1 << 15;
 
 /// How often a thread that does not sleep makes the system call for the listener and the control socket.
 const SOCKET_INTERVAL_NS: Nanos = 100_000;
@@ -69,6 +74,8 @@ pub(super) struct Connection {
     arena: Arena,
     /// Those that this engine has learned.
     pub(super) fences: Vec<FencedPeer>,
+    /// The addresses that the next engine must redial, each with whether this endpoint is behind NAT.
+    pub(super) dialled_peers: BTreeMap<SocketAddr, bool>,
 }
 
 impl Connection {
@@ -97,6 +104,7 @@ impl Connection {
             is_draining: false,
             arena: Arena::default(),
             fences: Vec::new(),
+            dialled_peers: BTreeMap::new(),
         })
     }
 
@@ -233,6 +241,15 @@ impl Connection {
             Notice::Sender(index, identity) => _ = self.senders.insert(index, identity),
             Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
             Notice::Fence(peer) => self.fences.push(*peer),
+            Notice::Dialled {
+                address,
+                is_behind_nat,
+            } => {
+                if self.dialled_peers.len() == MAX_DIALLED_PEERS {
+                    self.dialled_peers.pop_first();
+                }
+                self.dialled_peers.insert(address, is_behind_nat);
+            }
             Notice::Renewal(id, valid_until) => {
                 let message = Message {
                     valid_until,

@@ -235,6 +235,7 @@ impl HostedEndpoint {
         }
         let reporter = &mut self.queues.adapter.reporter;
         reporter.report_fences(&mut self.poller.engine);
+        reporter.report_dialled_peers(&mut self.poller.engine);
         let renewal_deadline =
             reporter.report_renewals(self.poller.driver.get_pass_time(), &mut self.poller.engine);
         let (has_copied, must_wake) = self.queues.publish_completions();

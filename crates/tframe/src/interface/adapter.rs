@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tframe_proto::{
-    Delivery, Engine, Event, FailureReason, Handler, Message, MessageId, MessageKind, MessageView,
-    Nanos, Payload, PeerEvent, PeerIdentity, SendError, SendOptions,
+    Delivery, DialledPeer, Engine, Event, FailureReason, Handler, Message, MessageId, MessageKind,
+    MessageView, Nanos, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
 
 use super::renewals::Renewals;
@@ -55,6 +55,8 @@ pub(crate) struct Reporter {
     /// Whether the current batch of commands has taken messages from the window.
     has_dequeues: bool,
     has_new_fences: bool,
+    /// The peers that have connected since `report_dialled_peers`, or `None` if that is never called.
+    connected_peers: Option<Vec<PeerId>>,
 }
 
 impl Adapter {
@@ -74,6 +76,7 @@ impl Adapter {
             has_backlog: false,
             has_dequeues: false,
             has_new_fences: false,
+            connected_peers: None,
         };
         Self { commands, reporter }
     }
@@ -155,6 +158,19 @@ impl Reporter {
         if std::mem::take(&mut self.has_new_fences) {
             while let Some(peer) = engine.take_new_fence() {
                 self.report_notice(Notice::Fence(peer.into()));
+            }
+        }
+    }
+
+    /// Reports those peers of the `Connected` events since the last call that a later engine must redial.
+    #[inline]
+    pub(crate) fn report_dialled_peers(&mut self, engine: &mut Engine) {
+        while let Some(peer) = self.connected_peers.get_or_insert_default().pop() {
+            if let Some(peer) = engine.find_dialled_peer(peer) {
+                self.report_notice(Notice::Dialled {
+                    address: peer.address,
+                    is_behind_nat: peer.is_behind_nat,
+                });
             }
         }
     }
@@ -335,6 +351,16 @@ impl Reporter {
                 forced,
             ),
             Command::RestoreFence(peer) => engine.restore_fence(*peer),
+            Command::RestoreDialled {
+                address,
+                is_behind_nat,
+            } => engine.restore_dialled_peer(
+                now,
+                DialledPeer {
+                    address,
+                    is_behind_nat,
+                },
+            ),
             Command::ReconnectAll => engine.reconnect_all(now),
             Command::ShutDown { deadline } => engine.shut_down(now, deadline),
         }
@@ -476,6 +502,9 @@ impl Handler for Reporter {
                 event,
             } => {
                 self.has_new_fences |= event == PeerEvent::Superseded;
+                if let (PeerEvent::Connected(_), Some(peers)) = (event, &mut self.connected_peers) {
+                    peers.push(peer);
+                }
                 Completion::Notice(Notice::Peer(peer, identity, event))
             }
             event => unreachable!("no completion stands for {event:?}"),

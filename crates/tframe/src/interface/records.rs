@@ -125,6 +125,12 @@ pub(crate) enum Command {
     Refuse(MessageId),
     /// Asks for a [`Notice::Renewal`] of a message that the application keeps and has not seen.
     Renew(MessageId),
+    /// Repeats a [`Notice::Dialled`] of a previous engine.
+    RestoreDialled {
+        #[borsh(serialize_with = "write_address", deserialize_with = "read_address")]
+        address: SocketAddr,
+        is_behind_nat: bool,
+    },
 }
 
 /// What an engine reports to an application.
@@ -162,6 +168,12 @@ pub(crate) enum Notice {
     Fence(Box<FencedPeer>),
     /// The message's new `valid_until`, or 0 if it must be requeued.
     Renewal(MessageId, Nanos),
+    /// A peer that the next engine must redial. Only for an application that can outlive the engine.
+    Dialled {
+        #[borsh(serialize_with = "write_address", deserialize_with = "read_address")]
+        address: SocketAddr,
+        is_behind_nat: bool,
+    },
 }
 
 #[cfg(test)]

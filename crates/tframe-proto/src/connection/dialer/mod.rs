@@ -12,6 +12,7 @@ use self::availability::Availability;
 pub use self::availability::MessageFailure;
 pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
+pub use self::redial::AddressState;
 use self::redial::RedialPolicy;
 use super::failure::DialFailure;
 use super::fallback::FallbackPolicy;
@@ -105,6 +106,9 @@ impl From<&crate::path::Path> for PathSummary {
 pub struct Dialer {
     state: DialState,
     pub address: Option<SocketAddr>,
+    /// The peer's own address, if it was dialled at another one, such as a load balancer's. The two
+    /// change places while another endpoint answers.
+    pub alternate_address: Option<SocketAddr>,
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
     pub fallback: FallbackPolicy,
@@ -142,6 +146,7 @@ impl Dialer {
         Self {
             state: DialState::Idle(now + FORGET_ANONYMOUS_NS),
             address: None,
+            alternate_address: None,
             is_behind_nat: false,
             is_forced_tcp: false,
             fallback: FallbackPolicy::default(),
@@ -245,6 +250,37 @@ impl Dialer {
             }
         });
         has_waited
+    }
+
+    /// Schedules a dial to the alternate address. Returns false if there is none, or it has been tried.
+    pub fn try_alternate_address(&mut self, now: Nanos) -> bool {
+        let is_untried = self.alternate_address.is_some()
+            && self.redial.address_state == AddressState::Uncontested;
+        if is_untried {
+            self.redial.address_state = AddressState::TryingAlternate;
+            self.swap_addresses();
+            self.schedule_dial(now);
+            self.request_path(now, REDIAL_NS);
+        }
+        is_untried
+    }
+
+    fn swap_addresses(&mut self) {
+        if self.address.is_some() && self.alternate_address.is_some() {
+            std::mem::swap(&mut self.address, &mut self.alternate_address);
+        }
+    }
+
+    /// Returns whether this side opened the last path.
+    pub fn was_initiator(&self) -> bool {
+        !self.was_responder
+    }
+
+    /// Dials in the background, as after the loss of a path that this side has opened.
+    pub fn resume_redials(&mut self, now: Nanos, is_behind_nat: bool) {
+        self.is_behind_nat = is_behind_nat;
+        self.redial.begin_persistent_dials(now, is_behind_nat);
+        self.request_path(now, 0);
     }
 
     pub fn is_deferred(&self) -> bool {
@@ -516,6 +552,9 @@ impl Dialer {
             return None;
         }
         self.redial.handle_failure(now, failure);
+        if self.redial.address_state == AddressState::Taken && !failure.has_next_step() {
+            self.swap_addresses();
+        }
         let fatal_failure = match failure {
             // Both sides find the end of an outage at about the same time, and one handshake is enough.
             DialFailure::EphemeralPort if std::mem::take(&mut self.was_responder) => {

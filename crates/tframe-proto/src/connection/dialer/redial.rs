@@ -13,6 +13,17 @@ use crate::wire::frame::Rejection;
 /// interrupts a handshake, and so does a restart, which the next dial then finds.
 const MAX_INTERRUPTIONS: u8 = 3;
 
+/// What the dials since the last path have found at the peer's address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AddressState {
+    #[default]
+    Uncontested,
+    /// Another endpoint has answered, and the peer's alternate address is being dialled.
+    TryingAlternate,
+    /// Another endpoint has answered, and the address may still return to the peer.
+    Taken,
+}
+
 #[derive(Default)]
 pub struct RedialPolicy {
     lost_at: Nanos,
@@ -24,8 +35,7 @@ pub struct RedialPolicy {
     series_until: Nanos,
     /// If the peer is expected to redial, the time by which it does unless it has exited.
     peer_redial_deadline: Option<Nanos>,
-    /// Whether another endpoint has answered at the address, which may still return to the peer.
-    is_address_taken: bool,
+    pub(super) address_state: AddressState,
     interruption_count: u8,
 }
 
@@ -42,8 +52,8 @@ impl RedialPolicy {
         now < self.series_until
     }
 
-    pub fn is_address_taken(&self) -> bool {
-        self.is_address_taken
+    pub fn get_address_state(&self) -> AddressState {
+        self.address_state
     }
 
     /// Returns `failure`, or `Inconclusive` if it would fail all messages without being about the peer.
@@ -56,7 +66,9 @@ impl RedialPolicy {
         let may_be_filtered = failure == PathLoss::Refused.into()
             && !has_verified_address
             && Some(now) < self.peer_redial_deadline;
-        match may_be_filtered || (self.is_address_taken && failure.get_fatal_reason().is_some()) {
+        let is_from_other_endpoint =
+            self.address_state == AddressState::Taken && failure.get_fatal_reason().is_some();
+        match may_be_filtered || is_from_other_endpoint {
             true => DialFailure::Inconclusive,
             false => failure,
         }
@@ -65,7 +77,10 @@ impl RedialPolicy {
     /// Records that another endpoint has answered at the peer's address.
     pub fn handle_other_endpoint(&mut self, may_return: bool) {
         *self = Self {
-            is_address_taken: may_return,
+            address_state: match may_return {
+                true => AddressState::Taken,
+                false => AddressState::Uncontested,
+            },
             ..Self::default()
         };
     }
@@ -81,6 +96,14 @@ impl RedialPolicy {
         };
     }
 
+    pub(super) fn begin_persistent_dials(&mut self, now: Nanos, is_behind_nat: bool) {
+        self.lost_at = now;
+        self.persistent_until = match is_behind_nat {
+            true => Nanos::MAX,
+            false => now + FORGET_NS,
+        };
+    }
+
     pub(super) fn handle_path_lost(
         &mut self,
         now: Nanos,
@@ -92,12 +115,9 @@ impl RedialPolicy {
             loss,
             PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
         );
-        self.lost_at = now;
-        self.persistent_until = match (is_initiator && !is_final, is_behind_nat) {
-            (false, _) => 0,
-            (true, false) => now + FORGET_NS,
-            (true, true) => Nanos::MAX,
-        };
+        if is_initiator && !is_final {
+            self.begin_persistent_dials(now, is_behind_nat);
+        }
         self.peer_redial_deadline = match loss {
             _ if is_initiator || is_final => None,
             PathLoss::Finished => None,
@@ -110,12 +130,8 @@ impl RedialPolicy {
     }
 
     pub(super) fn handle_failure(&mut self, now: Nanos, failure: DialFailure) {
-        let has_next_step = match failure {
-            DialFailure::EphemeralPort
-            | DialFailure::FramingBlocked
-            | DialFailure::SlowVerification
-            | DialFailure::SegmentTooLarge
-            | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
+        let continues_series = match failure {
+            _ if failure.has_next_step() => {
                 std::mem::take(&mut self.has_request) || self.is_persistent(now)
             }
             // A draining peer gives this answer to every background dial.
@@ -124,7 +140,7 @@ impl RedialPolicy {
             }
             _ => false,
         };
-        if has_next_step {
+        if continues_series {
             self.series_until = now + REDIAL_NS;
         }
         if failure.get_fatal_reason().is_some() {

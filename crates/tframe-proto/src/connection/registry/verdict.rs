@@ -89,8 +89,12 @@ impl Registry {
             .ok_or(Rejection::Retry)?;
 
         let entry = &self.entries[id.index as usize];
+        let address = hellos.local.recipient_address;
+        let was_dialled_there =
+            entry.address == Some(address) && self.get_proof_expiry(id).is_none();
         // Only the peer's own address may use a connection that was not dialled there.
-        let needs_own_connection = !hellos.is_direct() && admission.dialer != Some(id);
+        let needs_own_connection =
+            !hellos.is_direct() && admission.dialer != Some(id) && !was_dialled_there;
         let is_outranked = completion
             .bind
             .is_some_and(|bind| (bind.epoch, hellos.remote.incarnation) <= entry.rank);
@@ -107,9 +111,6 @@ impl Registry {
         match session_order {
             Some(Ordering::Less) => return Err(Rejection::Retry),
             Some(Ordering::Equal) if !entry.connection.is_none_or(is_better) => {
-                let address = hellos.local.recipient_address;
-                let was_dialled_there =
-                    entry.address == Some(address) && self.get_proof_expiry(id).is_none();
                 self.bind_dialled_address(admission, notices);
                 if hellos.is_initiator
                     && !was_dialled_there

@@ -252,6 +252,10 @@ impl Engine {
             path, admission, ..
         } = binding;
         let (id, hellos) = (admission.subflow, &admission.hellos);
+        let alternate_address = Some(hellos.get_remote_location().stated_address)
+            .filter(|address| self.is_ip_allowed(address.ip()) && address.port() != 0)
+            .filter(|_| hellos.is_initiator && !hellos.is_direct())
+            .filter(|_| !hellos.select_subflow().is_extra());
         let Some(subflow) = self.data.subflows.activate(id) else {
             return;
         };
@@ -292,6 +296,7 @@ impl Engine {
                 .get_dial_address()
                 .or(dialer.address),
         };
+        dialer.alternate_address = alternate_address;
         dialer.is_forced_tcp = self
             .group
             .with_registry(|registry| registry.is_forced_tcp(id));

@@ -1,6 +1,8 @@
 //! Opening paths to a peer's address.
 
-use crate::connection::{DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial};
+use crate::connection::{
+    AddressState, DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial,
+};
 use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
@@ -241,13 +243,19 @@ impl Engine {
             return;
         };
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
+        let address_state = subflow.dialer.redial.get_address_state();
         let failure = match result {
+            DialResult::Failed(failure)
+                if address_state == AddressState::TryingAlternate && !failure.has_next_step() =>
+            {
+                return self.abandon_address(now, id);
+            }
             DialResult::Failed(failure) => {
                 (subflow.dialer.redial).classify_failure(now, failure, subflow.has_verified_address)
             }
             // The peer itself answered and kept another path, or a load balancer chose another backend.
             DialResult::Reached(answering) if answering == id || has_path => DialFailure::Redundant,
-            DialResult::Reached(_) if subflow.dialer.redial.is_address_taken() => {
+            DialResult::Reached(_) if address_state == AddressState::Taken => {
                 DialFailure::Inconclusive
             }
             // The peer may have stated an address that is not its own, and be about to redial.
@@ -274,7 +282,16 @@ impl Engine {
             {
                 return self.suspend_dials(now, id);
             }
-            DialResult::Reached(_) => return self.abandon_address(now, id),
+            // A load balancer may have selected another backend while the peer runs.
+            DialResult::Reached(_) => {
+                self.reroute_messages(now, id);
+                if !(self.data.subflows.activate(id)).is_some_and(|subflow| {
+                    subflow.address.is_none() && subflow.dialer.try_alternate_address(now)
+                }) {
+                    self.abandon_address(now, id);
+                }
+                return;
+            }
         };
         if matches!(
             failure,

@@ -10,6 +10,7 @@ mod notices;
 mod paths;
 mod peers;
 mod pings;
+mod reattachment;
 mod shutdown;
 mod stalls;
 mod table_check;
@@ -18,6 +19,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
+pub use self::reattachment::DialledPeer;
 use crate::connection::{SecretGenerator, StallCanary, is_default_name};
 use crate::event::SubflowId;
 use crate::path::Path;

@@ -180,14 +180,16 @@ impl Engine {
         }
     }
 
-    /// Ends the dials of a subflow whose address another endpoint has. Later messages for an explicitly
-    /// named peer dial its own address again, because that address may return to it.
+    /// Ends the dials of a subflow whose address another endpoint has. Later messages for the peer
+    /// dial it again, unless that was its own address and it has a default name: then it has restarted.
     pub(crate) fn suspend_dials(&mut self, now: Nanos, id: SubflowId) {
         if let Some(subflow) = self.data.subflows.activate(id) {
             let may_return = subflow.address.is_none()
-                && (subflow.identity.as_ref())
-                    .is_some_and(|peer| !is_default_name(&peer.name, peer.incarnation))
-                && self.group.with_registry(|registry| registry.is_primary(id));
+                && subflow.extra.is_none()
+                && subflow.identity.as_ref().is_some_and(|peer| {
+                    !is_default_name(&peer.name, peer.incarnation)
+                        || !self.group.with_registry(|registry| registry.is_primary(id))
+                });
             let dialer = &mut subflow.dialer;
             dialer.address = subflow.address.or(dialer.address.filter(|_| may_return));
             dialer.redial.handle_other_endpoint(may_return);

@@ -2,7 +2,7 @@
 
 mod messages;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -52,6 +52,8 @@ pub(crate) struct AttachedPoller {
     history: ProcessHistory,
     /// Those that the previous engines have learned.
     fences: VecDeque<FencedPeer>,
+    /// The `dialled_peers` of the last connection, until there is another.
+    dialled_peers: BTreeMap<SocketAddr, bool>,
     sends: OpenSends,
     events: EventQueue,
     pub(crate) driver: Driver,
@@ -186,6 +188,7 @@ impl AttachedPoller {
             reattachment: None,
             history,
             fences: VecDeque::new(),
+            dialled_peers: BTreeMap::new(),
             sends: OpenSends::new(&connection.acceptance.get_limits()),
             events: EventQueue::new(),
             driver: Driver::new(read_clock(), SpinPolicy::from_config(config)),
@@ -274,6 +277,7 @@ impl AttachedPoller {
                 == Ok(true)
             {}
             self.history.attach_count += 1;
+            self.dialled_peers = connection.dialled_peers;
             self.fences.extend(connection.fences);
             self.fences
                 .drain(..self.fences.len().saturating_sub(MAX_FENCES));
@@ -305,6 +309,13 @@ impl AttachedPoller {
             connection
                 .commands
                 .push(Command::RestoreFence(peer.clone().into()));
+        }
+        connection.dialled_peers = std::mem::take(&mut self.dialled_peers);
+        for (&address, &is_behind_nat) in &connection.dialled_peers {
+            (connection.commands).push(Command::RestoreDialled {
+                address,
+                is_behind_nat,
+            });
         }
         for (command, payload) in self.sends.take_unsent() {
             connection
