@@ -24,7 +24,8 @@ def test_predecessor_whose_address_was_deleted_delivers_nothing(lab: Lab, is_pau
     old_host.namespace.run_ip(f"address delete {MOVED_IP}/32 dev {HOST_INTERFACE}")
     new_host.namespace.run_ip(f"address add {MOVED_IP}/32 dev {HOST_INTERFACE}")
     cluster.start_process("client", new_host, bound_address=MOVED_IP)
-    predecessor.resume()
+    if is_paused:
+        predecessor.resume()
     indices = [cluster.send(predecessor, by_address(server), 100, 500) for _ in range(5)]
     for index in indices:
         cluster.wait_for_outcome(index)
