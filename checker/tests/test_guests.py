@@ -138,6 +138,20 @@ def create_network(lab: Lab, host_count: int) -> Network:
     return network
 
 
+def create_guest_pair(lab: Lab, kernel: Path) -> tuple[list[Guest], list[Host]]:
+    """Boots two guests with two links. Only eth0 is configured, as 10.89.0.1 and 10.89.0.2."""
+    namespace = Namespace()
+    lab.resources.callback(namespace.close)
+    hosts = [Host(index, namespace) for index in (1, 2)]
+    guests = [Guest(lab, kernel, namespace, [(f"{side}{port}", "virtio") for port in "01"]) for side in "ab"]
+    for port in "01":
+        connect_interfaces(namespace, f"a{port}", f"b{port}")
+    for guest, host in zip(guests, hosts, strict=True):
+        guest.wait_for_boot()
+        guest.run_ip(f"address add 10.89.0.{host.index}/24 dev eth0", "link set eth0 up")
+    return guests, hosts
+
+
 def build_bond(mode: str) -> str:
     return f"""ip link set eth0 down; ip link add upper type bond mode {mode} miimon 100
         ip link set eth0 master upper; ip link set eth1 master upper"""
@@ -166,16 +180,9 @@ UPPER_INTERFACES = {
     ],
 )
 def test_upper_interface(lab: Lab, kernel: Path, kind: str) -> None:
-    namespace = Namespace()
-    lab.resources.callback(namespace.close)
-    hosts = [Host(index, namespace) for index in (1, 2)]
-    guests = [Guest(lab, kernel, namespace, [(f"{side}{port}", "virtio") for port in "01"]) for side in "ab"]
-    for port in "01":
-        connect_interfaces(namespace, f"a{port}", f"b{port}")
+    guests, hosts = create_guest_pair(lab, kernel)
     for guest, host in zip(guests, hosts, strict=True):
         local, remote = (f"10.89.0.{index}" for index in (host.index, 3 - host.index))
-        guest.wait_for_boot()
-        guest.run_ip(f"address add {local}/24 dev eth0", "link set eth0 up")
         guest.run_command("set -e; " + UPPER_INTERFACES[kind].format(local=local, remote=remote))
         guest.run_ip(f"address add {host.address}/16 dev upper", "link set upper up")
     guests[0].wait_for_reply(hosts[1].address)

@@ -78,7 +78,7 @@ class Guest:
         self._emulator = self._lab.start_program(self.namespace, command, f"{self._name}.qemu.log")
 
     def _connect_shell(self) -> bool:
-        """Returns False if the emulator exits before the guest's shell runs."""
+        """Returns False if the emulator exits or hangs before the guest's shell runs."""
         with self.namespace.enter():
             shell = self._lab.resources.enter_context(socket.socket(socket.AF_UNIX))
         while shell.connect_ex(f"\0{self._name}-1") != 0:
@@ -87,7 +87,11 @@ class Guest:
             time.sleep(0.05)
         shell.settimeout(BOOT_TIMEOUT_S)
         self._shell, self._shell_output = shell, shell.makefile()
-        return self._shell_output.readline() == "ready\n"
+        try:
+            return self._shell_output.readline() == "ready\n"
+        except TimeoutError:
+            self._emulator.kill()
+            return False
 
     def wait_for_boot(self) -> None:
         """Waits for the shell, and loads the NICs' drivers. Software emulation loses about one boot in 40."""
@@ -123,7 +127,9 @@ class Guest:
         """Returns the end of the kernel's messages and of the processes' standard error."""
         return self._console_path.read_text(errors="replace")[-2000:]
 
-    def start_process(self, name: str, host: Host, config: str = "", port: int = PORT) -> PipeProcess:
+    def start_process(
+        self, name: str, host: Host, config: str = "", port: int = PORT, wrapper: Sequence[str] = ()
+    ) -> PipeProcess:
         """Starts `tframe pipe` in the guest, and returns it once it is ready."""
         index = next(self._free_ports)
         # A read fails until the relay has connected.
@@ -134,7 +140,11 @@ class Guest:
         relay = [sys.executable, str(Path(__file__).with_name("guest_relay.py")), f"{self._name}-{index}"]
         cluster = self._lab.cluster
         process = cluster.spawn_process(
-            name, replace(host, namespace=self.namespace), config=config, port=port, wrapper=relay
+            name,
+            replace(host, namespace=self.namespace),
+            config=config,
+            port=port,
+            wrapper=[*relay, *wrapper],
         )
         self._process_ids[process] = int(process_id)
         cluster.wait_until(
