@@ -74,7 +74,6 @@ impl Destination {
 enum Update {
     Set(Destination, Option<NextHop>),
     Clear,
-    RoutesChanged,
 }
 
 struct Signals {
@@ -83,6 +82,8 @@ struct Signals {
     is_closed: AtomicBool,
     /// Updates published so far. Reading it is cheaper than polling an empty channel.
     update_count: AtomicU64,
+    /// Reloads of the tables so far. As updates, they would accumulate while a device sleeps.
+    reload_count: AtomicU64,
 }
 
 impl Signals {
@@ -118,8 +119,9 @@ pub(crate) struct RouteCache {
     /// Flows share few next hops, so these stay in the cache.
     distinct_next_hops: IndexSet<NextHop, FxBuildHasher>,
     next_probe_times: FxHashMap<IpAddr, Nanos>,
-    /// The results of `find_raw_destination` since the routes last changed.
+    /// The results of `find_raw_destination` since the tables had this count of reloads.
     raw_destinations: FxHashMap<Destination, Option<IpAddr>>,
+    applied_reload_count: u64,
     updates: Receiver<Update>,
     /// The count of published updates when `updates` was last read.
     applied_update_count: u64,
@@ -137,6 +139,7 @@ impl RouteCache {
             wake_event: wake_event.context("create an eventfd")?,
             is_closed: AtomicBool::new(false),
             update_count: AtomicU64::new(0),
+            reload_count: AtomicU64::new(0),
         });
         let (subscribers, updates): (_, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
         let state = resolver::start_thread(source, signals.clone(), subscribers)
@@ -153,6 +156,7 @@ impl RouteCache {
             distinct_next_hops: IndexSet::default(),
             next_probe_times: FxHashMap::default(),
             raw_destinations: FxHashMap::default(),
+            applied_reload_count: 0,
             updates,
             applied_update_count: 0,
             resolver: resolver.clone(),
@@ -193,7 +197,6 @@ impl RouteCache {
                     self.usable_next_hops.clear();
                     self.raw_destinations.clear();
                 }
-                Update::RoutesChanged => self.raw_destinations.clear(),
             }
         }
     }
@@ -239,6 +242,10 @@ impl RouteCache {
 
     /// Returns the address that gives a raw socket's packet the route of `destination`.
     fn find_raw_destination(&mut self, destination: Destination) -> Option<IpAddr> {
+        let reload_count = self.resolver.signals.reload_count.load(Ordering::Acquire);
+        if std::mem::replace(&mut self.applied_reload_count, reload_count) != reload_count {
+            self.raw_destinations.clear();
+        }
         *(self.raw_destinations.entry(destination)).or_insert_with(|| {
             lock_resolver(&self.resolver.state).find_raw_destination(destination)
         })

@@ -247,7 +247,7 @@ impl Resolver {
             .collect();
         self.tables = tables?;
         self.report_interfaces();
-        self.publish(Update::RoutesChanged);
+        self.signals.reload_count.fetch_add(1, Ordering::Release);
         for (key, neighbour) in changes.into_iter().flatten() {
             self.tables.set_neighbour(key, neighbour);
         }
@@ -372,6 +372,7 @@ mod tests {
             wake_event: eventfd(0, EventfdFlags::CLOEXEC).unwrap(),
             is_closed: true.into(),
             update_count: 0.into(),
+            reload_count: 0.into(),
         });
         let (subscriber, updates) = mpsc::channel();
         let shared = start_thread(source, signals, vec![subscriber]).unwrap();

@@ -91,6 +91,22 @@ fn a_smaller_reply_can_replace_an_oversized_one() {
     assert_eq!(pair.list_payloads(0), [[0; 10]]);
 }
 
+#[test]
+fn repeated_reports_of_an_oversized_reply_cause_one_refusal() {
+    let packet_counts = [1, 10_000].map(|report_count| {
+        let mut pair = create_connected_pair([500; 2]);
+        start_call(&mut pair, 100, 5 * SECOND);
+        pair.run(MILLISECOND);
+        for _ in 0..report_count {
+            reply_to_request(&mut pair, 600);
+        }
+        pair.run(100 * MILLISECOND);
+        assert_eq!(pair.engines[0].get_counters().failed_too_large, 1);
+        pair.engines[1].get_counters().packets_sent
+    });
+    assert_eq!(packet_counts[1], packet_counts[0]);
+}
+
 fn reply_to_request(pair: &mut Pair, length: usize) {
     let Event::Message(request) = &pair.events[1][0] else {
         panic!("the first event is not the request")
