@@ -38,8 +38,16 @@ impl Host {
     }
 
     fn restart_daemon(&mut self) {
+        self.restart_with_limits(Limits::default());
+    }
+
+    fn restart_with_limits(&mut self, limits: Limits) {
+        let config = Config {
+            limits,
+            ..create_embedded_config()
+        };
         self.daemon = None;
-        self.daemon = Some(Daemon::start(&self.socket_path, &create_embedded_config()).unwrap());
+        self.daemon = Some(Daemon::start(&self.socket_path, &config).unwrap());
     }
 
     fn create_config(&self) -> Config {
@@ -216,4 +224,43 @@ fn tuning_that_differs_from_the_daemons_is_refused_by_name() {
     config.tuning.burst_ns *= 2;
     let error = Poller::bind(ADDRESS, &config).err().unwrap();
     assert!(error.to_string().contains("tuning differs"), "{error}");
+}
+
+#[test]
+fn handles_wait_at_the_limits_of_each_daemon() {
+    let create_limits = |short_messages_per_peer| Limits {
+        short_messages_per_peer,
+        ..Limits::default()
+    };
+    let mut host = Host::start();
+    host.restart_with_limits(create_limits(4));
+    let sender = host.bind_endpoint();
+    let receiver = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
+    let address = receiver.get_info().address;
+    let check_limit = |limit: usize| {
+        let accepted = std::iter::from_fn(|| sender.send(address, b"").ok());
+        let receipts = Vec::from_iter(accepted.take(limit + 1));
+        assert_eq!(receipts.len(), limit);
+        (0..limit).for_each(|_| assert!(receiver.recv_timeout(TIMEOUT).is_some()));
+        receipts
+            .into_iter()
+            .for_each(|receipt| _ = receipt.wait().unwrap());
+    };
+    check_limit(4);
+    for limit in [2, 8] {
+        let (incarnation, deadline) = (sender.get_info().incarnation, Instant::now() + TIMEOUT);
+        host.restart_with_limits(create_limits(limit));
+        while sender.get_info().incarnation == incarnation {
+            assert!(
+                Instant::now() < deadline,
+                "no reattachment within {TIMEOUT:?}"
+            );
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        // The handles have the new limits before they get an outcome from the new daemon.
+        let receipt = sender.send(address, b"").unwrap();
+        receiver.recv_timeout(TIMEOUT).unwrap();
+        receipt.wait().unwrap();
+        check_limit(limit);
+    }
 }

@@ -43,7 +43,7 @@ pub use event::{
     Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
 pub use limits::{Limits, SHORT_MESSAGE_BYTES};
-pub use session::is_within_share;
+pub use session::SendUsage;
 pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
 pub use timeouts::LEASE_NS;
 

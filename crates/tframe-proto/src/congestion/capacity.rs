@@ -217,6 +217,16 @@ impl CapacityEstimator {
         }
     }
 
+    /// Drops a measurement that was made with a single host other than `host`, because it may be the rate
+    /// of that host's own link. Returns whether it did.
+    pub fn discard_foreign_measurement(&mut self, host: RemoteHosts) -> bool {
+        let is_foreign = self.measured_rate > 0.0 && self.hosts.merge(host) != self.hosts;
+        if is_foreign {
+            (self.measured_rate, self.plateau) = Default::default();
+        }
+        is_foreign
+    }
+
     fn refine_measurement(&mut self, sample: RateSample) {
         let ends_probe = self.remaining_probe_samples == 1;
         self.remaining_probe_samples = self.remaining_probe_samples.saturating_sub(1);

@@ -128,6 +128,10 @@ impl Meter {
         };
         let mut estimator = self.load_estimator();
         estimator.add_sample(sample, stated_rate);
+        self.store_estimator(estimator);
+    }
+
+    pub fn store_estimator(&self, estimator: CapacityEstimator) {
         let words: [u64; ESTIMATOR_WORDS] = transmute!(estimator);
         for (target, word) in self.estimator.iter().zip(words) {
             target.store(word, Relaxed);

@@ -261,6 +261,20 @@ impl LinkState {
         self.downlink.traffic.hosts = self.downlink.traffic.hosts.merge(host);
     }
 
+    /// Records that a long message of `host` waits for a grant. A capacity that one other host has shown
+    /// could keep out the very data that would correct it.
+    pub fn record_waiting_sender(&mut self, now: Nanos, host: RemoteHosts) {
+        if self.downlink.rates.is_measured {
+            let meter = &self.link.get_memory().downlink;
+            let mut estimator = meter.load_estimator();
+            if estimator.discard_foreign_measurement(host) {
+                meter.store_estimator(estimator);
+                self.update_downlink(now);
+                self.utilization = [0.0; 2];
+            }
+        }
+    }
+
     /// Adds a round trip that the current packet has completed.
     #[inline(always)]
     pub fn add_round_trip(&mut self, rtt_ns: Nanos, min_rtt_ns: Nanos) {
@@ -421,6 +435,21 @@ impl LinkState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl LinkState {
+        /// Records 10 s of long data that queues at the link of `host`, and returns its end.
+        pub(crate) fn receive_at_50_mbps(&mut self, mut now: Nanos, host: RemoteHosts) -> Nanos {
+            for _ in 0..20_000 {
+                now += 500 * MICROSECOND;
+                self.add_received_bytes(3125);
+                self.add_received_long_bytes(3000);
+                self.record_long_sender(host);
+                self.downlink.traffic.min_queue_delay_ns = 5000 * MICROSECOND;
+                self.update_downlink(now);
+            }
+            now
+        }
+    }
 
     fn create_state(gbps: u64) -> LinkState {
         LinkState::new(&Link::new(Some(gbps * 1_000_000_000)), &Tuning::default())

@@ -6,8 +6,9 @@
 use super::failure::DialFailure;
 use crate::path::PathLoss;
 use crate::timeouts::{
-    FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, TAG_PENALTY_NS,
+    FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, REDIAL_NS, TAG_PENALTY_NS,
 };
+use crate::wire::frame::Rejection;
 use crate::{Nanos, PathKind};
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
@@ -35,6 +36,8 @@ pub struct FallbackPolicy {
     failed_probe_count: u8,
     /// When the evidence against framing lapses.
     fallback_until: Nanos,
+    /// A flow has been rejected for forced TCP, so dials propose none before this time.
+    rejected_until: Nanos,
     /// Whether the current flow replaced one whose failure is unexplained.
     is_replacement: bool,
     tags_blocked_until: Nanos,
@@ -43,6 +46,9 @@ pub struct FallbackPolicy {
 
 impl FallbackPolicy {
     pub(super) fn allows_framing(&mut self, now: Nanos) -> bool {
+        if now < self.rejected_until {
+            return false;
+        }
         if now >= self.fallback_until {
             self.block_score = 0;
             return true;
@@ -135,6 +141,9 @@ impl FallbackPolicy {
             self.fallback_until = now + FALLBACK_LIFETIME_NS;
         }
         match failure {
+            DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
+                self.rejected_until = now + REDIAL_NS
+            }
             DialFailure::SegmentTooLarge
                 if usize::from(self.size_index) + 1 < SEGMENT_LIMITS.len() =>
             {

@@ -110,6 +110,9 @@ pub struct Backlog {
     /// Nanoseconds per unit in the last two measurements. A pause of the reader inflates only one.
     service_ns: [f32; 2],
     peak_amount: u64,
+    /// The least amount since the peak, and when the queue fell to it.
+    least_amount: u64,
+    shrunk_at: Nanos,
     /// The peak soon after the queue began to stand. A closed loop has reached its limit by then.
     initial_amount: u64,
     /// When the queue's sender can next be told to refuse, or 0 if it has not been told.
@@ -169,6 +172,9 @@ impl Backlog {
         if drain_ns > limit_ns {
             self.overloaded_until = self.overloaded_until.max(newest.refuse_at);
         }
+        if amount >= self.peak_amount || amount < self.least_amount {
+            (self.least_amount, self.shrunk_at) = (amount, now);
+        }
         self.peak_amount = self.peak_amount.max(amount);
         if now < self.standing_since + MIN_OVERLOAD_NS / 2 {
             self.initial_amount = self.peak_amount;
@@ -176,6 +182,7 @@ impl Backlog {
         let can_wait = !self.was_throttled(now)
             && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
+            && now < self.shrunk_at + MIN_OVERLOAD_NS
             && oldest.refuse_at.saturating_sub(now) / 5 > drain_ns / 4;
         match (self.is_overloaded(now), newest.is_recent(now)) {
             // A message with a longer timeout than the rest would wait for the end of the overload.

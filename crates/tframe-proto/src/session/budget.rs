@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::num::NonZeroU32;
 
-use crate::Nanos;
+use super::send_usage::SendUsage;
 use crate::collections::{BufferPool, prefetch_element};
 use crate::event::SubflowId;
 use crate::limits::{Limits, SHORT_MESSAGE_BYTES};
+use crate::timeouts::GRANT_RETRY_NS;
+use crate::{MICROSECOND, Nanos};
 
 /// Replies may exceed the receive limit by one part in this many.
 const REPLY_RESERVE_DIVISOR: usize = 8;
@@ -15,14 +17,15 @@ const REPLY_RESERVE_DIVISOR: usize = 8;
 /// What one accepted send takes from the budget of the engine that accepted it.
 #[derive(Clone, Copy, Debug)]
 pub struct Charge {
-    peer_index: u32,
+    /// Twice the subflow's index, plus 1 for a reply.
+    peer_key: u32,
     generation: NonZeroU32,
     /// The send's key in `SendBudget::open_sends`, or without that list its length.
     key_or_length: u32,
 }
 
-/// The `peer_index` of a call that is open again, and takes nothing from the budget.
-const REOPENED_CALL_INDEX: u32 = u32::MAX;
+/// The `peer_key` of a call that is open again, and takes nothing from the budget.
+const REOPENED_CALL_KEY: u32 = u32::MAX;
 
 /// When a call was accepted, and its tag.
 pub type CallOrder = (Nanos, u64);
@@ -60,19 +63,6 @@ impl Usage {
             self.long_bytes -= length
         }
     }
-}
-
-/// Returns whether a peer that uses `peer_usage` may add `amount`. A peer may use no more than is
-/// still free, so any number of dead peers leave room for the others.
-#[inline]
-pub fn is_within_share(
-    amount: usize,
-    peer_usage: usize,
-    peer_limit: usize,
-    total_usage: usize,
-    total_limit: usize,
-) -> bool {
-    peer_usage + amount <= peer_limit.min(total_limit.saturating_sub(total_usage))
 }
 
 /// The tags and lengths of open sends. A key is twice the index, plus 1 for a long message. Unlike a slab,
@@ -117,8 +107,8 @@ impl OpenSends {
 pub struct SendBudget {
     limits: Limits,
     /// The generation and the usage of the last subflow at each index.
-    by_peer: Vec<(NonZeroU32, Usage)>,
-    total: Usage,
+    by_peer: Vec<(NonZeroU32, SendUsage)>,
+    total: SendUsage,
     /// Present if another engine could lose a ticket.
     open_sends: Option<OpenSends>,
 }
@@ -128,7 +118,7 @@ impl SendBudget {
         Self {
             limits,
             by_peer: Vec::new(),
-            total: Usage::default(),
+            total: SendUsage::default(),
             open_sends: has_siblings.then(OpenSends::default),
         }
     }
@@ -144,18 +134,21 @@ impl SendBudget {
     /// Lists a call as open again, because the application has given its reply back.
     pub fn reopen_call(&mut self, tag: u64) -> Option<Charge> {
         Some(Charge {
-            peer_index: REOPENED_CALL_INDEX,
+            peer_key: REOPENED_CALL_KEY,
             generation: NonZeroU32::MIN,
             key_or_length: self.open_sends.as_mut()?.insert(tag, 0),
         })
     }
 
     pub fn get_usage(&self) -> Usage {
-        self.total
+        let sum_amounts =
+            |is_long| self.total.get_amount(is_long, false) + self.total.get_amount(is_long, true);
+        Usage {
+            short_messages: sum_amounts(false),
+            long_bytes: sum_amounts(true),
+        }
     }
 
-    /// A reply has twice the limits. Otherwise two endpoints whose budgets are full of calls to each
-    /// other would refuse every reply, and stay full until the calls time out.
     #[inline(always)]
     pub fn reserve(
         &mut self,
@@ -166,44 +159,29 @@ impl SendBudget {
     ) -> Option<Charge> {
         let (peer_index, generation) = (subflow.index, NonZeroU32::MIN | subflow.generation << 1);
         if self.by_peer.len() <= peer_index as usize {
-            self.by_peer
-                .resize(peer_index as usize + 1, (NonZeroU32::MIN, Usage::default()));
+            self.by_peer.resize(
+                peer_index as usize + 1,
+                (NonZeroU32::MIN, SendUsage::default()),
+            );
         }
         let entry = &mut self.by_peer[peer_index as usize];
         if entry.0 != generation {
-            *entry = (generation, Usage::default());
+            *entry = (generation, SendUsage::default());
         }
-        let (peer, limits) = (&mut entry.1, &self.limits);
-        let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
-        let has_room = if length <= SHORT_MESSAGE_BYTES {
-            is_within_share(
-                1,
-                peer.short_messages,
-                scale(limits.short_messages_per_peer),
-                self.total.short_messages,
-                scale(limits.short_messages),
-            )
-        } else {
-            is_within_share(
-                length,
-                peer.long_bytes,
-                scale(limits.long_bytes_per_peer),
-                self.total.long_bytes,
-                scale(limits.long_bytes),
-            )
-        };
-        has_room.then(|| {
-            peer.add_message(length);
-            self.total.add_message(length);
-            Charge {
-                peer_index,
-                generation,
-                key_or_length: match &mut self.open_sends {
-                    Some(sends) => sends.insert(tag, length),
-                    None => length as u32,
-                },
-            }
-        })
+        let peer = &mut entry.1;
+        peer.has_room(&self.total, &self.limits, length, is_reply)
+            .then(|| {
+                peer.add_message(length, is_reply);
+                self.total.add_message(length, is_reply);
+                Charge {
+                    peer_key: 2 * peer_index + u32::from(is_reply),
+                    generation,
+                    key_or_length: match &mut self.open_sends {
+                        Some(sends) => sends.insert(tag, length),
+                        None => length as u32,
+                    },
+                }
+            })
     }
 
     #[inline(always)]
@@ -213,20 +191,29 @@ impl SendBudget {
             Some(sends) => sends.remove(charge.key_or_length),
             None => charge.key_or_length,
         } as usize;
-        if charge.peer_index == REOPENED_CALL_INDEX {
+        if charge.peer_key == REOPENED_CALL_KEY {
             return;
         }
-        let (generation, peer) = &mut self.by_peer[charge.peer_index as usize];
+        let (generation, peer) = &mut self.by_peer[charge.peer_key as usize / 2];
+        let is_reply = charge.peer_key % 2 == 1;
         if *generation == charge.generation {
-            peer.remove_message(length);
+            peer.remove_message(length, is_reply);
         }
-        self.total.remove_message(length);
+        self.total.remove_message(length, is_reply);
     }
 
     #[inline(always)]
     pub fn prefetch_usage(&self, peer_index: u32) {
         prefetch_element(&self.by_peer, peer_index as usize);
     }
+}
+
+/// A peer none of whose announced messages has started for some time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StarvedPeer {
+    pub(super) waiting_since: Nanos,
+    /// That of its next message.
+    pub(super) length: usize,
 }
 
 /// Received messages that are in reassembly, held for a lease renewal, or not dequeued.
@@ -237,6 +224,11 @@ pub struct ReceiveBudget {
     /// The long replies in `usage`: their bytes, and their number for each call order.
     reply_bytes: usize,
     reply_counts: BTreeMap<CallOrder, u32>,
+    /// The engine's oldest open call, as last found while the budget was exceeded, and when to search again.
+    oldest_call: Option<CallOrder>,
+    search_at: Nanos,
+    /// The peer for which free memory is left to accumulate.
+    pub starved_peer: Option<StarvedPeer>,
     pool: BufferPool,
 }
 
@@ -252,6 +244,9 @@ impl ReceiveBudget {
             held_count: 0,
             reply_bytes: 0,
             reply_counts: BTreeMap::new(),
+            oldest_call: None,
+            search_at: 0,
+            starved_peer: None,
             pool,
         }
     }
@@ -279,26 +274,30 @@ impl ReceiveBudget {
         if length <= SHORT_MESSAGE_BYTES {
             self.usage.short_messages < self.limit.short_messages
         } else {
-            is_within_share(
-                length,
-                peer_bytes,
-                usize::MAX,
-                self.usage.long_bytes,
-                self.limit.long_bytes,
-            )
+            // A peer may use no more than is still free.
+            peer_bytes + length <= self.limit.long_bytes.saturating_sub(self.usage.long_bytes)
         }
     }
 
     /// Like `has_room`, with a reserve for replies. The application may be waiting for one while
     /// requests, or the replies to its later calls, fill the budget. Half of the reserve is for
-    /// replies to a peer's oldest open call.
+    /// replies to a peer's oldest open call, and one further message for the engine's oldest.
+    ///
+    /// A peer that has waited only since `waiting_since` leaves room for one that has waited longer.
     pub fn can_reserve(
         &self,
         reservation: Reservation,
         peer_bytes: usize,
+        waiting_since: Nanos,
         find_oldest_call: impl FnOnce() -> Option<CallOrder>,
     ) -> bool {
-        if self.has_room(reservation.length, peer_bytes) {
+        let starved_peer = self
+            .starved_peer
+            .filter(|peer| peer.waiting_since < waiting_since);
+        if self.has_room(
+            reservation.length,
+            peer_bytes + starved_peer.map_or(0, |peer| peer.length),
+        ) {
             return true;
         }
         let Some(order) = reservation.call_order.filter(|_| peer_bytes == 0) else {
@@ -307,11 +306,29 @@ impl ReceiveBudget {
         let Some(&oldest_order) = self.reply_counts.keys().next() else {
             return true;
         };
+        // Every call that is open after this one is later, so it cannot pass the reply while that is unread.
+        if order < oldest_order && Some(order) == self.oldest_call {
+            return true;
+        }
         let reserve_bytes = self.limit.long_bytes / REPLY_RESERVE_DIVISOR;
         let excess_bytes = self.usage.long_bytes.saturating_sub(self.limit.long_bytes);
         (self.reply_bytes < reserve_bytes / 2 || order < oldest_order)
             && (excess_bytes < reserve_bytes / 2
                 || (excess_bytes < reserve_bytes && find_oldest_call() == Some(order)))
+    }
+
+    /// Calls `find_oldest_call` if a reply may depend on its result. It also returns how many peers it searched.
+    #[inline]
+    pub fn update_oldest_call(
+        &mut self,
+        now: Nanos,
+        find_oldest_call: impl FnOnce() -> (Option<CallOrder>, usize),
+    ) {
+        if self.usage.long_bytes > self.limit.long_bytes && now >= self.search_at {
+            let (oldest_call, peer_count) = find_oldest_call();
+            self.oldest_call = oldest_call;
+            self.search_at = now + GRANT_RETRY_NS.max(peer_count as u64 * MICROSECOND);
+        }
     }
 
     pub fn add_reservation(&mut self, reservation: Reservation) {
@@ -397,7 +414,7 @@ mod tests {
         let counts = [0, 1, 2].map(|peer| {
             std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 0, 1, false)).count()
         });
-        assert_eq!(counts, [8, 4, 2]);
+        assert_eq!(counts, [8, 4, 1]);
         assert!(
             budget.reserve(create_id(0, 0), 0, 1, true).is_some(),
             "a reply has twice the limit"

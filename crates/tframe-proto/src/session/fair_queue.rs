@@ -9,6 +9,9 @@ use crate::collections::{List, ListPool, prefetch_element};
 /// A scan for late messages is repeated no sooner than this time per message that it has left.
 const SCAN_NS_PER_MESSAGE: Nanos = 4000;
 
+/// How long a queue stays in order after `order_peer`.
+const ORDERED_SERVICE_NS: Nanos = crate::SECOND;
+
 #[derive(Default)]
 struct PeerQueue {
     entries: List,
@@ -16,6 +19,8 @@ struct PeerQueue {
     is_in_rotation: bool,
     is_deferred: bool,
     is_paused: bool,
+    /// Until then the queue is served from its front, even if it is overloaded.
+    ordered_until: Nanos,
 }
 
 pub struct FairQueue<T> {
@@ -110,6 +115,21 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Sorts a peer's queue by `get_key`, and keeps newer messages from passing older ones for a while.
+    pub fn order_peer(&mut self, now: Nanos, peer_index: u32, get_key: impl Fn(&T) -> u64) {
+        let Some(peer) = self.peers.get_mut(peer_index as usize) else {
+            return;
+        };
+        peer.ordered_until = now + ORDERED_SERVICE_NS;
+        let mut entries = Vec::from_iter(std::iter::from_fn(|| {
+            self.pool.pop_end(&mut peer.entries, false)
+        }));
+        entries.sort_by_key(|(_, value)| get_key(value));
+        for entry in entries {
+            self.pool.push_back(&mut peer.entries, entry);
+        }
+    }
+
     /// Forgets the pause and the overload of the previous peer at `peer_index`.
     pub fn reset_peer(&mut self, peer_index: u32) {
         if let Some(peer) = self.peers.get_mut(peer_index as usize) {
@@ -171,9 +191,15 @@ impl<T> FairQueue<T> {
                     .get_back(&peer.entries)
                     .map_or(oldest, |entry| entry.0)
             };
-            let choice =
-                peer.backlog
-                    .choose_end(now, peer.entries.get_length().into(), oldest, get_newest);
+            let choice = match peer.backlog.choose_end(
+                now,
+                peer.entries.get_length().into(),
+                oldest,
+                get_newest,
+            ) {
+                Choice::Newest if now < peer.ordered_until => Choice::Oldest,
+                choice => choice,
+            };
             if let Some(duration) =
                 peer.backlog
                     .update_throttle(now, peer.entries.get_length().into(), || 0)
@@ -378,6 +404,18 @@ mod tests {
         assert_eq!(reader.measure_recovery(1), 0);
         reader.run(3 * SECOND, |_, _| {});
         assert_eq!(reader.refused_count, 0);
+    }
+
+    #[test]
+    fn a_constant_backlog_below_its_peak_is_served_in_order() {
+        let mut reader = Reader::default();
+        reader.run(100 * MILLISECOND, |reader, _| reader.refill(1000));
+        reader.run(12 * SECOND, |reader, _| reader.refill(700));
+        let late_waits = reader
+            .waits
+            .iter()
+            .filter(|(queued_at, _)| *queued_at > 4 * SECOND);
+        assert!(late_waits.map(|wait| wait.1).all(|wait| wait < SECOND));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A session: message numbers, deduplication, receipts, the lease and outcomes. It outlives the
 //! paths that carry it.
 
+mod announcements;
 mod backlog;
 mod budget;
 mod drain;
@@ -21,17 +22,19 @@ mod resync;
 mod scheduling;
 mod send;
 mod send_gap;
+mod send_usage;
 mod shared_lease;
 mod slots;
 mod state;
 mod tag_index;
 
 pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
-pub use budget::{Charge, ReceiveBudget, Reservation, SendBudget, Usage, is_within_share};
+pub use budget::{Charge, ReceiveBudget, Reservation, SendBudget, Usage};
 pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
 pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket};
+pub use send_usage::SendUsage;
 pub use shared_lease::{ClockSample, SharedLease};
 pub use state::{Session, SessionSettings};

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::announcements::MAX_ANNOUNCEMENTS;
 use super::backlog::{QueueTimes, TransferTime};
-use super::budget::{CallOrder, ReceiveBudget, Reservation};
+use super::budget::{CallOrder, ReceiveBudget, Reservation, StarvedPeer};
 use super::incoming::{CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::{CHUNK_OVERHEAD_BYTES, MAX_UNSCHEDULED_BYTES};
 use super::outbox::Outbox;
@@ -13,12 +14,10 @@ use crate::Nanos;
 use crate::congestion::{BACKLOG_DIVISOR, Demand, GrantWindow, LinkShare, LinkState, PathProfile};
 use crate::path::{Cursor, Flow, Path, PathLoss};
 use crate::stats::Counters;
-use crate::timeouts::RESERVATION_TIMEOUT_NS;
+use crate::timeouts::{RECENT_MESSAGE_NS, RESERVATION_TIMEOUT_NS};
 use crate::wire::frame::Frame;
 use crate::wire::tag::{self, SLOT_COUNT};
 
-/// Announcements kept per peer. The sender repeats those that are dropped.
-const MAX_ANNOUNCEMENTS: usize = 4096;
 /// Messages in reassembly per peer, above which one that needs no grant is dropped and then queried.
 const MAX_MESSAGES: usize = 2 * MAX_ANNOUNCEMENTS;
 /// A hole in a message is at most this far from the position of its chunk: twice the largest window.
@@ -33,6 +32,8 @@ pub struct Reassembly {
     waiting: BTreeSet<(u64, u64)>,
     /// Those among them that answer a call of this endpoint.
     waiting_replies: BTreeSet<(CallOrder, u64)>,
+    /// When `waiting` was last empty, or one of its messages started.
+    waiting_since: Nanos,
     /// Messages that are granted in part.
     started: Vec<u64>,
     slots: SlotTable,
@@ -137,6 +138,17 @@ impl Reassembly {
             .sum()
     }
 
+    /// Describes the peer if its next message has waited for so long that others must leave memory for it.
+    pub fn check_starvation(&self, now: Nanos) -> Option<StarvedPeer> {
+        let (_, number) = self.waiting.first()?;
+        (self.reserved_bytes == 0 && now >= self.waiting_since + RECENT_MESSAGE_NS).then(|| {
+            StarvedPeer {
+                waiting_since: self.waiting_since,
+                length: self.messages[number].length,
+            }
+        })
+    }
+
     fn find_best_started(&self) -> Option<(u64, u64)> {
         self.started
             .iter()
@@ -166,6 +178,7 @@ impl Reassembly {
                     && budget.can_reserve(
                         self.messages[number].get_reservation(),
                         self.reserved_bytes,
+                        self.waiting_since,
                         || outbox.find_oldest_call(),
                     )
             })
@@ -260,7 +273,7 @@ impl Reassembly {
         message.age_priority += self.announced_bytes / BACKLOG_DIVISOR;
         if message.is_unscheduled {
             let has_room =
-                budget.can_reserve(message.get_reservation(), self.reserved_bytes, || {
+                budget.can_reserve(message.get_reservation(), self.reserved_bytes, now, || {
                     outbox.find_oldest_call()
                 });
             if message.length > MAX_UNSCHEDULED_BYTES
@@ -277,6 +290,9 @@ impl Reassembly {
         } else {
             if self.waiting.len() >= MAX_ANNOUNCEMENTS {
                 return false;
+            }
+            if self.waiting.is_empty() {
+                self.waiting_since = now;
             }
             self.waiting.insert((message.get_priority(), number));
             self.waiting_replies
@@ -354,6 +370,7 @@ impl Reassembly {
             self.waiting_replies
                 .remove(&(message.call_order.unwrap_or_default(), number));
             self.started.push(number);
+            self.waiting_since = now;
 
             self.reserved_bytes += reserve_memory(message, budget);
             if let Some(flow) = flow.filter(|_| is_tagged) {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use super::announcements::AnnouncementWindow;
 use super::budget::ReceiveBudget;
 use super::drain::Drain;
 use super::failed_replies::FailedReplies;
@@ -61,6 +62,7 @@ impl Session {
     pub fn take_path(&mut self, budget: &mut ReceiveBudget) -> Option<Path> {
         self.discard_incoming(0..u64::MAX, 0, budget);
         self.reassembly = None;
+        self.announcements = AnnouncementWindow::default();
         self.drain = Drain::default();
         self.path.take()
     }
@@ -195,6 +197,8 @@ impl Session {
         if now < self.queries.get_deadline() {
             return;
         }
+        self.announcements
+            .retain_announced(|number| self.outbox.get_long_message(number).is_some());
         let min_age = path
             .get_stream_mut()
             .map_or(0, |stream| stream.get_min_query_age(now))
@@ -251,24 +255,25 @@ impl Session {
     }
 
     /// Repeats announcements if no grant has arrived since `cutoff`, and returns whether it did.
-    /// The receiver drops announcements when its table is full.
+    /// Either frame can be dropped at a full queue.
     fn repeat_announcements(&mut self, cutoff: Nanos) -> bool {
         let Some(path) = self.path.as_mut().filter(|_| self.granted_at <= cutoff) else {
             return false;
         };
-        let announcements = self
-            .outbox
-            .iter()
-            .filter_map(|(_, outgoing)| match &outgoing.body {
-                Body::Long(message)
-                    if !message.has_granted_bytes()
-                        && message.get_finish_time().is_none()
-                        && outgoing.submission.accepted_at <= cutoff =>
-                {
-                    Some(message.build_announcement())
-                }
-                _ => None,
-            });
+        let announcements =
+            self.outbox
+                .iter()
+                .filter_map(|(number, outgoing)| match &outgoing.body {
+                    Body::Long(message)
+                        if !message.has_granted_bytes()
+                            && message.get_finish_time().is_none()
+                            && !self.announcements.is_deferred(number)
+                            && outgoing.submission.accepted_at <= cutoff =>
+                    {
+                        Some(message.build_announcement())
+                    }
+                    _ => None,
+                });
         let mut has_repeated = false;
         for announcement in announcements.take(MAX_REPEATED_ANNOUNCEMENTS) {
             path.push_control(announcement);

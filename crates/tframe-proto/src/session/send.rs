@@ -100,7 +100,6 @@ impl Session {
         else {
             return;
         };
-        *is_announced = true;
         let unscheduled_bytes = match path.get_stream_mut() {
             _ if has_backlog => 0,
             None => self.settings.unscheduled_bytes,
@@ -109,6 +108,11 @@ impl Session {
                 .min(STREAM_UNSCHEDULED_FACTOR * self.settings.unscheduled_bytes)
                 .min(MAX_UNSCHEDULED_BYTES),
         };
+        if message.get_data().len() > unscheduled_bytes && !self.announcements.admit_message(number)
+        {
+            return;
+        }
+        *is_announced = true;
         message.start(path, unscheduled_bytes);
         if message.has_granted_bytes() {
             if let Some(stream) = path.get_stream_mut() {
@@ -133,6 +137,10 @@ impl Session {
 
     /// `slot` is 0 if the bytes must go as chunks.
     pub fn handle_grant(&mut self, now: Nanos, number: u64, slot: u8, limit: u64) {
+        if self.announcements.is_deferred(number) {
+            return;
+        }
+        self.announcements.remove_message(number);
         let (Some(path), Some((message, _))) = (&self.path, self.outbox.get_long_message(number))
         else {
             return;
@@ -164,6 +172,9 @@ impl Session {
         self.outbox.drop_empty_records(records);
         if self.is_resync_due() {
             self.continue_resync();
+        }
+        while let Some(number) = self.announcements.take_due_message() {
+            self.start_long_message(now, number);
         }
         let Some(path) = &mut self.path else {
             return false;
@@ -295,6 +306,7 @@ impl Session {
         records: &mut RecordStore,
     ) -> Option<Failure> {
         let message = self.outbox.remove_failed(number)?;
+        self.announcements.remove_message(number);
         let delivery = message.get_delivery(records);
         let is_cancelled_call = reason == FailureReason::Cancelled
             && message.submission.is_call()

@@ -12,6 +12,8 @@ const TARGET_DIVISOR: u64 = 4;
 /// The gap changes by this share of the round trip's relative distance from the target.
 const GAIN: f64 = 0.25;
 const MAX_RTT_RATIO: f64 = 3.0;
+/// A message that has waited is sent only while it has time for this many round trips.
+const MIN_REMAINING_ROUND_TRIPS: u64 = TARGET_DIVISOR - 1;
 
 /// Exists from the timeout of a message in the network until the queue is gone.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub struct SendGap {
     queued_at: Nanos,
     /// The flow's position and retransmitted bytes at that time, until the packet is acknowledged.
     pending: Option<(u64, u64)>,
+    /// The round trip of that packet, or 0 before the first.
+    last_rtt_ns: Nanos,
 }
 
 pub enum GapVerdict {
@@ -57,13 +61,17 @@ impl SendGap {
                 return GapVerdict::Wait(Nanos::MAX);
             }
             self.pending = None;
-            if self.sent_at > 0 {
-                // A retransmitted packet gives no sample.
-                let rtt_ns = if flow.get_retransmitted_bytes() > retransmitted_bytes {
-                    (now - self.sent_at).min(2 * target_ns)
-                } else {
-                    rtt.get_latest()
-                };
+            // A retransmitted packet gives no sample.
+            let is_retransmitted = flow.get_retransmitted_bytes() > retransmitted_bytes;
+            let rtt_ns = if is_retransmitted {
+                (now - self.sent_at).min(2 * target_ns)
+            } else {
+                rtt.get_latest()
+            };
+            // If the first packet is retransmitted, only the second tells a queue from an outage.
+            if self.sent_at > 0
+                && (std::mem::replace(&mut self.last_rtt_ns, rtt_ns) > 0 || !is_retransmitted)
+            {
                 let floor_ns = if rtt_ns > target_ns { rtt_ns } else { 0 };
                 let error = (rtt_ns as f64 / target_ns as f64).min(MAX_RTT_RATIO) - 1.0;
                 let gap_ns = self.gap_ns.max(floor_ns) as f64 * (1.0 + GAIN * error);
@@ -80,9 +88,9 @@ impl SendGap {
             return GapVerdict::Wait(self.sent_at + self.gap_ns);
         }
         // A message that has waited for too long to pass the queue leaves the turn to the next.
-        if self.gap_ns > 0
-            && refuse_at.saturating_sub(now) < max_wait_ns - max_wait_ns / TARGET_DIVISOR
-        {
+        let needed_ns = (MIN_REMAINING_ROUND_TRIPS * self.last_rtt_ns)
+            .min(max_wait_ns - max_wait_ns / TARGET_DIVISOR);
+        if self.gap_ns > 0 && refuse_at.saturating_sub(now) < needed_ns {
             return GapVerdict::Wait(Nanos::MAX);
         }
         self.sent_at = now;

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::announcements::AnnouncementWindow;
+use super::budget::CallOrder;
 use super::drain::Drain;
 use super::failed_replies::FailedReplies;
 use super::inbox::Inbox;
@@ -35,6 +37,7 @@ pub struct Session {
     pub(super) queries: QuerySchedule,
     /// Long messages with granted bytes to send, by priority.
     pub(super) sendable: BinaryHeap<Reverse<(u64, u64)>>,
+    pub(super) announcements: AnnouncementWindow,
     pub(super) granted_at: Nanos,
     pub(super) holding_time: HoldingTimeReporter,
     pub(super) inbox: Inbox,
@@ -60,6 +63,7 @@ impl Session {
             outbox: Outbox::default(),
             queries: QuerySchedule::default(),
             sendable: BinaryHeap::new(),
+            announcements: AnnouncementWindow::default(),
             granted_at: 0,
             holding_time: HoldingTimeReporter::default(),
             inbox: Inbox::default(),
@@ -87,6 +91,10 @@ impl Session {
     #[inline(always)]
     pub fn get_path_mut(&mut self) -> Option<&mut Path> {
         self.path.as_mut()
+    }
+
+    pub fn find_oldest_call(&self) -> Option<CallOrder> {
+        self.outbox.find_oldest_call()
     }
 
     pub fn get_reassembly(&self) -> Option<&Reassembly> {

@@ -73,6 +73,9 @@ pub(super) struct Inbox {
     overtake_count: usize,
     /// A message of each sender whose requests stay in the engine.
     blocked_senders: Vec<MessageId>,
+    /// The indices of the senders that have been blocked, until the engine starts over with their oldest
+    /// message. Their messages go back meanwhile, so that none overtakes one that has gone back.
+    returning_senders: Vec<u32>,
     /// Whether the engine has more messages.
     pub(super) has_backlog: bool,
     renewal_deadline: Nanos,
@@ -90,6 +93,11 @@ impl Inbox {
     #[inline(always)]
     pub(super) fn push(&mut self, message: Received, is_first: bool) {
         self.renewal_count = self.renewal_count.saturating_sub(1);
+        if is_first {
+            let sender_index = message.header.id.get_sender_index();
+            self.returning_senders
+                .retain(|&index| index != sender_index);
+        }
         let overtakes = is_first && self.first_count < self.messages.len();
         if overtakes && self.overtake_count < MAX_OVERTAKE_COUNT {
             self.messages.insert(self.first_count, message);
@@ -116,7 +124,8 @@ impl Inbox {
                 0 => self.overtake_count = 0,
                 _ => self.first_count -= 1,
             }
-            if now < message.header.valid_until {
+            let sender_index = message.header.id.get_sender_index();
+            if now < message.header.valid_until && !self.returning_senders.contains(&sender_index) {
                 if !(message.is_request()
                     && slots.is_full_of_replies(&Target::Peer(message.get_peer())))
                 {
@@ -167,6 +176,7 @@ impl Inbox {
 
     #[cold]
     fn block_sender(&mut self, id: MessageId, commands: &mut Sender<Command>) {
+        self.returning_senders.push(id.get_sender_index());
         if self
             .blocked_senders
             .iter()

@@ -1,17 +1,20 @@
 //! Adapters to [`tower_service::Service`] for callers and servers.
 
 use std::convert::Infallible;
-use std::future::{Ready, poll_fn, ready};
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{BoxFuture, Either, FutureExt, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tframe_proto::{Destination, Payload, SendError};
 use tower_service::Service;
 
-use super::{Call, Endpoint, Failure, Received};
+use super::channel::Channel;
+use super::{Call, Endpoint, Failure, Received, retry_on_event};
 use crate::interface::{Operation, Target};
 
 /// How many replies may wait for capacity in `serve`, as a multiple of its concurrency.
@@ -19,13 +22,68 @@ const WAITING_REPLY_RATIO: usize = 16;
 
 /// A [`Service`] that calls one destination.
 ///
-/// `poll_ready` waits until a short request fits the queue, but reserves nothing, so a call can
-/// still fail with `backpressure`. A retry layer should repeat only failures whose delivery is `no`.
+/// `poll_ready` waits until a short request fits the queue. A request that does not fit waits for capacity, and
+/// the service is not ready meanwhile. A retry layer should repeat only failures whose delivery is `no`.
 #[derive(Debug)]
 pub struct Client {
     endpoint: Endpoint,
     target: Target,
     listener: Option<event_listener::EventListener>,
+    /// The last request that did not fit. Its future owns it.
+    waiting_call: Weak<WaitingCall>,
+}
+
+/// A request that its future or the service's next `poll_ready` submits, whichever first finds capacity.
+struct WaitingCall {
+    endpoint: Endpoint,
+    channel: Arc<Channel>,
+    target: Target,
+    state: Mutex<CallState>,
+}
+
+enum CallState {
+    Unsent(Bytes),
+    /// `None` once the future has taken the result.
+    Submitted(Option<Result<Call, SendError>>),
+}
+
+impl WaitingCall {
+    /// Returns false while the request does not fit.
+    fn try_submit(&self) -> bool {
+        let mut state = self.state.lock();
+        if let CallState::Unsent(request) = &*state {
+            let (target, payload) = (self.target.clone(), Payload::Shared(request));
+            match (self.endpoint).submit_to(
+                &self.channel,
+                Operation::CallWhenReady,
+                target,
+                payload,
+            ) {
+                Err(SendError::Backpressure) => return false,
+                result => *state = CallState::Submitted(Some(result.map(Call))),
+            }
+        }
+        true
+    }
+
+    async fn wait_for_reply(self: Arc<Self>) -> Result<Bytes, Failure> {
+        let result = retry_on_event(&self.channel.capacity, || {
+            if !self.try_submit() {
+                self.channel.begin_wait(false);
+            }
+            self.take_result()
+        })
+        .await;
+        drop(self);
+        result?.await
+    }
+
+    fn take_result(&self) -> Option<Result<Call, SendError>> {
+        match &mut *self.state.lock() {
+            CallState::Unsent(_) => None,
+            CallState::Submitted(result) => result.take(),
+        }
+    }
 }
 
 impl Clone for Client {
@@ -37,15 +95,20 @@ impl Clone for Client {
 impl Service<Bytes> for Client {
     type Response = Bytes;
     type Error = Failure;
-    type Future = Either<Call, Ready<Result<Bytes, Failure>>>;
+    type Future = Either<Call, BoxFuture<'static, Result<Bytes, Failure>>>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Failure>> {
-        let channel = self.endpoint.get_shared().get_channel(&self.target);
+        let waiting_call = self.waiting_call.upgrade();
+        let channel = match &waiting_call {
+            Some(call) => &call.channel,
+            None => self.endpoint.get_shared().get_channel(&self.target),
+        };
         loop {
-            match (
-                channel.check(Operation::Call, &self.target, 0),
-                &mut self.listener,
-            ) {
+            let result = match &waiting_call {
+                Some(call) if !call.try_submit() => Err(SendError::Backpressure),
+                _ => channel.check(Operation::Call, &self.target, 0),
+            };
+            match (result, &mut self.listener) {
                 (Err(SendError::Backpressure), None) => {
                     self.listener = Some(channel.capacity.listen())
                 }
@@ -68,7 +131,17 @@ impl Service<Bytes> for Client {
             Payload::Shared(&request),
         ) {
             Ok(ticket) => Either::Left(Call(ticket)),
-            Err(error) => Either::Right(ready(Err(error.into()))),
+            Err(SendError::Backpressure) => {
+                let call = Arc::new(WaitingCall {
+                    endpoint: self.endpoint.clone(),
+                    channel: self.endpoint.get_shared().get_channel(&self.target).clone(),
+                    target: self.target.clone(),
+                    state: Mutex::new(CallState::Unsent(request)),
+                });
+                self.waiting_call = Arc::downgrade(&call);
+                Either::Right(call.wait_for_reply().boxed())
+            }
+            Err(error) => Either::Right(std::future::ready(Err(error.into())).boxed()),
         }
     }
 }
@@ -80,6 +153,7 @@ impl Endpoint {
             endpoint: self.clone(),
             target: destination.into().into(),
             listener: None,
+            waiting_call: Weak::new(),
         }
     }
 

@@ -93,7 +93,7 @@ impl Shared {
             adapters.push(Adapter::new(command_receiver, completion_sender));
             channels.push(Arc::new(Channel::new(
                 (command_sender, completion_receiver),
-                &poller.get_config().limits,
+                poller.0.get_limits(),
                 notifications.clone(),
                 poller.get_index(),
                 poller.get_waker(),

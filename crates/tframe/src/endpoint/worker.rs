@@ -96,6 +96,12 @@ impl Worker {
     fn exchange_records(&mut self) -> bool {
         let runner = get_runner(&mut self.runner);
         let now = runner.get_pass_time();
+        // A borrower returns the engine when its daemon is lost, so only this thread reattaches.
+        if let PollerKind::Attached(poller) = &mut runner.poller.0
+            && let Some(limits) = poller.take_new_limits()
+        {
+            self.channel.set_limits(limits);
+        }
         publish_completions(&mut runner.adapter, &self.channel);
         let command_count = runner.apply_queued_commands();
         if runner.adapter.commands.queue.is_producer_blocked() {

@@ -28,6 +28,8 @@ struct SenderState {
     message_count: usize,
     /// Whether the application has asked for none of its messages.
     is_blocked: bool,
+    /// Whether it has been blocked, and resumes in order once the application has none of its messages.
+    is_returning: bool,
     is_paused: bool,
 }
 
@@ -182,7 +184,7 @@ impl Reporter {
         if std::mem::take(&mut self.has_dequeues) {
             self.window.adjust_limit(now, self.has_backlog);
         }
-        self.resume_delivery(engine);
+        self.resume_delivery(now, engine);
     }
 
     /// Reports an event of an engine in the daemon, which has applied the window.
@@ -280,6 +282,10 @@ impl Reporter {
                     Operation::Reply(request) => engine.reply(now, request, payload, options),
                 };
                 if let Err(error) = result {
+                    // The application has been told that the reply is accepted, and may never read this outcome.
+                    if let Some(request) = operation.find_unanswered_request(error) {
+                        engine.report_failed_reply(now, request);
+                    }
                     self.report_refusal(tag, error);
                 } else if self.submit_count % OWNER_SAMPLE_INTERVAL == 1
                     && !matches!(operation, Operation::Reply(_))
@@ -335,10 +341,11 @@ impl Reporter {
             Command::SetSenderBlocked(id, is_blocked) => {
                 let index = id.get_sender_index();
                 if let Some(sender) = self.senders.get_mut(index as usize) {
-                    sender.is_blocked = is_blocked;
+                    (sender.is_blocked, sender.is_returning) = (is_blocked, true);
                     self.pause_sender(engine, index);
                 }
             }
+            Command::ReportFailedReply(request) => engine.report_failed_reply(now, request),
             Command::ReportOversizedReply(request) => engine.report_oversized_reply(now, request),
             Command::Cancel(target, tag) => {
                 engine.cancel_submission(now, target.as_destination(), tag)
@@ -410,12 +417,19 @@ impl Reporter {
         }
     }
 
-    fn resume_delivery(&mut self, engine: &mut Engine) {
+    fn resume_delivery(&mut self, now: Nanos, engine: &mut Engine) {
         engine.set_delivery_paused(self.window.is_full());
         self.paused_senders.retain(|&index| {
             let sender = &mut self.senders[index as usize];
-            sender.is_paused =
-                sender.is_blocked || sender.message_count >= self.window.get_sender_limit();
+            let limit = if sender.is_returning {
+                1
+            } else {
+                self.window.get_sender_limit()
+            };
+            sender.is_paused = sender.is_blocked || sender.message_count >= limit;
+            if !sender.is_paused && std::mem::take(&mut sender.is_returning) {
+                engine.order_sender_messages(now, index);
+            }
             engine.set_sender_paused(index, sender.is_paused);
             sender.is_paused
         });
@@ -509,5 +523,67 @@ impl Handler for Reporter {
             }
             event => unreachable!("no completion stands for {event:?}"),
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::interface::create_queue;
+    use crate::poller::PollerKind;
+    use crate::{Config, MemoryNetwork, Poller, read_clock};
+
+    fn wait_for_event<T>(poller: &mut Poller, select: impl Fn(Event) -> Option<T>) -> T {
+        loop {
+            match poller.poll_event().map(&select) {
+                Some(Some(value)) => return value,
+                Some(None) => {}
+                None => _ = poller.wait(None),
+            }
+        }
+    }
+
+    #[test]
+    fn reply_that_the_engine_refuses_fails_its_call() {
+        let mut config = Config::default();
+        (
+            config.limits.max_message_bytes,
+            config.limits.long_bytes_per_peer,
+        ) = (2000, 2000);
+        let network = MemoryNetwork::new();
+        let mut poller = network.bind("192.0.2.1:0", &config).unwrap().remove(0);
+        let address = poller.get_info().address;
+        let requests = [0, 1, 2].map(|tag| {
+            let options = SendOptions {
+                tag,
+                timeout_ns: 30_000_000_000,
+            };
+            poller.call(address, b"", options).unwrap();
+            wait_for_event(&mut poller, |event| match event {
+                Event::Message(request) => Some(request.id),
+                _ => None,
+            })
+        });
+        let mut adapter = Adapter::new(create_queue().unwrap().1, create_queue().unwrap().0);
+        let PollerKind::Embedded(embedded) = &mut poller.0 else {
+            unreachable!("a memory network has no daemon")
+        };
+        // The third reply exceeds twice `long_bytes_per_peer`.
+        for (tag, request) in (10..).zip(requests) {
+            let command = Command::Submit {
+                operation: Operation::Reply(request),
+                target: Target::Peer(request.get_peer()),
+                tag,
+                deadline: read_clock() + 30_000_000_000,
+                is_fail_fast: false,
+            };
+            let payload = Payload::Slice(&[0; 2000]);
+            (adapter.reporter).apply_command(read_clock(), &mut embedded.engine, command, payload);
+        }
+        let failure = wait_for_event(&mut poller, |event| match event {
+            Event::Failed { tag, reason, .. } => Some((tag, reason)),
+            _ => None,
+        });
+        assert_eq!(failure, (2, FailureReason::ReplyFailed));
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tframe_proto::{
     Delivery, Destination, FailureReason, FencedPeer, MessageId, MessageKind, Nanos, PathKind,
-    PeerEvent, PeerId, PeerIdentity,
+    PeerEvent, PeerId, PeerIdentity, SendError,
 };
 
 pub(crate) const MAX_NAME_BYTES: usize = 255;
@@ -76,6 +76,18 @@ pub(crate) enum Operation {
     CallWhenReady,
 }
 
+impl Operation {
+    /// Returns the request whose caller must be told that its accepted reply was refused with `error`. An
+    /// oversized reply is reported where its size is checked.
+    pub(crate) fn find_unanswered_request(self, error: SendError) -> Option<MessageId> {
+        match (self, error) {
+            (_, SendError::TooLarge { .. }) => None,
+            (Self::Reply(request), _) => Some(request),
+            _ => None,
+        }
+    }
+}
+
 /// The fields of a [`tframe_proto::Message`] that are plain data.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MessageHeader {
@@ -131,6 +143,8 @@ pub(crate) enum Command {
         address: SocketAddr,
         is_behind_nat: bool,
     },
+    /// Fails the call of a request whose reply was accepted and will not reach the engine.
+    ReportFailedReply(MessageId),
 }
 
 /// What an engine reports to an application.

@@ -52,6 +52,14 @@ impl PollerKind {
         dispatch!(self, has_open_sends())
     }
 
+    /// Returns the limits that apply, which a daemon may have lowered.
+    pub(crate) fn get_limits(&self) -> &tframe_proto::Limits {
+        match self {
+            Self::Embedded(poller) => &poller.get_config().limits,
+            Self::Attached(poller) => poller.get_limits(),
+        }
+    }
+
     pub(crate) fn may_sleep(&mut self) -> bool {
         dispatch!(self, may_sleep())
     }

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Limits, SHORT_MESSAGE_BYTES, SendError, is_within_share};
+use tframe_proto::{Limits, SendError, SendUsage};
 
 use crate::interface::Target;
 
@@ -11,37 +11,17 @@ use crate::interface::Target;
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
     pub(crate) length: usize,
-    /// As in the engine, a reply has twice the limits.
     pub(crate) is_reply: bool,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Usage {
-    short_messages: usize,
-    long_bytes: usize,
-    reply_count: usize,
-}
-
-impl Usage {
-    #[inline(always)]
-    fn apply_charge(&mut self, charge: Charge, operation: fn(usize, usize) -> usize) {
-        if charge.length <= SHORT_MESSAGE_BYTES {
-            self.short_messages = operation(self.short_messages, 1);
-        } else {
-            self.long_bytes = operation(self.long_bytes, charge.length);
-        }
-        self.reply_count = operation(self.reply_count, charge.is_reply.into());
-    }
 }
 
 /// Counts the messages without an outcome, per target and in total.
 ///
 /// Each `list_charges` argument returns the target and the charge of every such message.
 pub(crate) struct Budget {
-    limits: Limits,
+    pub(super) limits: Limits,
     /// Absent while the total would be within the share of a single target.
-    targets: Option<FxHashMap<Target, Usage>>,
-    total: Usage,
+    targets: Option<FxHashMap<Target, SendUsage>>,
+    total: SendUsage,
 }
 
 impl Budget {
@@ -49,7 +29,7 @@ impl Budget {
         Self {
             limits: limits.clone(),
             targets: None,
-            total: Usage::default(),
+            total: SendUsage::default(),
         }
     }
 
@@ -89,19 +69,13 @@ impl Budget {
     }
 
     #[inline(always)]
-    fn accepts_any_reply(&self, usage: Usage) -> bool {
-        let accepts_length = |length| {
-            self.has_capacity(
-                usage,
-                Charge {
-                    length,
-                    is_reply: true,
-                },
-            )
-        };
-        usage.reply_count == 0
-            || ((usage.short_messages == 0 || accepts_length(0))
-                && (usage.long_bytes == 0 || accepts_length(self.limits.max_message_bytes)))
+    fn accepts_any_reply(&self, usage: SendUsage) -> bool {
+        [(false, 0), (true, self.limits.max_message_bytes)]
+            .into_iter()
+            .all(|(is_long, length)| {
+                usage.get_amount(is_long, true) == 0
+                    || usage.has_room(&self.total, &self.limits, length, true)
+            })
     }
 
     #[cold]
@@ -109,7 +83,7 @@ impl Budget {
         &mut self,
         target: &Target,
         list_charges: impl FnOnce() -> Charges,
-    ) -> Usage {
+    ) -> SendUsage {
         let targets = self.targets.get_or_insert_with(|| {
             let mut targets = FxHashMap::default();
             list_charges()
@@ -120,31 +94,13 @@ impl Budget {
     }
 
     #[inline(always)]
-    fn has_capacity(&self, usage: Usage, Charge { length, is_reply }: Charge) -> bool {
-        let (total, limits) = (self.total, &self.limits);
-        let scale = |limit: usize| limit.saturating_mul(1 + usize::from(is_reply));
-        if length <= SHORT_MESSAGE_BYTES {
-            is_within_share(
-                1,
-                usage.short_messages,
-                scale(limits.short_messages_per_peer),
-                total.short_messages,
-                scale(limits.short_messages),
-            )
-        } else {
-            is_within_share(
-                length,
-                usage.long_bytes,
-                scale(limits.long_bytes_per_peer),
-                total.long_bytes,
-                scale(limits.long_bytes),
-            )
-        }
+    fn has_capacity(&self, usage: SendUsage, Charge { length, is_reply }: Charge) -> bool {
+        usage.has_room(&self.total, &self.limits, length, is_reply)
     }
 
     #[inline(always)]
     pub(crate) fn add_charge(&mut self, target: &Target, charge: Charge) {
-        self.total.apply_charge(charge, usize::wrapping_add);
+        self.total.add_message(charge.length, charge.is_reply);
         if let Some(targets) = &mut self.targets {
             add_target_charge(targets, target, charge);
         }
@@ -152,24 +108,26 @@ impl Budget {
 
     #[inline(always)]
     pub(crate) fn release_charge(&mut self, target: &Target, charge: Charge) {
-        self.total.apply_charge(charge, usize::wrapping_sub);
+        self.total.remove_message(charge.length, charge.is_reply);
         let Some(targets) = &mut self.targets else {
             return;
         };
-        if self.total == Usage::default() {
+        if self.total == SendUsage::default() {
             self.targets = None;
         } else if let Entry::Occupied(mut entry) = targets.entry(target.clone()) {
-            entry.get_mut().apply_charge(charge, usize::wrapping_sub);
-            if *entry.get() == Usage::default() {
+            entry
+                .get_mut()
+                .remove_message(charge.length, charge.is_reply);
+            if *entry.get() == SendUsage::default() {
                 entry.remove();
             }
         }
     }
 }
 
-fn add_target_charge(targets: &mut FxHashMap<Target, Usage>, target: &Target, charge: Charge) {
+fn add_target_charge(targets: &mut FxHashMap<Target, SendUsage>, target: &Target, charge: Charge) {
     targets
         .entry(target.clone())
         .or_default()
-        .apply_charge(charge, usize::wrapping_add);
+        .add_message(charge.length, charge.is_reply);
 }

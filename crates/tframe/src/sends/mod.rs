@@ -53,6 +53,10 @@ impl<State> SendTable<State> {
         }
     }
 
+    pub(crate) fn get_limits(&self) -> &Limits {
+        &self.budget.limits
+    }
+
     pub(crate) fn set_limits(&mut self, limits: &Limits) {
         self.budget = Budget::new(limits);
         list_charges(&self.entries)

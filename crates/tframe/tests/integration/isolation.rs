@@ -230,3 +230,91 @@ fn busy_serve_yields_to_its_executor() {
         served_count.get() == 400
     });
 }
+
+/// The replies to later calls arrive first, each from its own server, and exceed the receive limit.
+#[test]
+fn reply_to_the_oldest_call_passes_the_replies_of_other_servers() {
+    // The shorter reply needs no grant.
+    for length in [10_000, 100_000] {
+        let mut config = Config::default();
+        (
+            config.limits.max_message_bytes,
+            config.limits.receive_long_bytes,
+        ) = (length, 8 * length);
+        let network = MemoryNetwork::new();
+        let client = bind_in_memory(&network, "192.0.2.1:0", &config);
+        let servers = [(); 14].map(|()| bind_in_memory(&network, "192.0.2.2:0", &config));
+        let calls = servers
+            .each_ref()
+            .map(|server| client.call(server.get_info().address, b"").unwrap());
+        let requests = servers
+            .each_ref()
+            .map(|server| server.recv_timeout(TIMEOUT).unwrap());
+        let reply = create_payload(0, length);
+        for (server, request) in servers.iter().zip(&requests).rev() {
+            server.reply(request, &reply).unwrap();
+            thread::sleep(Duration::from_millis(5));
+        }
+        for call in calls {
+            assert!(call.wait().unwrap() == reply);
+        }
+    }
+}
+
+#[test]
+fn requests_of_a_blocked_caller_stay_in_order() {
+    const CALL_COUNT: u16 = 2000;
+    let mut config = Config::default();
+    (
+        config.limits.max_message_bytes,
+        config.limits.long_bytes_per_peer,
+    ) = (10_000, 20_000);
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &config);
+    let calls = Vec::from_iter(
+        (0..CALL_COUNT).map(|index| client.call(address, &index.to_le_bytes()).unwrap()),
+    );
+    wait_until_received(&server, 1 + u64::from(CALL_COUNT));
+    let reply = create_payload(0, 10_000);
+    // Four replies fill the budget, so one that overtakes four others would stop the caller.
+    let _server_thread = thread::spawn(move || {
+        for _ in 0..CALL_COUNT {
+            let request = server.recv_blocking().unwrap();
+            block_on(server.reply_when_ready(&request, &reply)).unwrap();
+        }
+        server
+    });
+    for call in calls {
+        call.wait().unwrap();
+    }
+}
+
+#[test]
+fn many_callers_with_unread_replies_do_not_block_a_server() {
+    let mut config = Config::default();
+    (config.limits.max_message_bytes, config.limits.long_bytes) = (10_000, 400_000);
+    let network = MemoryNetwork::new();
+    config.max_engines = Some(1);
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &config);
+    let callers = [(); 12].map(|()| bind_in_memory(&network, "192.0.2.3:0", &config));
+    let (reply, mut unread_calls) = (create_payload(0, 10_000), Vec::new());
+    for caller in &callers {
+        unread_calls.extend(start_calls(caller, address, 70));
+        wait_until_received(&server, 1 + unread_calls.len() as u64);
+        while let Some(request) = server.try_recv() {
+            server.reply(&request, &reply).unwrap();
+        }
+    }
+    let call = client.call(address, b"other").unwrap();
+    let request =
+        std::iter::from_fn(|| server.recv_timeout(TIMEOUT)).find(|request| request.data == "other");
+    server.reply(&request.unwrap(), &reply).unwrap();
+    assert!(call.wait().unwrap() == reply);
+}

@@ -236,3 +236,53 @@ fn reply_to_a_dropped_call_is_not_confirmed() {
         }
     }
 }
+
+#[test]
+fn open_calls_to_an_address_fail_no_accepted_reply_to_the_same_peer() {
+    let mut config = Config::default();
+    (config.max_engines, config.limits.short_messages_per_peer) = (Some(1), 2);
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &config);
+    let _reverse_calls = [(); 2].map(|()| server.call(client.get_info().address, b"").unwrap());
+    (0..2).for_each(|_| assert!(client.recv_timeout(TIMEOUT).is_some()));
+    // The client's budget allows two calls without an outcome, and counts none whose reply has arrived.
+    let calls = [(); 4].map(|()| {
+        let call = tframe::block_on(client.call_when_ready(address, b"ping")).unwrap();
+        let request = server.recv_timeout(TIMEOUT).unwrap();
+        (call, server.reply(&request, b"pong").unwrap())
+    });
+    for (call, receipt) in calls {
+        assert_eq!(call.wait().unwrap(), "pong");
+        receipt.wait().unwrap();
+    }
+}
+
+#[test]
+fn tower_client_waits_for_the_capacity_of_long_requests() {
+    let mut config = Config::default();
+    (
+        config.limits.max_message_bytes,
+        config.limits.long_bytes_per_peer,
+    ) = (10_000, 20_000);
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &config);
+    let (mut service, request) = (client.create_client(address), create_payload(0, 10_000));
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let mut calls = Vec::new();
+    while calls.len() < 10 && tower::Service::poll_ready(&mut service, &mut context).is_ready() {
+        calls.push(tower::Service::call(&mut service, request.clone()));
+    }
+    assert_eq!(calls.len(), 3, "two requests fit, and one waits");
+    spawn_echo_server(&server);
+    // The service becomes ready although nothing polls the waiting call.
+    tframe::block_on(tower::ServiceExt::ready(&mut service)).unwrap();
+    for call in calls {
+        assert!(tframe::block_on(call).unwrap() == request);
+    }
+}

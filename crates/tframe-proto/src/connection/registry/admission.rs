@@ -230,11 +230,17 @@ impl Registry {
             self.set_key(id, create_key(peer));
             (peer, id)
         });
-        if let Some(entry) = dialer_entry.filter(|entry| entry.is_forced_tcp && entry.key.is_none())
-            && let Some(peer) = self.peers.get_mut(peer)
-        {
-            peer.is_forced_tcp = true;
-            peer.forced_addresses.extend(entry.address);
+        // The operator may have forced the address that was dialled, or the one that the peer states.
+        let stated_address = hellos.get_remote_location().get_dial_address();
+        let holder_entry =
+            stated_address.and_then(|address| self.get_entry(self.find_address(address)?));
+        for entry in [dialer_entry, holder_entry.cloned()].into_iter().flatten() {
+            if entry.is_forced_tcp
+                && entry.key.is_none()
+                && let Some(peer) = self.peers.get_mut(peer)
+            {
+                peer.force_by_address(entry.address);
+            }
         }
         Ok(Admission {
             hellos,

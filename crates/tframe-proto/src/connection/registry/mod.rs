@@ -239,6 +239,26 @@ impl Registry {
         }
     }
 
+    /// Forces the peers that state the address of `id` to TCP, if `id` has reached no peer. Their subflows are
+    /// returned. The statement needs no proof, because it only moves the peer that makes it.
+    pub fn force_stating_peers(&mut self, id: SubflowId) -> Vec<SubflowId> {
+        let entry = self.get_entry(id).filter(|entry| entry.key.is_none());
+        let Some(address) = entry.and_then(|entry| entry.address) else {
+            return Vec::new();
+        };
+        let mut subflows = Vec::new();
+        for peer in self.peers.iter_mut() {
+            let incumbent = peer.succession.get_incumbent();
+            if incumbent.and_then(|incumbent| incumbent.location.get_dial_address())
+                == Some(address)
+            {
+                peer.force_by_address(Some(address));
+                subflows.extend(&peer.subflows);
+            }
+        }
+        subflows
+    }
+
     /// Ends the forcing of the peer of `id`, and of the peers that were forced to TCP by the address
     /// that `id` now holds. Returns their subflows.
     pub fn take_forced_subflows(&mut self, id: SubflowId) -> Vec<SubflowId> {

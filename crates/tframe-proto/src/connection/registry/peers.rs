@@ -33,6 +33,15 @@ pub struct Peer {
     pub next_extra_at: Nanos,
 }
 
+impl Peer {
+    /// Records that the operator has forced the peer to TCP by naming `address`.
+    pub fn force_by_address(&mut self, address: Option<std::net::SocketAddr>) {
+        self.is_forced_tcp = true;
+        self.forced_addresses
+            .extend(address.filter(|address| !self.forced_addresses.contains(address)));
+    }
+}
+
 #[derive(Debug, Default)]
 #[cfg_attr(test, derive(Clone))]
 pub struct PeerTable {

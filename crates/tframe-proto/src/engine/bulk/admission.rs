@@ -54,13 +54,27 @@ impl LongAdmission {
     pub fn review(
         &mut self,
         now: Nanos,
-        link: &LinkState,
+        link: &mut LinkState,
         subflows: &mut SubflowTable,
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Vec<u32> {
-        let transfer = TransferTime::new(link);
         let reviewed: Vec<u32> = std::mem::take(&mut self.indices).into_iter().collect();
+        let sessions = reviewed
+            .iter()
+            .filter_map(|&index| Some(&subflows.get(index)?.session));
+        for session in sessions.clone() {
+            if session
+                .get_reassembly()
+                .is_some_and(|reassembly| reassembly.get_priority().is_some())
+            {
+                link.record_waiting_sender(now, session.get_remote_host());
+            }
+        }
+        budget.starved_peer = sessions
+            .filter_map(|session| session.get_reassembly()?.check_starvation(now))
+            .min();
+        let transfer = TransferTime::new(link);
         let mut summary = WaitingSummary::default();
         for &index in &reviewed {
             let Some(subflow) = subflows.get_mut(index) else {
@@ -83,7 +97,7 @@ impl LongAdmission {
             }
         }
         let Some((oldest, newest)) = summary.oldest.zip(summary.newest) else {
-            *self = Self::default();
+            (*self, budget.starved_peer) = Default::default();
             return reviewed;
         };
         self.is_deferring = self

@@ -295,12 +295,15 @@ impl Engine {
                 let Ok(id) = self.resolve_target(now, target) else {
                     return;
                 };
-                let released = self.group.with_registry(|registry| {
+                let others = self.group.with_registry(|registry| {
                     registry.set_forced_tcp(id, forced);
-                    (!forced).then(|| registry.take_forced_subflows(id))
+                    match forced {
+                        true => registry.force_stating_peers(id),
+                        false => registry.take_forced_subflows(id),
+                    }
                 });
                 self.broadcast_command(now, Target::Subflow(id), || Command::ApplyForcedTcp);
-                for other in released.into_iter().flatten() {
+                for other in others {
                     self.route_command(now, Target::Subflow(other), Command::ApplyForcedTcp);
                 }
             }

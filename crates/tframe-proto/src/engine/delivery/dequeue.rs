@@ -144,10 +144,17 @@ impl Engine {
 
     #[inline]
     pub(crate) fn refuse_late_messages(&mut self, now: Nanos) {
+        self.delivery.receive_budget.update_oldest_call(now, || {
+            let subflows = &self.data.subflows;
+            let calls = subflows
+                .iter()
+                .filter_map(|subflow| subflow.session.find_oldest_call());
+            (calls.min(), subflows.iter().count())
+        });
         if now >= self.bulk.admission.get_deadline() {
             let indices = self.bulk.admission.review(
                 now,
-                &self.bulk.link_state,
+                &mut self.bulk.link_state,
                 &mut self.data.subflows,
                 &mut self.delivery.receive_budget,
                 &mut self.counters,
@@ -293,6 +300,12 @@ impl Engine {
             is_paused,
             &mut self.delivery.receive_budget,
         );
+    }
+
+    /// Puts a sender's queued messages in the order of their submission, and serves them so for a while. A
+    /// caller that fills its reply budget may await its calls in order, and read none of the later replies.
+    pub fn order_sender_messages(&mut self, now: Nanos, sender_index: u32) {
+        self.delivery.events.order_inbound(now, sender_index);
     }
 
     /// Returns how many one-way messages and requests are queued, paused or not.

@@ -91,6 +91,14 @@ impl EventQueues {
         }
     }
 
+    pub fn order_inbound(&mut self, now: Nanos, peer_index: u32) {
+        self.inbound
+            .order_peer(now, peer_index, |event| match event {
+                Event::Message(message) => message.id.number,
+                _ => u64::MAX,
+            });
+    }
+
     pub fn reset_sender(&mut self, peer_index: u32) {
         self.inbound.reset_peer(peer_index);
     }

@@ -146,3 +146,44 @@ fn forced_tcp_during_an_extra_handshake_leaves_no_subflow_without_a_path() {
         }
     }
 }
+
+#[test]
+fn forced_tcp_applies_to_a_peer_whose_address_is_unproven() {
+    for connects_first in [true, false] {
+        let (mut pair, client_address) = (Pair::new(), Some(get_address(0).into()));
+        let get_client_path = |pair: &Pair| pair.engines[0].list_peers()[0].path;
+        if connects_first {
+            pair.send_to(1, 0, 10);
+            pair.run(crate::SECOND);
+        }
+        pair.engines[1].set_forced_tcp(pair.now, client_address, true);
+        pair.run(crate::SECOND);
+        pair.send_to(1, 1, 10);
+        pair.run(crate::SECOND);
+        assert_eq!(get_client_path(&pair), Some(PathKind::Tcp));
+        pair.engines[1].set_forced_tcp(pair.now, client_address, false);
+        pair.run(120 * crate::SECOND);
+        assert_eq!(get_client_path(&pair), Some(PathKind::Framed));
+    }
+}
+
+#[test]
+fn dial_that_reaches_a_forced_peer_continues_on_kernel_tcp() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(crate::SECOND);
+    pair.engines[1].set_forced_tcp(pair.now, Some(Destination::Name("side0")), true);
+    pair.run(crate::SECOND);
+    pair.engines[0].reconnect_all(pair.now);
+    pair.send_to(1, 1, 10);
+    pair.run(crate::SECOND);
+    let (address, options) = (get_address(0).into(), SendOptions::default());
+    (pair.engines[1].send(pair.now, address, b"by address"[..].into(), options)).unwrap();
+    // Without an answer to its claim probe, the subflow of the address dials.
+    pair.run_with(crate::SECOND, |packet| {
+        let is_probe =
+            Segment::parse(&packet, true).is_ok_and(|segment| segment.has_flag(packet::SYN));
+        Vec::from_iter((!is_probe).then_some(packet))
+    });
+    assert_eq!(pair.list_payloads(0), [b"by address"]);
+}

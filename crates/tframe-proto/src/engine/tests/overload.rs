@@ -1,7 +1,24 @@
-//! Repair under overload.
+//! Budgets, admission and repair under overload.
 
-use super::{Packets, Pair};
-use crate::MILLISECOND;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+
+use super::cancellation::{count_cancellations, list_requests, start_calls};
+use super::deadlines::{create_connected_pair, list_failures};
+use super::{Packets, Pair, get_address};
+use crate::congestion::RemoteHosts;
+use crate::{Link, MILLISECOND, Nanos, SECOND, SendError, SendOptions};
+
+fn submit_message(
+    pair: &mut Pair,
+    address: SocketAddr,
+    data: &Bytes,
+    timeout_ns: Nanos,
+) -> Result<(), SendError> {
+    let options = SendOptions { tag: 1, timeout_ns };
+    pair.engines[0].send(pair.now, address.into(), data.into(), options)
+}
 
 #[test]
 fn a_stalled_reader_does_not_get_the_whole_backlog_at_every_query() {
@@ -63,7 +80,7 @@ fn overloaded_link_sheds_no_message_that_can_still_finish() {
         let timeout_ns = if has_time { 60_000 } else { 300 } * MILLISECOND;
         let result = pair.engines[0].send(
             pair.now,
-            super::get_address(1).into(),
+            get_address(1).into(),
             (&[0; 600]).into(),
             crate::SendOptions { tag, timeout_ns },
         );
@@ -85,7 +102,7 @@ fn run_slow_reader(
     paused_steps: std::ops::Range<u64>,
     count_sends: impl Fn(u64, u64) -> u64,
 ) -> (u64, crate::Nanos) {
-    let mut pair = super::deadlines::create_connected_pair([4096; 2]);
+    let mut pair = create_connected_pair([4096; 2]);
     pair.engines[0].set_accepts_delay(accepts_delay);
     let (mut open_count, mut max_delay_ns) = (0, 0);
     for step in 0..20_000 {
@@ -93,7 +110,7 @@ fn run_slow_reader(
         for _ in 0..count_sends(step, open_count) {
             let result = pair.engines[0].send(
                 now,
-                super::get_address(1).into(),
+                get_address(1).into(),
                 (&now.to_be_bytes()).into(),
                 Default::default(),
             );
@@ -151,7 +168,7 @@ fn pauses_closed_loops_and_waiting_senders_are_not_refused() {
 #[test]
 fn backlog_of_an_outage_refuses_no_send() {
     for (outage_ms, expected) in [(1, Err(crate::SendError::Backpressure)), (200, Ok(()))] {
-        let mut pair = super::deadlines::create_connected_pair([4096; 2]);
+        let mut pair = create_connected_pair([4096; 2]);
         pair.send_to(1, 1, 100);
         pair.run_with(outage_ms * MILLISECOND, |_| Vec::new());
         let receiver = pair.engines[1].data.subflows.mark_ready(0).unwrap();
@@ -161,7 +178,7 @@ fn backlog_of_an_outage_refuses_no_send() {
         pair.run(MILLISECOND);
         let result = pair.engines[0].send(
             pair.now,
-            super::get_address(1).into(),
+            get_address(1).into(),
             b"next".into(),
             Default::default(),
         );
@@ -172,13 +189,13 @@ fn backlog_of_an_outage_refuses_no_send() {
 #[test]
 fn queued_cancellation_passes_a_later_pause() {
     for pauses_all_senders in [false, true] {
-        let mut pair = super::deadlines::create_connected_pair([4096; 2]);
-        super::cancellation::start_calls(&mut pair, 0..1, 10);
+        let mut pair = create_connected_pair([4096; 2]);
+        start_calls(&mut pair, 0..1, 10);
         pair.run(MILLISECOND);
-        super::cancellation::start_calls(&mut pair, 1..10, 10);
+        start_calls(&mut pair, 1..10, 10);
         for is_cancelled in [false, true] {
             if is_cancelled {
-                pair.engines[0].cancel(pair.now, super::get_address(1).into(), 0);
+                pair.engines[0].cancel(pair.now, get_address(1).into(), 0);
             }
             let mut packets = Packets::default();
             pair.engines[0].transmit(pair.now, &mut packets);
@@ -193,7 +210,140 @@ fn queued_cancellation_passes_a_later_pause() {
             pair.engines[1].set_sender_paused(0, true);
         }
         pair.run(MILLISECOND);
-        assert_eq!(super::cancellation::count_cancellations(&pair), 1);
+        assert_eq!(count_cancellations(&pair), 1);
         assert_eq!(pair.engines[1].get_receive_usage(), (9, 0));
     }
+}
+
+#[test]
+fn dead_peers_leave_room_for_a_live_one_within_the_total_limit() {
+    for (length, dead_count) in [(10, 1000), (20_000, 1000), (4 << 20, 32)] {
+        let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; length]));
+        for port in 1..=dead_count {
+            let address = SocketAddr::from(([192, 0, 2, 9], port));
+            while submit_message(&mut pair, address, &data, SECOND).is_ok() {}
+        }
+        assert_eq!(
+            submit_message(&mut pair, get_address(1), &data, SECOND),
+            Ok(())
+        );
+        for port in 1..=5000 {
+            _ = submit_message(
+                &mut pair,
+                SocketAddr::from(([192, 0, 2, 10], port)),
+                &data,
+                SECOND,
+            );
+        }
+        let (status, limits) = (pair.engines[0].get_status(), &pair.engines[0].config.limits);
+        assert!(status.queued_short_messages <= limits.short_messages);
+        assert!(status.queued_long_bytes <= limits.long_bytes);
+    }
+}
+
+#[test]
+fn replies_and_other_sends_have_separate_budgets() {
+    for are_replies_first in [true, false] {
+        let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; 4 << 20]));
+        start_calls(&mut pair, 0..100, 10);
+        pair.run(10 * MILLISECOND);
+        let (requests, now) = (list_requests(&pair), pair.now);
+        for is_reply in [are_replies_first, !are_replies_first] {
+            let (engine, options) = (&mut pair.engines[1], SendOptions::default());
+            let accepted = requests.iter().filter(|request| match is_reply {
+                true => engine
+                    .reply(now, **request, (&data).into(), options)
+                    .is_ok(),
+                false => engine
+                    .send(now, request.get_peer().into(), (&data).into(), options)
+                    .is_ok(),
+            });
+            assert_eq!(accepted.count(), if is_reply { 64 } else { 32 });
+        }
+    }
+}
+
+#[test]
+fn slow_sender_causes_no_refusal_of_another_hosts_messages() {
+    let mut pair = create_connected_pair([4 << 20; 2]);
+    let slow_host = RemoteHosts::new([192, 0, 2, 9].into());
+    let data = Bytes::from(vec![0; 4_000_000]);
+    let link_state = &mut pair.engines[1].bulk.link_state;
+    pair.now = link_state.receive_at_50_mbps(pair.now, slow_host);
+    assert!(link_state.get_receive_limit().unwrap() < 0.007);
+    for _ in 0..4 {
+        submit_message(&mut pair, get_address(1), &data, 500 * MILLISECOND).unwrap();
+    }
+    pair.run(SECOND);
+    assert_eq!(list_failures(&pair.events[0]), []);
+    assert_eq!(pair.list_confirmed_tags().len(), 4);
+}
+
+#[test]
+fn earlier_timeout_does_not_starve_the_messages_of_a_later_outage() {
+    for idle_ms in [100, 2000] {
+        let mut pair = create_connected_pair([4096; 2]);
+        let data = Bytes::from(vec![0; 1000]);
+        submit_message(&mut pair, get_address(1), &data, 20 * MILLISECOND).unwrap();
+        pair.run_with(40 * MILLISECOND, |_| Vec::new());
+        pair.run(idle_ms * MILLISECOND);
+        assert_eq!(list_failures(&std::mem::take(&mut pair.events[0])).len(), 1);
+        for _ in 0..100 {
+            submit_message(&mut pair, get_address(1), &data, SECOND).unwrap();
+        }
+        pair.run_with(280 * MILLISECOND, |_| Vec::new());
+        pair.run(SECOND);
+        assert_eq!(pair.list_confirmed_tags().len(), 100, "idle_ms = {idle_ms}");
+    }
+}
+
+#[test]
+fn burst_of_long_messages_loses_no_announcement() {
+    const MESSAGE_COUNT: usize = 30_000;
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let mut config = (*engine.config).clone();
+        config.link = Link::new(Some(25_000_000_000));
+        *engine = crate::Engine::create_group(config, 0).remove(0);
+    }
+    pair.send_to(1, 0, 10);
+    pair.run(10 * MILLISECOND);
+    let data = Bytes::from(vec![0; 4000]);
+    for _ in 0..MESSAGE_COUNT {
+        submit_message(&mut pair, get_address(1), &data, 5 * SECOND).unwrap();
+    }
+    pair.run(2 * SECOND);
+    assert_eq!(pair.list_confirmed_tags().len(), 1 + MESSAGE_COUNT);
+    assert_eq!(pair.engines[1].get_counters().dropped_queue_full, 0);
+}
+
+/// Side 0 is its own greedy sender, and each dequeue frees too little memory for side 1's message.
+#[test]
+fn shorter_messages_do_not_keep_another_peer_from_receive_memory() {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[0].config).clone();
+    config.limits.receive_long_bytes = 6_000_000;
+    pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
+    let (shorter, longer) = (
+        Bytes::from(vec![0; 300_000]),
+        Bytes::from(vec![0; 2_000_000]),
+    );
+    let send_shorter =
+        |pair: &mut Pair| submit_message(pair, get_address(0), &shorter, 5 * SECOND).unwrap();
+    (0..30).for_each(|_| send_shorter(&mut pair));
+    let is_delivered = (0..400).any(|step| {
+        if step == 20 {
+            let (address, options) = (get_address(0).into(), SendOptions::default());
+            (pair.engines[1].send(pair.now, address, (&longer).into(), options)).unwrap();
+        }
+        pair.engines[0].set_delivery_paused(true);
+        pair.run(10 * MILLISECOND);
+        pair.engines[0].set_delivery_paused(false);
+        let Some(crate::Event::Message(message)) = pair.engines[0].poll_event(pair.now) else {
+            return false;
+        };
+        send_shorter(&mut pair);
+        message.data.len() == longer.len()
+    });
+    assert!(is_delivered);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use tframe_io::Ports;
-use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Nanos, Payload};
+use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Limits, Nanos, Payload};
 
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
@@ -55,6 +55,8 @@ pub(crate) struct AttachedPoller {
     /// The `dialled_peers` of the last connection, until there is another.
     dialled_peers: BTreeMap<SocketAddr, bool>,
     sends: OpenSends,
+    /// Whether the endpoint has reattached since the last `take_new_limits`.
+    has_new_limits: bool,
     events: EventQueue,
     pub(crate) driver: Driver,
     signal: Arc<Signal>,
@@ -190,6 +192,7 @@ impl AttachedPoller {
             fences: VecDeque::new(),
             dialled_peers: BTreeMap::new(),
             sends: OpenSends::new(&connection.acceptance.get_limits()),
+            has_new_limits: false,
             events: EventQueue::new(),
             driver: Driver::new(read_clock(), SpinPolicy::from_config(config)),
             signal: Arc::new(Signal::new().map_err(BindError::System)?),
@@ -300,6 +303,7 @@ impl AttachedPoller {
             Some(Err(mpsc::TryRecvError::Empty)) => return,
             _ => return self.start_reattachment(),
         };
+        self.has_new_limits = true;
         let failures = self.sends.set_limits(&connection.acceptance.get_limits());
         self.queue_failures(failures);
         connection
@@ -470,6 +474,16 @@ impl AttachedPoller {
 
     pub(crate) fn get_info(&self) -> &EndpointInfo {
         self.monitor.get_info()
+    }
+
+    /// Returns the limits that the last daemon has granted.
+    pub(crate) fn get_limits(&self) -> &Limits {
+        self.sends.table.get_limits()
+    }
+
+    #[inline]
+    pub(crate) fn take_new_limits(&mut self) -> Option<&Limits> {
+        std::mem::take(&mut self.has_new_limits).then(|| self.get_limits())
     }
 
     pub(crate) fn get_config(&self) -> &Config {

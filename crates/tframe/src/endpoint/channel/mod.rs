@@ -371,6 +371,15 @@ impl Channel {
         }
     }
 
+    /// Adopts the limits of a new daemon.
+    #[cold]
+    pub(super) fn set_limits(&self, limits: &Limits) {
+        let mut state = self.state.lock();
+        state.slots.set_limits(limits);
+        // This also unblocks the senders and wakes the futures that now have capacity.
+        self.read_and_unlock(state, usize::MAX);
+    }
+
     /// Returns the refusal that `submit` would return.
     pub(super) fn check(
         &self,

@@ -1,0 +1,68 @@
+//! The rule by which a send is admitted. Each layer that accepts sends applies it to those that it has
+//! accepted and that have no outcome. A lower layer has a subset of them, and so admits the send too.
+
+use crate::limits::{Limits, SHORT_MESSAGE_BYTES};
+
+/// One part in this many of each total is for peers that have little outstanding.
+const RESERVE_DIVISOR: usize = 4;
+/// The reserve is enough for this many peers, or for as many as it has room for one message.
+const RESERVE_PEER_COUNT: usize = 1024;
+
+/// The open sends to one peer, or to all. Short messages are counted, and long ones measured in bytes.
+///
+/// Replies are counted apart, and have twice the limits. Otherwise two endpoints whose budgets are full of
+/// calls to each other would refuse every reply, and replies to a paused caller would block other sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[doc(hidden)]
+pub struct SendUsage([[usize; 2]; 2]);
+
+/// Returns whether a message is long, and what it takes from its limit.
+#[inline(always)]
+fn measure_message(length: usize) -> (bool, usize) {
+    let is_long = length > SHORT_MESSAGE_BYTES;
+    (is_long, if is_long { length } else { 1 })
+}
+
+impl SendUsage {
+    /// Returns the bytes of the long messages or the number of the short ones, of replies or of other sends.
+    #[inline(always)]
+    pub fn get_amount(&self, is_long: bool, is_reply: bool) -> usize {
+        self.0[usize::from(is_reply)][usize::from(is_long)]
+    }
+
+    /// Counts a message of `length` bytes.
+    #[inline(always)]
+    pub fn add_message(&mut self, length: usize, is_reply: bool) {
+        let (is_long, amount) = measure_message(length);
+        self.0[usize::from(is_reply)][usize::from(is_long)] += amount;
+    }
+
+    /// Reverses [`add_message`](Self::add_message).
+    #[inline(always)]
+    pub fn remove_message(&mut self, length: usize, is_reply: bool) {
+        let (is_long, amount) = measure_message(length);
+        self.0[usize::from(is_reply)][usize::from(is_long)] -= amount;
+    }
+
+    /// Returns whether a peer with this usage may get another message of `length` bytes.
+    ///
+    /// A peer may use no more than is still free. Each dead peer halves that, so the last part of the total
+    /// is given out in small shares.
+    #[inline(always)]
+    pub fn has_room(&self, total: &Self, limits: &Limits, length: usize, is_reply: bool) -> bool {
+        let (is_long, amount) = measure_message(length);
+        let [peer_limit, total_limit] = match is_long {
+            false => [limits.short_messages_per_peer, limits.short_messages],
+            true => [limits.long_bytes_per_peer, limits.long_bytes],
+        }
+        .map(|limit| limit.saturating_mul(1 + usize::from(is_reply)));
+        let free = total_limit.saturating_sub(total.get_amount(is_long, is_reply));
+        let reserve = total_limit / RESERVE_DIVISOR;
+        let share = if free >= reserve + amount {
+            free
+        } else {
+            free.min(amount.max(reserve / RESERVE_PEER_COUNT))
+        };
+        self.get_amount(is_long, is_reply) + amount <= peer_limit.min(share)
+    }
+}
