@@ -1,0 +1,8 @@
+# A refused dial to a paused client failed its replies
+
+- **Found by** a model-run fault test, on real processes.
+- **Symptom.** Clients behind a firewall that resets SYNs were paused for 2 s, and 80 of 80 replies failed as `unreachable`.
+- **Cause.** The server reset the stalled flow, and [misread the refusal of its dial](bug-refused-dial-fails-replies.md).
+- **Fix.** The same. The 11 s cover the pause of 10 s that a flow outlives.
+- **Cost.** A longer pause of such a client still fails its replies.
+- **Tests.** `refused_reverse_dial_fails_no_message_for_a_live_client` and `message_for_a_dead_client_fails_before_its_timeout` in `crates/tframe-proto/tests/connections/redials.rs`.
