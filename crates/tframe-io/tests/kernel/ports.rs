@@ -316,3 +316,33 @@ fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
         tframe_io::drop_capabilities().unwrap();
     }
 }
+
+#[test]
+fn deletion_of_the_bound_address_is_noticed() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let _peer = create_link(IPV4, 1500);
+    let run_ip = |arguments: String| {
+        let status = std::process::Command::new("ip")
+            .args(arguments.split(' '))
+            .status();
+        assert!(status.unwrap().success(), "ip {arguments} failed");
+    };
+    for (object, ips, suffix) in [
+        ("address", ["10.1.0.1", "10.1.0.2"], "/32 dev eth0"),
+        ("address", ["fd01::1", "fd01::2"], "/128 dev eth0 nodad"),
+        ("route", ["10.2.0.1", "10.3.0.1"], "/32 dev lo"),
+    ] {
+        let kind = if object == "route" { "local " } else { "" };
+        for ip in ips {
+            run_ip(format!("{object} add {kind}{ip}{suffix}"));
+        }
+        let address = SocketAddr::new(parse_address(ips[0]), 0);
+        let ports = wait_until(|| Ports::reserve(address, 1).ok());
+        for (ip, expected_count) in [(ips[1], 0), (ips[0], 1)] {
+            run_ip(format!("{object} delete {kind}{ip}{suffix}"));
+            assert_eq!(ports.read_address_removals(), expected_count, "{ip}");
+        }
+    }
+}

@@ -44,7 +44,8 @@ impl Output for StreamWrites {
 pub struct Process {
     pub engine: Engine,
     pub events: Vec<Event>,
-    is_running: bool,
+    /// A process that is not running still accepts connections, as a paused one does.
+    pub is_running: bool,
     /// Dials to this address reach the process, unless a later one has it too. Without a process they are refused.
     pub listener_address: Option<SocketAddr>,
     pub source_address: SocketAddr,
@@ -58,6 +59,8 @@ pub struct Process {
 pub struct Network {
     pub now: Nanos,
     pub processes: Vec<Process>,
+    /// Whether no dial gets an answer, while established connections work.
+    pub is_table_full: bool,
     /// A load balancer's address, and the process that gets its new connections.
     pub forwarded_address: Option<(SocketAddr, usize)>,
     /// For each sending end, the receiving end and the data in flight.
@@ -207,7 +210,7 @@ impl Network {
             _ => (processes.iter()).rposition(|process| process.listener_address == Some(remote)),
         };
         let mut indices = listener.into_iter().chain([dialer.0]);
-        if indices.any(|index| processes[index].is_partitioned) {
+        if self.is_table_full || indices.any(|index| processes[index].is_partitioned) {
             return;
         }
         let Some(listener) = listener else {

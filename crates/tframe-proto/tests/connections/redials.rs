@@ -174,6 +174,29 @@ fn message_for_a_dead_client_fails_before_its_timeout() {
     assert!(network.now < start + 1300 * MILLISECOND);
 }
 
+#[test]
+fn refusal_is_conclusive_once_the_client_has_accepted_a_dial() {
+    let mut network = Network::default();
+    let [server, client] =
+        [("server", 1), ("client", 2)].map(|(name, host)| network.start_process(name, host));
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    network.processes[client].is_running = false;
+    let now = network.now;
+    network.processes[server].engine.reconnect_all(now);
+    let tag = (network.start_send(server, Destination::Name("client"), 60 * SECOND)).unwrap();
+    network.run_for(400 * MILLISECOND);
+    network.kill_process(client);
+    let start = network.now;
+    assert_eq!(
+        network.wait_for_outcome(server, tag),
+        Err(FailureReason::Unreachable)
+    );
+    assert!(
+        network.now < start + 10 * MILLISECOND,
+        "the message has waited for a redial"
+    );
+}
+
 /// Returns a client that has reached backend `a` through a load balancer, and the backends `a` and `b`.
 /// The load balancer then selects `b`, and the client has no connection.
 fn start_balanced_client(network: &mut Network) -> [usize; 3] {
@@ -213,4 +236,51 @@ fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_a
     assert_eq!(counters.paths_opened, 2, "the path to b must stay");
     network.forwarded_address = Some((get_address(BALANCER_HOST), backend));
     assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
+}
+
+/// See `journal/bug-full-table-ends-established-flow.md`.
+#[test]
+#[should_panic(expected = "the proof of the address has expired")]
+fn accepted_connection_carries_addressed_messages_with_a_full_table() {
+    let mut network = Network::default();
+    let [initiator, responder] = [1, 2].map(|host| network.start_process("", host));
+    assert_eq!(network.send_to_host(initiator, 2), Ok(()));
+    assert_eq!(network.send_to_host(responder, 1), Ok(()));
+    network.is_table_full = true;
+    for _ in 0..20 {
+        network.run_for(SECOND);
+        assert_eq!(network.send_to_host(initiator, 2), Ok(()));
+        let outcome = network.send_to_host(responder, 1);
+        assert_eq!(outcome, Ok(()), "the proof of the address has expired");
+    }
+}
+
+/// See `journal/bug-one-way-firewall-no-redial.md`.
+#[test]
+#[should_panic(expected = "the client has not noticed the lost connection")]
+fn idle_client_behind_a_one_way_firewall_recovers_within_a_second() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    network.run_for(SECOND);
+    (
+        network.is_table_full,
+        network.processes[client].is_partitioned,
+    ) = (true, true);
+    let destination = Destination::Name("client");
+    assert!(
+        network
+            .send_message(server, destination, 3 * SECOND)
+            .is_err()
+    );
+    (
+        network.is_table_full,
+        network.processes[client].is_partitioned,
+    ) = (false, false);
+    let outcome = network.send_message(server, destination, SECOND);
+    assert_eq!(
+        outcome,
+        Ok(()),
+        "the client has not noticed the lost connection"
+    );
 }

@@ -36,9 +36,11 @@ fn seeded_schedules_keep_every_promise() {
     // 7059288: a full peer table has a known peer between its hello and its `Bind`.
     // 7088130: a refused process is the only one of its name in a full peer table.
     // 7122262: two processes of one name start within a round trip.
+    // 9075922: a firewall forgets a dial to a paused peer, whose kernel keeps the ports of all pings.
+    // 9103042: a receiver supersedes a paused process, and exits before it reports the successor.
     let mixed_seeds = (300..500).chain([
         18_868, 44_735, 54_709, 62_130, 98_991, 116_614, 119_735, 169_236, 7_001_142, 7_059_288,
-        7_088_130, 7_122_262, 9_198_754,
+        7_088_130, 7_122_262, 9_075_922, 9_103_042, 9_198_754,
     ]);
     let runs = unmixed_seeds
         .map(|seed| (seed, true))
@@ -87,6 +89,25 @@ fn superseded_sender_stays_refused_at_a_restarted_container() {
         let violations = run_seed(seed, &options).violations;
         assert!(violations.is_empty(), "seed {seed}: {:#?}", violations[0]);
     }
+}
+
+fn assert_no_violation(seed: u64) {
+    let violations = run_seed(seed, &FaultOptions::default()).violations;
+    assert!(violations.is_empty(), "seed {seed}: {:#?}", violations[0]);
+}
+
+/// See `journal/bug-stale-probe-ports.md`.
+#[test]
+#[should_panic(expected = "FallbackInTime")]
+fn duplicated_packets_delay_no_message_for_a_second() {
+    assert_no_violation(9_195_583);
+}
+
+/// See `journal/bug-stale-probe-ports.md`.
+#[test]
+#[should_panic(expected = "FramingResumes")]
+fn framing_resumes_after_lasting_loss_behind_half_open_entries() {
+    assert_no_violation(20_040_824);
 }
 
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.

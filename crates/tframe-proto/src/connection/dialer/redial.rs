@@ -85,6 +85,12 @@ impl RedialPolicy {
         };
     }
 
+    /// Records that a silent peer's kernel has accepted a dial. No firewall refuses the dials then, so a
+    /// later refusal is conclusive.
+    pub fn handle_accepted_dial(&mut self) {
+        self.peer_redial_deadline = None;
+    }
+
     pub(super) fn handle_request(&mut self) {
         self.has_request = true;
     }

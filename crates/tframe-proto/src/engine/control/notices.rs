@@ -54,6 +54,8 @@ impl Engine {
                 subflow.dialer.skip_backoff(now);
                 if subflow.dialer.is_queued() {
                     self.await_claim(now, id);
+                } else if subflow.dialer.is_dialing() {
+                    self.abandon_overdue_dial(now, id);
                 }
             }
         }

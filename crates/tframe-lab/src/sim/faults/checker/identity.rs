@@ -173,13 +173,13 @@ impl Checker<'_> {
         (self.acceptances.iter())
             .filter(|acceptance| self.get_lifetime(acceptance.sender).supersedes(process))
             .chain(self.fences.iter().filter(|fence| {
-                // An application that is not reading may exit before it sees the acceptance.
-                let host = self.get_lifetime(fence.receiver).endpoint;
+                // An application may exit before it sees the acceptance.
+                let receiver = self.get_lifetime(fence.receiver);
                 fence.sender == process.incarnation
-                    && self
-                        .absences
-                        .iter()
-                        .any(|(other, span)| *other == host && span.contains(&fence.time))
+                    && (receiver.exit <= fence.time
+                        || self.absences.iter().any(|(other, span)| {
+                            *other == receiver.endpoint && span.contains(&fence.time)
+                        }))
             }))
             .map(|contact| contact.receiver)
     }

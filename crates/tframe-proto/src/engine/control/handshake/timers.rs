@@ -4,6 +4,7 @@ use super::table::Entry;
 use crate::Nanos;
 use crate::connection::{DialFailure, DialPurpose, MessageFailure};
 use crate::engine::Engine;
+use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
     HANDSHAKE_TIMEOUT_NS, MAX_HANDSHAKE_PING_NS, MAX_STALL_CHECK_NS, MIN_HANDSHAKE_PING_NS,
@@ -45,6 +46,18 @@ impl Engine {
         }
     }
 
+    /// Ends the dial of `id` if it waits only because its peer may be slow. An endpoint with that address
+    /// has just completed a handshake, which shows more than a ping can.
+    pub(in crate::engine) fn abandon_overdue_dial(&mut self, now: Nanos, id: SubflowId) {
+        let overdue = self.control.handshakes.iter().find(|(_, entry)| {
+            matches!(entry, Entry::Opening(opening)
+                if opening.overdue_since.is_some() && opening.dial.is_some_and(|dial| dial.peer == id))
+        });
+        if let Some((index, _)) = overdue {
+            self.fail_handshake(now, index, PathLoss::Revoked.into());
+        }
+    }
+
     /// Gives a dial that has timed out with `failure` more time if its peer may only be slow.
     fn extend_dial(&mut self, now: Nanos, index: u32, failure: DialFailure) -> Option<()> {
         let (min_responsive_ns, min_interval_ns) = match failure {
@@ -65,6 +78,9 @@ impl Engine {
             *opening.overdue_since.get_or_insert(now),
             opening.handshake.get_kernel_rtt(),
         );
+        if let Some(subflow) = self.data.subflows.find(dial.peer) {
+            subflow.dialer.redial.handle_accepted_dial();
+        }
         if self.get_responsive_time(dial.address, since) >= Some(min_responsive_ns) {
             return None;
         }
