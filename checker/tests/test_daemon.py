@@ -18,6 +18,7 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import (
     DAEMON_FAULTS,
     DPDK_CONFIG,
+    INTERFACE_VERSION,
     WITHOUT_CAPABILITIES,
     Daemon,
     DaemonFaultSchedule,
@@ -139,6 +140,7 @@ def test_sends_get_outcomes_while_the_daemon_is_paused_or_dead(lab: Lab, applica
     assert len(record.identifiers[pair.client.incarnation]) == 2
 
 
+@pytest.mark.benchmark
 @pytest.mark.parametrize("role", ["initiator", "responder"])
 def test_killed_application_is_reported_to_peers_and_freed(lab: Lab, role: str) -> None:
     cluster = lab.cluster
@@ -325,7 +327,7 @@ def test_errors_name_their_remedies(lab: Lab) -> None:
         child = start_command(f"{pipe} --daemon {other_path}")
         with listener.accept()[0] as connection:
             connection.send(encode_version(99, b"9.9.9"))
-            check_error(child, "version mismatch", "9.9.9", "version 99", "version 2")
+            check_error(child, "version mismatch", "9.9.9", "version 99", f"version {INTERFACE_VERSION}")
     other_path.unlink()
     other_path.write_text("[limits]\nmax_peers = 100000")
     check_error(start_command(f"daemon --socket {other_path}", ()), "is not a socket")
