@@ -1,0 +1,16 @@
+# Conflicts between documents
+
+A model-run reading of the documents at aa69945 found nine pairs of statements that disagreed. Each was settled for the
+stronger statement unless that cannot be kept.
+
+| Stronger statement | Other statement | Decision |
+| --- | --- | --- |
+| A send to a draining endpoint waits | It fails as `unreachable` | Each described one case: a send that must dial waits, and a connected peer's fails with delivery `no`. Neither is stronger, because waiting delays a failover, and programs rely on both. Both documents now name their case |
+| A bind returns at once | It waits 1 s for the port, 10 s for a link, or 3 to 5 s for the daemon | It returns at once whenever it can succeed at once. A bind reports whether it has the port, so without the waits a restart after SIGKILL, or beside a restarting daemon, would fail instead |
+| Capabilities are needed only to open the devices | They are needed in a VRF, on link-local addresses and for in-window RSTs | Linux checks the capability on each new socket, and each handshake needs a new socket. Only a privileged process could keep the stronger statement, which is the daemon |
+| DPDK 22.11 or later | 23.11 and later | 22.11 or later. CI tests with 22.11 and links with a current version |
+| `drop_capabilities` drops all capabilities | A DPDK thread keeps them | A port can be reopened after a reset only inside the process that uses it, and only with capabilities. Dropping them would break that promise, so the setting names the exception |
+| Load balancers cause no fallback | Proxy modes do | A proxy ends the TCP connection and builds new headers, so no header field of the sender reaches the receiver. No system can frame through one; the fallback promise covers it |
+| A stray RST costs at most a resend | It costs a new flow | No message fails, as `test_stray_resets_and_data_cost_at_most_a_resend` checks. A RST with the expected sequence number cannot be told from a firewall's, and ends the flow's entry in each firewall that it crosses, so the resend needs a new flow |
+| Flows outlive pauses of 10 s | Each engine resets one stalled flow per second | Where pings are filtered, a paused peer and a blocked flow look the same until a new flow is tried. Never trying one would break the fallback within one second. No message fails by the reset |
+| A send to a closed port fails at once | A dead DPDK endpoint gives timeouts | A DPDK process is its address's only network stack, so its death is that of a host, and nothing is left to send a RST. Applications that attach to a DPDK daemon do leave a closed port |
