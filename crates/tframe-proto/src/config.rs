@@ -47,6 +47,9 @@ pub struct Config {
     pub max_burst_bytes: usize,
     /// The link that the endpoint is attached to. Endpoints on one link share clones of it.
     pub link: Link,
+    /// Reads the clock for a [`Handler`](crate::Handler)'s reply, which may come long after the `now` of its
+    /// message. The default returns 0, for a handler that takes no time.
+    pub read_clock: fn() -> crate::Nanos,
     /// Reassembly buffers. Endpoints in one process may share clones of it.
     pub buffer_pool: BufferPool,
     /// Number of engines.
@@ -94,6 +97,7 @@ impl Config {
             mtu: 1500,
             max_burst_bytes: 65_535,
             link: Link::new(None),
+            read_clock: || 0,
             buffer_pool: BufferPool::default(),
             engine_count: 1,
             min_engine_count: usize::MAX,

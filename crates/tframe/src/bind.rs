@@ -436,6 +436,7 @@ pub(crate) fn create_embedded_pollers(
         mtu: attachment.mtu,
         max_burst_bytes: attachment.max_burst_bytes,
         link: Link::clone(&attachment.link),
+        read_clock,
         buffer_pool: BUFFER_POOL.clone(),
         engine_count: config.engines,
         min_engine_count: attachment.min_engine_count,

@@ -13,13 +13,13 @@ use crate::interface::{Command, Completion, MessageHeader, Operation, Target, re
 
 /// The connections on which an engine dials itself.
 #[derive(Default)]
-struct OwnStreams {
+pub(super) struct OwnStreams {
     other_ends: HashMap<StreamId, StreamId>,
     writes: Vec<(StreamId, Vec<u8>)>,
 }
 
 impl OwnStreams {
-    fn serve_engine(&mut self, now: u64, engine: &mut Engine, address: SocketAddr) {
+    pub(super) fn serve_engine(&mut self, now: u64, engine: &mut Engine, address: SocketAddr) {
         for (stream, bytes) in self.writes.drain(..) {
             engine.handle_stream_data(now, stream, &bytes);
         }

@@ -14,6 +14,8 @@ mod outage;
 mod poller;
 mod sends;
 mod status;
+#[cfg(test)]
+mod tests;
 
 pub use self::control::{ControlListener, ControlSocket};
 pub use self::fuzzing::check_client_memory;

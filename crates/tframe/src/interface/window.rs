@@ -11,6 +11,9 @@ const MEASUREMENT_NS: Nanos = 8 * TARGET_NS;
 const MIN_SENDER_LIMIT: usize = 2;
 const MAX_SENDER_LIMIT: usize = 2048;
 const MAX_BYTES: usize = 16 << 20;
+/// One message counts as at most this much. If it filled the window, short ones would wait for its copy
+/// to another process.
+const MAX_COUNTED_BYTES: usize = MAX_BYTES / 2;
 
 pub(super) struct Window {
     /// The most messages of one sender. All senders together get twice as many.
@@ -52,13 +55,15 @@ impl Window {
     #[inline]
     pub(super) fn add_message(&mut self, length: usize) {
         self.message_count += 1;
-        self.byte_count += length;
+        self.byte_count += length.min(MAX_COUNTED_BYTES);
     }
 
     #[inline]
     pub(super) fn remove_message(&mut self, length: usize) {
         self.message_count = self.message_count.saturating_sub(1);
-        self.byte_count = self.byte_count.saturating_sub(length);
+        self.byte_count = self
+            .byte_count
+            .saturating_sub(length.min(MAX_COUNTED_BYTES));
         self.dequeue_count += 1;
     }
 

@@ -57,6 +57,9 @@ impl Handler for Infallible {
 /// Takes the replies to messages whose engine is in another process.
 #[doc(hidden)]
 pub trait Replier {
+    /// Returns the current time.
+    fn read_clock(&self) -> Nanos;
+
     /// See [`Engine::reply`].
     fn reply(
         &mut self,
@@ -156,14 +159,21 @@ impl<'a> MessageView<'a> {
         self.get_payload().to_bytes()
     }
 
-    /// Queues the reply to this request, as [`Engine::reply`] does. Its timeout counts from
-    /// [`get_delivery_time`](Self::get_delivery_time).
+    /// Queues the reply to this request, as [`Engine::reply`] does.
     #[inline(always)]
     pub fn reply<'payload>(
         &mut self,
         payload: impl Into<Payload<'payload>>,
-        options: SendOptions,
+        mut options: SendOptions,
     ) -> Result<(), SendError> {
+        let time = match &self.origin {
+            Origin::Engine(engine) => (engine.config.read_clock)(),
+            Origin::Remote(replier) => replier.read_clock(),
+        };
+        // The engine's time must not advance in the middle of a packet.
+        options.timeout_ns = options
+            .timeout_ns
+            .saturating_add(time.saturating_sub(self.now));
         match &mut self.origin {
             Origin::Engine(engine) => engine.reply(self.now, self.id, payload.into(), options),
             Origin::Remote(replier) => replier.reply(self.now, self.id, payload.into(), options),

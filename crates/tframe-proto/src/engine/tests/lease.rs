@@ -92,3 +92,70 @@ fn named_sender_needs_a_round_trip_after_a_silence() {
     pair.run(10 * MILLISECOND);
     assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }
+
+/// Returns whether side 1 gets a message of `length` bytes within 25 s if it runs for one pass in every
+/// `interval`, and like a `Poller` up to 50 ms more for a lease renewal.
+/// Its packets wait for it, and its kernel accepts connections meanwhile.
+fn send_to_periodic_receiver(length: usize, interval: Nanos) -> bool {
+    let mut pair = create_silent_pair(SECOND);
+    let options = crate::SendOptions {
+        tag: 1,
+        timeout_ns: 25 * SECOND,
+    };
+    let (destination, payload) = (super::get_address(1).into(), vec![7; length]);
+    pair.engines[0]
+        .send(pair.now, destination, payload[..].into(), options)
+        .unwrap();
+    let (end, mut input) = (pair.now + options.timeout_ns, Vec::<Vec<u8>>::new());
+    let mut turn_at = pair.now + interval;
+    let mut poll_at = turn_at;
+    while pair.now < end {
+        let mut output = Packets::default();
+        pair.engines[0].handle_timers(pair.now);
+        while pair.engines[0].poll_event(pair.now).is_some() {}
+        pair.engines[0].transmit(pair.now, &mut output);
+        input.append(&mut output.0);
+        pair.run_streams(0, output.1);
+        if pair.now >= poll_at {
+            let (receiver, mut output) = (&mut pair.engines[1], Packets::default());
+            for packet in input.drain(..) {
+                receiver.handle_packet(pair.now, &packet, true);
+            }
+            receiver.handle_timers(pair.now);
+            while let Some(event) = receiver.poll_event(pair.now) {
+                if matches!(event, crate::Event::Message(_)) {
+                    return true;
+                }
+            }
+            receiver.transmit(pair.now, &mut output);
+            if receiver.has_held_messages() && pair.now < turn_at + 50 * MILLISECOND {
+                poll_at = pair.now + MILLISECOND / 10;
+            } else {
+                turn_at += interval;
+                poll_at = turn_at;
+            }
+            for packet in &output.0 {
+                pair.engines[0].handle_packet(pair.now, packet, true);
+            }
+            pair.run_streams(1, output.1);
+        }
+        let deadline = pair.engines[0].get_next_deadline().min(poll_at);
+        pair.now = deadline.max(pair.now + 5 * crate::MICROSECOND);
+    }
+    false
+}
+
+#[test]
+fn rarely_polled_receiver_gets_a_short_message() {
+    assert!(send_to_periodic_receiver(100, SECOND));
+}
+
+#[test]
+#[should_panic(expected = "every path ended before the message")]
+fn rarely_polled_receiver_gets_a_long_message() {
+    assert!(send_to_periodic_receiver(4_000_000, 200 * MILLISECOND));
+    assert!(
+        send_to_periodic_receiver(4_000_000, SECOND),
+        "every path ended before the message"
+    );
+}

@@ -268,7 +268,7 @@ impl AttachedPoller {
 
     #[inline(never)]
     fn dispatch_events(&mut self, handler: &mut impl Handler) {
-        // A reply's timeout counts from this time, and the previous handler may have taken long.
+        // The handler gets this time, and its previous call may have taken long.
         let mut now = 0;
         while let Some(event) = self.dequeue_event(!handler.defers_receipts(), || {
             now = read_clock();
@@ -378,6 +378,10 @@ impl AttachedPoller {
 }
 
 impl Replier for AttachedPoller {
+    fn read_clock(&self) -> Nanos {
+        read_clock()
+    }
+
     fn reply(
         &mut self,
         now: Nanos,
