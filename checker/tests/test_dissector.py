@@ -4,6 +4,7 @@ import base64
 import json
 import signal
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
@@ -17,9 +18,12 @@ DISSECTOR = Path(__file__).parents[2] / "contrib/wireshark/tframe.lua"
 FRAMED_CONFIG = 'device = "packet"'
 
 
-def dissect_capture(path: Path, display_filter: str, *fields: str) -> list[dict[str, list[str]]]:
+def dissect_capture(
+    path: Path, display_filter: str, *fields: str, options: Sequence[str] = ()
+) -> list[dict[str, list[str]]]:
     command = [
         "tshark",
+        *options,
         "-n",
         "-X",
         f"lua_script:{DISSECTOR}",
@@ -67,3 +71,63 @@ def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> No
         for offset, data in zip(map(int, packet["tframe.offset"]), packet["tframe.data"], strict=True):
             reassembled[offset : offset + len(data) // 2] = bytes.fromhex(data)
     assert reassembled == messages[1]
+
+
+def capture_messages(lab: Lab, config: str, host_index: int) -> tuple[Path, list[bytes]]:
+    """Captures two long messages on one host. One segment is lost until 2,000 others have passed."""
+    network, cluster = lab.create_network(), lab.cluster
+    network.set_rules(
+        "loss",
+        f"{TAGGED} counter name hits numgen inc mod 1000000 == 100 add @lost {{ tcp sequence }}",
+        "tcp sequence @lost drop",
+        objects="set lost { typeof tcp sequence; flags dynamic; }",
+    )
+    capture, path = lab.start_capture(
+        network.hosts[host_index].namespace, "capture", "-i", HOST_INTERFACE, "-f", "tcp"
+    )
+    pair = lab.start_pair(network, config)
+    indices = [cluster.send(pair.client, pair.to_server, MAX_BYTES)]
+    if config == FRAMED_CONFIG:
+        cluster.wait_until(lambda: network.get_hit_count("loss") > 2000, 5, "segments above the hole")
+        network.clear_rules("loss")
+    cluster.wait_for_outcome(indices[0])
+    indices.append(cluster.send(pair.client, pair.to_server, MAX_BYTES))
+    cluster.check_promises()
+    capture.send_signal(signal.SIGINT)
+    capture.wait(10)
+    return path, [base64.b64decode(encode_payload(index, MAX_BYTES)) for index in indices]
+
+
+def count_located_segments(path: Path, messages: list[bytes]) -> int:
+    """Returns the number of tagged packets with an offset, and checks that their bytes belong there."""
+    packets = dissect_capture(path, "tframe.slot > 0 && tframe.offset", "tframe.offset", "tframe.data")
+    for packet in packets:
+        offset, data = int(packet["tframe.offset"][0]), bytes.fromhex(packet["tframe.data"][0])
+        assert any(message.startswith(data, offset) for message in messages), f"wrong offset {offset}"
+    return len(packets)
+
+
+@pytest.mark.parametrize("host_index", [0, 1], ids=["sender", "receiver"])
+def test_dissector_locates_a_late_retransmission(lab: Lab, host_index: int) -> None:
+    path, messages = capture_messages(lab, FRAMED_CONFIG, host_index)
+    numbers = list_values(path, "tframe.slot > 0", "frame.number")
+    assert count_located_segments(path, messages) == len(numbers)
+
+    # A capture that has dropped more than 1,024 segments in a row does not determine every offset.
+    number = list_values(path, "tframe.slot > 0", "tframe.number")[-1]
+    gap = list_values(
+        path, f"tframe.number == {number} && tframe.offset in {{200000..2000000}}", "frame.number"
+    )
+    incomplete_path = path.with_stem("incomplete")
+    subprocess.run(["editcap", path, incomplete_path, f"{gap[0]}-{gap[-1]}"], check=True)
+    assert count_located_segments(incomplete_path, messages) > 0
+
+
+@pytest.mark.parametrize("config", [FRAMED_CONFIG, "tcp_only = true"], ids=["framed", "fallback"])
+def test_dissector_gives_the_same_fields_in_two_passes(lab: Lab, config: str) -> None:
+    path, _ = capture_messages(lab, config, 0)
+    fields = ("_ws.lua.error", "tframe.frame", "tframe.position", "tframe.number", "tframe.offset")
+    # With a display filter, the first pass would build a tree too.
+    expected = dissect_capture(path, "", *fields)
+    assert any("tframe.offset" in packet for packet in expected)
+    assert dissect_capture(path, "", *fields, options=["-2"]) == expected

@@ -115,7 +115,7 @@ for _, name in ipairs({ "stream", "seq_raw", "window_size_value", "flags", "len"
     tcp[name] = Field.new("tcp." .. name)
 end
 
--- By direction: the state that later packets need. By packet number: what the first pass derived.
+-- By direction: the state that later packets need. By packet number: what the first pass with fields derived.
 local directions, derived
 
 function tframe.init()
@@ -244,7 +244,8 @@ end
 
 local function get_direction(stream, address, port)
     local key = string.format("%d %s %d", stream, tostring(address), port)
-    directions[key] = directions[key] or { grants = {} }
+    -- `unknown_bytes` counts the positions that were skipped, or whose message was not determined.
+    directions[key] = directions[key] or { bindings = {}, bound_numbers = {}, end_position = 0, unknown_bytes = 0 }
     return directions[key]
 end
 
@@ -252,22 +253,66 @@ local function has_flag(flags, flag)
     return flags % (2 * flag) >= flag
 end
 
+-- Returns how many of `entries`, which are sorted by position, are at or below `position`.
+local function count_entries_up_to(entries, position)
+    local count = #entries
+    while count > 0 and entries[count].position > position do
+        count = count - 1
+    end
+    return count
+end
+
+-- Returns a segment's index in its message. Indexes rise with positions, so the segments on either
+-- side bound it. Returns nil if the capture lacks so many that several indexes match the phase.
+local function resolve_segment_index(direction, binding, position, length, phase)
+    local size = direction.segment_size
+    local count = count_entries_up_to(binding.segments, position)
+    local lower, upper = binding.segments[count], binding.segments[count + 1]
+    local distance = position - lower.position
+    local first_index = lower.index + math.floor(math.min(distance, lower.length) / size)
+    local index = first_index + (math.floor(position / size) + phase - first_index) % PHASE_COUNT
+    local unknown_bytes = direction.unknown_bytes - lower.unknown_bytes
+    local last_index = lower.index + math.floor(math.min(distance, lower.length + unknown_bytes) / size)
+    if upper then
+        last_index = math.min(last_index, upper.index - 1)
+    end
+    if index > last_index or index + PHASE_COUNT <= last_index then
+        direction.unknown_bytes = direction.unknown_bytes + length
+        return nil
+    end
+    table.insert(binding.segments, count + 1, {
+        position = position, index = index, length = length,
+        unknown_bytes = position < direction.end_position and lower.unknown_bytes or direction.unknown_bytes,
+    })
+    return index
+end
+
 -- Returns the 64-bit position of a segment, and for a tagged one its message number and offset.
-local function locate_segment(direction, sequence, slot, phase)
+local function locate_segment(direction, sequence, length, slot, phase)
     if not direction.base then
         return {}
     end
     local distance = (sequence - direction.base - direction.position + 2 ^ 31) % 2 ^ 32 - 2 ^ 31
     local position = math.max(direction.position + distance, 0)
     direction.position = position
-    local grant, size = direction.grants[slot], direction.segment_size
-    if slot == 0 or not grant or not size or size == 0 then
-        return { position = position }
+    direction.unknown_bytes = direction.unknown_bytes + math.max(position - direction.end_position, 0)
+    local bindings, size = direction.bindings[slot] or {}, direction.segment_size
+    local binding = bindings[count_entries_up_to(bindings, position)]
+    local index = binding and (size or 0) > 0 and resolve_segment_index(direction, binding, position, length, phase)
+    direction.end_position = math.max(direction.end_position, position + length)
+    return { position = position, number = index and binding.number, offset = index and index * size }
+end
+
+-- A message that gets a slot has positions above those that the direction has had.
+local function record_grant(direction, grant)
+    local bindings = direction.bindings[grant.granted_slot] or {}
+    direction.bindings[grant.granted_slot] = bindings
+    if grant.granted_slot > 0 and not direction.bound_numbers[grant.number] then
+        direction.bound_numbers[grant.number] = true
+        local position = direction.end_position
+        local start = { position = position, index = 0, length = 0, unknown_bytes = direction.unknown_bytes }
+        bindings[#bindings + 1] = { number = grant.number, position = position, segments = { start } }
     end
-    -- The segment index is the highest one below the grant's limit that matches the tag.
-    local last_index = math.ceil(grant.limit / size) - 1
-    local index = last_index - (last_index - math.floor(position / size) - phase) % PHASE_COUNT
-    return { position = position, number = grant.number, offset = index >= 0 and index * size or nil }
 end
 
 local function is_listed_port(port)
@@ -279,9 +324,15 @@ local function is_listed_port(port)
     return false
 end
 
--- Returns the state of the packet's direction and of the opposite one.
+-- The first pass of `tshark -2` may build no tree, and then has no fields.
+local function read_tcp_field(name, default)
+    local field = tcp[name]()
+    return field and field.value or default
+end
+
+-- Returns the state of the packet's direction and of the opposite one. A pass without fields has its own.
 local function get_directions(pinfo)
-    local stream = tcp.stream().value
+    local stream = read_tcp_field("stream", -1)
     return get_direction(stream, pinfo.src, pinfo.src_port), get_direction(stream, pinfo.dst, pinfo.dst_port)
 end
 
@@ -292,13 +343,13 @@ end
 -- A connection becomes a flow after the hellos, if both sides' last offers have a nonce.
 local function is_framed(pinfo, payload)
     local direction, opposite = get_directions(pinfo)
-    if has_flag(tcp.flags().value, 0x02) or payload and starts_with_offer(payload) then
+    if has_flag(read_tcp_field("flags", 0), 0x02) or payload and starts_with_offer(payload) then
         return false
     elseif direction.offer and opposite.offer then
         return direction.offer.nonce ~= 0 and opposite.offer.nonce ~= 0
             and pinfo.number > (direction.hello_number or math.huge)
     end
-    return tcp.window_size_value().value >= MARKER
+    return read_tcp_field("window_size_value", 0) >= MARKER
         and (is_listed_port(pinfo.src_port) or is_listed_port(pinfo.dst_port))
 end
 
@@ -315,7 +366,10 @@ function tframe.dissector(_, pinfo, root)
     end
     local tag = math.max(window - MARKER, 0)
     local slot, phase = math.floor(tag / PHASE_COUNT), tag % PHASE_COUNT
-    derived[pinfo.number] = derived[pinfo.number] or locate_segment(direction, tcp.seq_raw().value, slot, phase)
+    local is_new = not derived[pinfo.number]
+    if is_new then
+        derived[pinfo.number] = locate_segment(direction, tcp.seq_raw().value, tcp.len().value, slot, phase)
+    end
     local location = derived[pinfo.number]
 
     local tree = root:add(tframe, payload:range())
@@ -336,12 +390,8 @@ function tframe.dissector(_, pinfo, root)
         return
     end
     for _, frame in ipairs(dissect_records(tree, payload, pinfo)) do
-        if frame.type == GRANT then
-            local grants = opposite.grants
-            local known = grants[frame.granted_slot]
-            if not (known and known.number == frame.number and known.limit > frame.limit) then
-                grants[frame.granted_slot] = frame
-            end
+        if is_new and frame.type == GRANT then
+            record_grant(opposite, frame)
         end
     end
 end
@@ -349,12 +399,16 @@ end
 -- Remembers what the decoding of a flow needs. Its position 0 is the first byte after the hello.
 local function record_handshake_frame(frame, pinfo)
     local direction, opposite = get_directions(pinfo)
+    if pinfo.number < (direction.handshake_number or 0) or pinfo.number == direction.hello_number then
+        return
+    end
+    direction.handshake_number = pinfo.number
     if frame.type == OFFER then
         direction.offer = frame
         direction.segment_size, opposite.segment_size = frame.segment_size, frame.segment_size
     elseif frame.type == HELLO then
         direction.hello_number = pinfo.number
-        direction.base, direction.position = tcp.seq_raw().value + tcp.len().value, 0
+        direction.base, direction.position = read_tcp_field("seq_raw", 0) + read_tcp_field("len", 0), 0
     end
 end
 
@@ -363,9 +417,7 @@ function fallback.dissector(bytes, pinfo, root)
         pinfo.cols.protocol = "tframe/TCP"
         dissect_tcp_pdus(bytes, root, 2, get_record_length, function(record)
             for _, frame in ipairs(dissect_records(root:add(tframe, record:range()), record, pinfo)) do
-                if not pinfo.visited then
-                    record_handshake_frame(frame, pinfo)
-                end
+                record_handshake_frame(frame, pinfo)
             end
             return record:len()
         end)
