@@ -11,7 +11,6 @@ from tframe_checker.payload import MAX_BYTES
 from tframe_checker.record import CONFIRMED_FRAMED
 
 
-@expect_failure("flow-budget-stays-exceeded")
 def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     client = cluster.start_process("client", network.hosts[0], config="[limits]\nflow_budget = 2")

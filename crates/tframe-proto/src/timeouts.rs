@@ -15,7 +15,7 @@ pub const START_DELAY_NS: Nanos = LEASE_NS + LEASE_NS / CLOCK_RATE_DIVISOR;
 pub const TOKEN_INTERVAL_NS: Nanos = LEASE_NS / 6;
 /// A session's first token gives the offset of the peer's clock only this soon after the handshake began.
 pub const MAX_FIRST_TOKEN_DELAY_NS: Nanos = 10 * MILLISECOND;
-/// A message whose sender does not renew its lease for this long is refused.
+/// A message whose sender does not renew its lease for this long is dropped, and its sender repeats it.
 pub const MAX_HOLD_NS: Nanos = 10 * SECOND;
 /// The same for a long message whose memory other senders may need.
 pub const SCARCE_HOLD_NS: Nanos = 2 * SECOND;
@@ -276,6 +276,8 @@ pub const CONNECTED_SLOT_NS: Nanos = OFFER_PING_DELAY_NS;
 /// A dial waits at most this long for room in the flow budget. Every path may be busy, or a dial to
 /// a dead peer, until its messages time out.
 pub const FLOW_BUDGET_WAIT_NS: Nanos = 200 * MILLISECOND;
+/// An endpoint above its flow budget closes idle paths at this interval.
+pub const FLOW_BUDGET_CHECK_NS: Nanos = SECOND;
 /// A flow that receives for less than this time before it fails counts against framing.
 pub const MIN_FLOW_LIFETIME_NS: Nanos = 20 * MILLISECOND;
 /// That applies only if it fails within this time of its opening.

@@ -135,6 +135,10 @@ impl Engine {
                 if let Some(identity) = &peer.identity {
                     held.message.from = identity.clone();
                 }
+                if peer.session.get_path().is_none() {
+                    // The message may be held, and only a path renews its lease.
+                    peer.dialer.request_path(now, 0);
+                }
                 self.offer_message(now, *held)
             }
             Command::ApplyForcedTcp => {

@@ -135,6 +135,9 @@ impl Engine {
         self.refuse_late_messages(now);
         self.start_queued_dials(now);
         self.balance_load(now);
+        if now >= self.control.budget_check_at {
+            self.evict_excess_paths(now);
+        }
         if now >= self.control.drain_check_at {
             self.drain_peers(now);
         }

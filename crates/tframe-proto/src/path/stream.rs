@@ -32,6 +32,8 @@ pub struct Stream {
     /// Bytes sent without a grant since the last `Ping` that was answered.
     unscheduled_bytes: u32,
     is_ping_due: bool,
+    /// The next `Ping` waits for the `Pong`, because one `Pong` answers all that have arrived.
+    is_ping_unanswered: bool,
     is_pong_due: bool,
     /// Set after a partial write, until the driver reports that the socket is writable.
     is_blocked: bool,
@@ -59,6 +61,7 @@ impl Stream {
             drain_rate: DrainRate::new(),
             unscheduled_bytes: 0,
             is_ping_due: false,
+            is_ping_unanswered: false,
             is_pong_due: false,
             is_blocked: false,
             is_loopback: false,
@@ -148,7 +151,17 @@ impl Stream {
         self.is_pong_due = true;
     }
 
+    /// Asks for proof that the peer has read what has been written so far.
+    pub fn request_pong(&mut self) {
+        self.is_ping_due = true;
+    }
+
+    pub fn awaits_pong(&self) -> bool {
+        self.is_ping_due || self.is_ping_unanswered
+    }
+
     pub fn handle_pong(&mut self, now: Nanos) {
+        self.is_ping_unanswered = false;
         self.unscheduled_bytes -= self.drain_rate.finish_measurement(now);
     }
 
@@ -192,8 +205,11 @@ impl Stream {
     }
 
     pub fn flush(&mut self, key: u64, writer: &mut PacketWriter<'_, impl Output>) {
-        if (self.is_ping_due || self.is_pong_due) && !self.is_blocked {
-            let ping = std::mem::take(&mut self.is_ping_due).then_some(Frame::Ping);
+        let can_ping = self.is_ping_due && !self.is_ping_unanswered;
+        if (can_ping || self.is_pong_due) && !self.is_blocked {
+            self.is_ping_due &= !can_ping;
+            self.is_ping_unanswered |= can_ping;
+            let ping = can_ping.then_some(Frame::Ping);
             let pong = std::mem::take(&mut self.is_pong_due).then_some(Frame::Pong);
             self.append_record(key, writer, |buffer| {
                 record::begin(buffer);

@@ -6,6 +6,9 @@ pub struct Drain {
     is_peer_closing: bool,
     has_announced_drained: bool,
     is_peer_drained: bool,
+    /// How many of the received messages had a receipt or a refusal before the peer's `Drained`, or
+    /// before the last `Ping`.
+    covered_count: u64,
 }
 
 impl Drain {
@@ -14,8 +17,13 @@ impl Drain {
         !std::mem::replace(&mut self.is_peer_closing, true)
     }
 
-    pub fn handle_drained(&mut self) {
-        self.is_peer_drained = true;
+    pub fn handle_drained(&mut self, received_count: u64) {
+        (self.is_peer_drained, self.covered_count) = (true, received_count);
+    }
+
+    /// Returns whether replies have arrived since the peer's `Drained` and the last call.
+    pub fn take_late_replies(&mut self, received_count: u64) -> bool {
+        std::mem::replace(&mut self.covered_count, received_count) != received_count
     }
 
     #[inline]

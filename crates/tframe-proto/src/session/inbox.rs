@@ -98,6 +98,22 @@ impl Inbox {
         self.accepted.contains(number) && !self.answered.contains(number)
     }
 
+    /// Returns until when, on its own clock, the sender may wait for a receipt, a refusal or a reply.
+    pub fn get_open_deadline(&self) -> Option<u64> {
+        let finished_count = self
+            .confirmed
+            .get_number_count()
+            .min(self.answered.get_number_count());
+        let is_open = self.accepted.get_number_count() > finished_count
+            || self.has_receipts()
+            || !self.refusals.is_empty();
+        is_open.then_some(self.last_deadline_us)
+    }
+
+    pub fn get_last_deadline(&self) -> u64 {
+        self.last_deadline_us
+    }
+
     /// Records that the sender waits for none of the messages accepted so far.
     pub fn clear_deadline(&mut self) {
         self.last_deadline_us = 0;

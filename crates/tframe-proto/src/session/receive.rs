@@ -10,7 +10,7 @@ use super::state::Session;
 use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::congestion::{LinkShare, LinkState};
-use crate::path::{Cursor, PathLoss};
+use crate::path::{Cursor, Path, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{CANCELLATION_RETRY_NS, MAX_QUERY_INTERVAL_NS};
 use crate::wire::frame::{Frame, Refusal, Role};
@@ -320,6 +320,22 @@ impl Session {
         Ok(message.filter(|_| self.is_acceptable(number, counters)))
     }
 
+    /// Returns whether either side may still wait for the outcome of a message or a call.
+    pub fn has_open_messages(&self, now: Nanos) -> bool {
+        let failed_deadline_us =
+            (!self.failed_replies.is_empty()).then(|| self.inbox.get_last_deadline());
+        self.has_unresolved_messages()
+            || (self.inbox.get_open_deadline().or(failed_deadline_us))
+                .filter(|&deadline_us| deadline_us > 0)
+                .and_then(|deadline_us| self.lease.convert_peer_time(deadline_us))
+                .is_some_and(|deadline| now < deadline)
+    }
+
+    /// Records that the peer waits for none of the messages that it has sent so far.
+    pub fn abandon_received_messages(&mut self) {
+        self.inbox.clear_deadline();
+    }
+
     /// Returns the next request whose caller has stopped waiting, if `has_room` for its event.
     pub fn pop_cancellation(&mut self, now: Nanos, has_room: bool) -> Option<u64> {
         self.report_cancellations_at = now + CANCELLATION_RETRY_NS;
@@ -343,8 +359,20 @@ impl Session {
         self.drain.handle_closing()
     }
 
+    /// Returns whether the peer of a drained, idle session has all receipts, and otherwise asks it. A
+    /// flushed flow has them acknowledged, but a stream has only passed them to the kernel.
+    pub fn verify_receipts(&mut self) -> bool {
+        let Some(stream) = self.path.as_mut().and_then(Path::get_stream_mut) else {
+            return true;
+        };
+        if self.drain.take_late_replies(self.received_count) {
+            stream.request_pong();
+        }
+        !stream.awaits_pong()
+    }
+
     pub fn handle_drained(&mut self) {
-        self.drain.handle_drained();
+        self.drain.handle_drained(self.received_count);
         self.inbox.clear_deadline();
     }
 }

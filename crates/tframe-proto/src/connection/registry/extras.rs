@@ -96,6 +96,11 @@ impl Registry {
         }
     }
 
+    /// Stops counting a retired extra subflow against the limit, although its session is kept.
+    pub fn release_extra_slot(&mut self, id: SubflowId) {
+        self.extras.remove_subflow(id);
+    }
+
     /// Returns each primary subflow that has extra ones.
     pub fn list_sets(&self) -> Vec<(SubflowId, SubflowSet)> {
         let mut sets: Vec<(SubflowId, SubflowSet)> = Vec::new();

@@ -35,7 +35,7 @@ impl Engine {
             .group
             .with_registry(|registry| registry.record_own_hello(hello))
             || now < self.control.ready_at
-            || self.control.shutdown_deadline.is_some()
+            || !self.is_admitting(hello.incarnation)
         {
             return Err(Rejection::Retry);
         }
@@ -239,6 +239,7 @@ impl Engine {
     fn restart_session(&mut self, id: SubflowId) {
         if let Some(subflow) = self.data.subflows.activate(id) {
             subflow.path_kind = None;
+            subflow.release_unread_replies(&mut self.delivery.receive_budget);
             let failures = subflow.session.restart(&mut self.data.records);
             self.delivery
                 .events

@@ -33,6 +33,7 @@ impl Engine {
 
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
         let is_running = self.control.shutdown_deadline.is_none();
+        let needs_path = subflow.needs_path(now, !is_running);
         let is_urgent = match subflow.session.get_path() {
             Some(path) => {
                 path.get_kind() == PathKind::Tcp
@@ -42,11 +43,14 @@ impl Engine {
             None => {
                 let is_series_open =
                     subflow.dialer.redial.is_series_open(now) && subflow.extra.is_none();
+                // The peer dials for its own open messages if it can, so they need only a background dial.
                 subflow.session.has_unresolved_messages()
+                    || (needs_path && !(is_running && subflow.held.is_empty()))
                     || ((subflow.dialer.is_required(now) || is_series_open) && is_running)
             }
         };
         let is_needed = is_urgent
+            || needs_path
             || (!has_path
                 && subflow.dialer.redial.is_persistent(now)
                 && subflow.extra.is_none()
@@ -54,7 +58,7 @@ impl Engine {
         if !is_needed || subflow.dialer.address.is_none() {
             let is_unused = subflow.dialer.is_idle()
                 && !has_path
-                && !subflow.session.has_unresolved_messages()
+                && !subflow.may_resume(now)
                 && !self
                     .group
                     .with_registry(|registry| registry.awaits_bind(now, id));

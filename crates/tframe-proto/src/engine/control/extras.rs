@@ -121,7 +121,7 @@ impl Engine {
         let Some(subflow) = self.data.subflows.find(id) else {
             return;
         };
-        let is_idle = subflow.extra.is_some() && subflow.is_idle();
+        let is_idle = subflow.extra.is_some() && subflow.is_idle(now);
         let Some(monitor) = subflow
             .extra
             .as_mut()
@@ -146,6 +146,9 @@ impl Engine {
                 session.push_control(Frame::Closing);
             }
             ExtraStep::Close => self.close_idle_path(now, id.index),
+            ExtraStep::Forget if subflow.is_interrupted => self
+                .group
+                .with_registry(|registry| registry.release_extra_slot(id)),
             ExtraStep::Forget => {
                 self.cancel_dial(now, id.index);
                 self.forget_subflow(id, FailureReason::Unreachable);

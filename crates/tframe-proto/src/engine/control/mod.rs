@@ -5,6 +5,7 @@ mod claim_prober;
 mod claims;
 mod dial;
 mod extras;
+mod flow_budget;
 mod handshake;
 mod notices;
 mod paths;
@@ -37,10 +38,13 @@ pub(super) struct ControlPlane {
     pub actions: VecDeque<Action>,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
+    /// Once the drain is overdue, when it stops waiting for the device to take its last packets.
+    pub closing_deadline: Option<Nanos>,
     pub ready_at: Nanos,
     /// By index, the last status of each subflow that has moved to another engine, and when it did.
     pub moved_subflows: FxHashMap<u32, (Nanos, PeerStatus)>,
     pub drain_check_at: Nanos,
+    pub budget_check_at: Nanos,
 }
 
 impl ControlPlane {
@@ -55,6 +59,7 @@ impl ControlPlane {
             actions: VecDeque::new(),
             is_forced_tcp: false,
             shutdown_deadline: None,
+            closing_deadline: None,
             ready_at: now
                 + if has_no_predecessor {
                     0
@@ -63,6 +68,7 @@ impl ControlPlane {
                 },
             moved_subflows: FxHashMap::default(),
             drain_check_at: Nanos::MAX,
+            budget_check_at: Nanos::MAX,
         }
     }
 
@@ -76,6 +82,7 @@ impl ControlPlane {
             .get_deadline()
             .min(self.claims.get_deadline())
             .min(self.drain_check_at)
+            .min(self.budget_check_at)
     }
 
     /// Tells a device that can steer flows who owns this one.

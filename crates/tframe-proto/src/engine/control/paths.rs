@@ -150,6 +150,7 @@ impl Engine {
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;
+        subflow.record_path_end(loss);
         if path.get_flow().is_some()
             && (loss == PathLoss::Stalled || subflow.dialer.stall_wait.get_start(now).is_some())
         {
@@ -184,35 +185,6 @@ impl Engine {
                 .push_back(flow.build_fin_answer(false));
         }
         self.close_path(path, loss);
-    }
-
-    /// Closes the least recently used idle path, and returns whether a new one may open. A path that
-    /// protects a name stays, and may take the endpoint over its budget. The peer answers the goodbye
-    /// with RST, which frees a firewall entry sooner than FIN does.
-    pub(crate) fn evict_path(&mut self, now: Nanos) -> bool {
-        let idle_peers = self
-            .data
-            .subflows
-            .iter()
-            .filter(|subflow| subflow.is_idle() && !subflow.protects_name);
-        let oldest = idle_peers
-            .filter_map(|subflow| {
-                Some((
-                    subflow.session.get_path()?.get_receive_time(),
-                    subflow.id.index,
-                ))
-            })
-            .min();
-        oldest
-            .inspect(|&(_, index)| self.close_idle_path(now, index))
-            .is_some()
-            || {
-                let protected_count = self
-                    .group
-                    .with_registry(|registry| registry.get_protected_count());
-                self.group.lock_directory().path_count
-                    < self.config.limits.flow_budget + protected_count
-            }
     }
 
     pub(crate) fn close_idle_path(&mut self, now: Nanos, index: u32) {

@@ -9,14 +9,18 @@ use crate::engine::group::{Command, Target};
 use crate::event::SubflowId;
 use crate::session::{Session, SessionSettings};
 use crate::timeouts::DEPARTURE_NS;
+use crate::wire::frame::Refusal;
 use crate::{Destination, FailureReason, Nanos, PeerStatus, SECOND, SendError};
 
 /// Bounds the work for one new subflow when the oldest disconnected ones are still in use.
 const MAX_EVICTION_ATTEMPTS: usize = 16;
 
 impl Engine {
+    /// Ends the open work of a subflow whose peer is gone, or is no longer waited for.
     pub(crate) fn fail_all_messages(&mut self, index: u32, reason: FailureReason) {
+        self.discard_held_messages(index, reason);
         if let Some(subflow) = self.data.subflows.mark_ready(index) {
+            subflow.abandon_peer();
             let failures = subflow
                 .session
                 .fail_messages(reason, &mut self.data.records, |_| true);
@@ -28,8 +32,11 @@ impl Engine {
 
     pub(crate) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
         if let Some(subflow) = self.data.subflows.get_mut(index) {
-            subflow.release_unread_replies(&mut self.delivery.receive_budget);
-            let messages = subflow.held.take_all(&mut self.delivery.receive_budget);
+            let budget = &mut self.delivery.receive_budget;
+            let messages = subflow.held.take_all(budget);
+            for held in &messages {
+                subflow.refuse_message(held.message.id, Refusal::LeaseExpired, budget);
+            }
             self.delivery.events.report_failures(
                 messages
                     .into_iter()
@@ -82,7 +89,8 @@ impl Engine {
                     .with_registry(|registry| registry.has_recent_admission(now, id))
         });
         let is_evictable = subflow.as_ref().is_some_and(|subflow| {
-            let is_used = subflow.dialer.is_dialing() || subflow.session.has_unresolved_messages();
+            let is_used = subflow.dialer.is_dialing()
+                || subflow.needs_path(now, self.control.shutdown_deadline.is_some());
             let has_departed =
                 subflow.identity.is_some() && now >= subflow.disconnected_at + DEPARTURE_NS;
             !is_used || has_departed
@@ -219,11 +227,11 @@ impl Engine {
 
     /// Forgets a subflow of this engine that has no path and no dial, and fails its messages.
     pub(crate) fn forget_subflow(&mut self, id: SubflowId, reason: FailureReason) {
-        if self.data.subflows.find(id).is_none() {
+        let Some(subflow) = self.data.subflows.find(id) else {
             return;
-        }
+        };
+        subflow.release_unread_replies(&mut self.delivery.receive_budget);
         self.fail_all_messages(id.index, reason);
-        self.discard_held_messages(id.index, reason);
         self.group
             .with_registry(|registry| registry.remove_subflow(id));
         self.group

@@ -3,7 +3,7 @@
 use crate::engine::Engine;
 use crate::path::PathLoss;
 use crate::session::Usage;
-use crate::timeouts::DRAIN_CHECK_NS;
+use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS};
 use crate::wire::frame::Frame;
 use crate::{FailureReason, Nanos};
 
@@ -15,6 +15,7 @@ impl Engine {
             for index in self.data.subflows.list_indices() {
                 if let Some(subflow) = self.data.subflows.mark_ready(index) {
                     subflow.session.push_control(Frame::Closing);
+                    subflow.begin_drain(now);
                 }
             }
         }
@@ -48,6 +49,18 @@ impl Engine {
         is_draining
     }
 
+    /// Returns whether a peer's `incarnation` may connect. A drain admits only those that it waits for.
+    pub(crate) fn is_admitting(&self, incarnation: u64) -> bool {
+        self.control.shutdown_deadline.is_none_or(|deadline| {
+            let directory = self.group.lock_directory();
+            self.polled_at < deadline
+                && directory
+                    .draining_peers
+                    .values()
+                    .any(|peers| peers.contains(&incarnation))
+        })
+    }
+
     pub(crate) fn drain_peers(&mut self, now: Nanos) {
         self.control.drain_check_at = now + DRAIN_CHECK_NS;
         let is_overdue = self
@@ -58,25 +71,44 @@ impl Engine {
             if is_overdue {
                 self.cancel_dial(now, index);
                 self.fail_all_messages(index, FailureReason::Closed);
-                self.discard_held_messages(index, FailureReason::Closed);
             }
             let Some(subflow) = self.data.subflows.get_mut(index) else {
                 continue;
             };
 
-            if (is_overdue || (subflow.session.is_peer_drained() && subflow.is_idle()))
+            let is_finished = subflow.session.is_peer_drained()
+                && subflow.is_idle(now)
+                && (self.data.subflows.mark_ready(index))
+                    .is_some_and(|subflow| subflow.session.verify_receipts());
+            if (is_overdue || is_finished)
                 && let Some(path) = self.detach_path(now, index, PathLoss::Finished)
             {
                 self.begin_closing(now, path, None);
             }
         }
         if is_overdue {
-            // Closing paths were bound, and end by their own short timeout.
-            self.revoke_handshakes(now, |path| !path.is_bound());
+            // Closing paths were bound, and have a short time to end in order.
+            let is_final = now
+                >= *self
+                    .control
+                    .closing_deadline
+                    .get_or_insert(now + 2 * CLOSING_TIMEOUT_NS);
+            self.revoke_handshakes(now, |path| is_final || !path.is_bound());
+            if is_final {
+                self.data.final_packets.clear();
+            }
         }
-        let has_sessions = self.data.subflows.iter().any(|subflow| {
-            subflow.session.get_path().is_some() || subflow.session.has_unresolved_messages()
-        });
+        let (mut has_sessions, mut incarnations) = (false, Vec::new());
+        for subflow in self.data.subflows.iter() {
+            if subflow.session.get_path().is_some() || subflow.needs_path(now, true) {
+                has_sessions = true;
+                incarnations.extend(subflow.identity.as_ref().map(|peer| peer.incarnation));
+            }
+        }
+        self.group
+            .lock_directory()
+            .draining_peers
+            .insert(self.index, incarnations);
         // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(
             !has_sessions

@@ -9,7 +9,11 @@ use crate::timeouts::MAX_FIRST_CONNECT_TIMEOUT_NS;
 
 impl Engine {
     pub(crate) fn begin_table_check(&mut self, now: Nanos) {
-        let paths = self.data.subflows.iter().filter_map(get_idle_usage);
+        let paths = self
+            .data
+            .subflows
+            .iter()
+            .filter_map(|subflow| get_idle_usage(now, subflow));
         self.control
             .handshakes
             .table_check
@@ -21,7 +25,7 @@ impl Engine {
             .control
             .handshakes
             .table_check
-            .begin_test(|usage| is_unused(&self.data.subflows, usage));
+            .begin_test(|usage| is_unused(now, &self.data.subflows, usage));
         if let Some(id) = id
             && let Some(address) = self
                 .data
@@ -46,20 +50,20 @@ impl Engine {
             .handshakes
             .table_check
             .finish_test(now, result != DialFailure::Unanswered);
-        if let Some((id, _)) = usage.filter(|&usage| is_unused(&self.data.subflows, usage)) {
+        if let Some((id, _)) = usage.filter(|&usage| is_unused(now, &self.data.subflows, usage)) {
             self.close_idle_path(now, id.index);
         }
     }
 }
 
 /// Returns the usage of an idle path that this side opened and that the peer does not depend on.
-fn get_idle_usage(subflow: &Subflow) -> Option<PathUsage<SubflowId>> {
+fn get_idle_usage(now: Nanos, subflow: &Subflow) -> Option<PathUsage<SubflowId>> {
     let (session, dialer) = (&subflow.session, &subflow.dialer);
     let can_close = session.get_path()?.is_initiator()
         && dialer.address.is_some()
         && !dialer.is_behind_nat
         && !subflow.protects_name
-        && subflow.is_idle();
+        && subflow.is_idle(now);
     can_close.then(|| {
         (
             subflow.id,
@@ -68,6 +72,9 @@ fn get_idle_usage(subflow: &Subflow) -> Option<PathUsage<SubflowId>> {
     })
 }
 
-fn is_unused(subflows: &SubflowTable, usage: PathUsage<SubflowId>) -> bool {
-    subflows.get(usage.0.index).and_then(get_idle_usage) == Some(usage)
+fn is_unused(now: Nanos, subflows: &SubflowTable, usage: PathUsage<SubflowId>) -> bool {
+    subflows
+        .get(usage.0.index)
+        .and_then(|subflow| get_idle_usage(now, subflow))
+        == Some(usage)
 }

@@ -7,6 +7,7 @@ mod frames;
 pub(super) mod handler;
 pub(super) mod input;
 mod messages;
+mod open_work;
 pub(super) mod subflow;
 mod transmit;
 

@@ -51,6 +51,8 @@ pub struct Subflow {
     pub protects_name: bool,
     /// When the last path ended, or else when the subflow was created.
     pub disconnected_at: Nanos,
+    /// Whether the last path ended without an orderly close, so that frames may have been lost.
+    pub is_interrupted: bool,
     pub dialer: Dialer,
     pub extra: Option<Box<ExtraMonitor>>,
     /// The kind of the session's last path.
@@ -74,6 +76,7 @@ impl Subflow {
             has_verified_address: false,
             protects_name: false,
             disconnected_at: now,
+            is_interrupted: false,
             dialer,
             extra: None,
             path_kind: None,
@@ -91,11 +94,6 @@ impl Subflow {
                     .as_ref()
                     .map_or(Nanos::MAX, |extra| extra.get_deadline()),
             )
-    }
-
-    /// Returns whether closing the path would interrupt nothing.
-    pub fn is_idle(&self) -> bool {
-        self.session.is_idle() && self.held.is_empty()
     }
 
     #[inline(always)]

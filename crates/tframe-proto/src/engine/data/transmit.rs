@@ -78,6 +78,9 @@ impl Engine {
         {
             self.transmit_handshake(now, index, &mut writer);
         }
+        if self.control.handshakes.has_ready() {
+            self.transmit_stream_handshakes(now, &mut writer);
+        }
         self.bulk.grants.issue_grants(
             now,
             &mut self.data.subflows,
@@ -85,7 +88,7 @@ impl Engine {
             &mut self.delivery.receive_budget,
         );
         self.transmit_short(now, pacer, &mut writer);
-        self.arm_waiting_subflows(now);
+        self.serve_waiting_subflows(now, &mut writer);
         if self.bulk.scheduler.has_senders() {
             self.transmit_long(now, pacer, &mut writer);
         }
@@ -118,14 +121,15 @@ impl Engine {
     /// A subflow's timer is armed when it transmits. Its messages must time out even if the link
     /// keeps it from that.
     #[inline]
-    fn arm_waiting_subflows(&mut self, now: Nanos) {
+    fn serve_waiting_subflows(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
         let scheduler = &mut self.bulk.scheduler;
         if !self.data.subflows.has_ready() {
             scheduler.arm_at = None;
             return;
         }
         let arm_at = scheduler.arm_at.get_or_insert(now + MAX_UNARMED_NS);
-        if now >= *arm_at {
+        let is_due = now >= *arm_at;
+        if is_due {
             *arm_at = now + MAX_UNARMED_NS;
             for subflow in self.data.subflows.iter_ready() {
                 self.data
@@ -134,6 +138,35 @@ impl Engine {
             }
         }
         scheduler.short_resume_at = scheduler.short_resume_at.min(*arm_at);
+        if is_due && !writer.has_capacity() {
+            self.bypass_full_device(now, writer);
+        }
+    }
+
+    /// Serves the streams that wait for a full device, which they do not use. The timers of flows run
+    /// too, so that a device that takes nothing causes a fallback.
+    #[cold]
+    fn bypass_full_device(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
+        let limit = BurstLimit {
+            max_bytes: 0,
+            is_paced: false,
+        };
+        for index in self.data.subflows.list_indices() {
+            let Some(subflow) = self.data.subflows.get_mut(index) else {
+                continue;
+            };
+            let (session, records) = (&mut subflow.session, &mut self.data.records);
+            if session
+                .get_path()
+                .is_some_and(|path| path.get_flow().is_none())
+            {
+                session.transmit_short(now, limit, records, writer);
+                if session.find_long_data().is_some() {
+                    session.transmit_long(now, usize::MAX, records, writer);
+                }
+            }
+            self.data.timers.arm(index, subflow.get_deadline());
+        }
     }
 
     /// Returns the most payload that the device takes in one packet; 0 without segmentation.

@@ -24,9 +24,13 @@ pub struct Directory {
     /// Bound paths and dials, which is what the flow budget limits.
     pub path_count: usize,
     pub fallback_count: usize,
+    /// Until this time, `path_count` may include the paths that one engine has evicted together.
+    pub evicting_until: Nanos,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
     pub former_holders: FormerHolders,
+    /// By engine, the incarnations that its drain waits for.
+    pub draining_peers: FxHashMap<usize, Vec<u64>>,
     last_stream: u64,
     probes_blocked_until: Nanos,
     /// The only peer that may probe before `probes_blocked_until`.
@@ -42,9 +46,11 @@ impl Directory {
             streams: FxHashMap::default(),
             path_count: 0,
             fallback_count: 0,
+            evicting_until: 0,
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
             former_holders: FormerHolders::default(),
+            draining_peers: FxHashMap::default(),
             last_stream: 0,
             probes_blocked_until: 0,
             probing_peer: None,

@@ -5,6 +5,7 @@ mod claims;
 mod deadlines;
 mod fast_path;
 mod frame_cost;
+mod full_device;
 mod fuzz;
 mod handler;
 mod handshake;
@@ -12,6 +13,7 @@ mod held;
 mod lease;
 mod limits;
 mod messages;
+mod open_work;
 mod overload;
 mod receipts;
 mod replies;
@@ -24,12 +26,13 @@ use crate::{
     SendOptions, StreamId, TcpParameters,
 };
 
+/// Sent packets, written bytes, and whether the device is full.
 #[derive(Default)]
-struct Packets(Vec<Vec<u8>>, Vec<(StreamId, Vec<u8>)>);
+struct Packets(Vec<Vec<u8>>, Vec<(StreamId, Vec<u8>)>, bool);
 
 impl Output for Packets {
     fn has_capacity(&mut self) -> bool {
-        true
+        !self.2
     }
 
     fn send_packet(&mut self, packet: Packet<'_>) {
@@ -80,6 +83,7 @@ struct Pair {
     connections: Vec<[(usize, StreamId); 2]>,
     /// Whether connection attempts get no answer.
     is_disconnected: bool,
+    is_device_full: [bool; 2],
     /// Whether a dequeue sends no receipt.
     defers_receipts: bool,
 }
@@ -92,6 +96,7 @@ impl Pair {
             engines,
             connections: Vec::new(),
             is_disconnected: false,
+            is_device_full: [false; 2],
             defers_receipts: false,
             events: [Vec::new(), Vec::new()],
         }
@@ -119,6 +124,7 @@ impl Pair {
         while self.now < end {
             for side in 0..2 {
                 let (engine, mut packets) = (&mut self.engines[side], Packets::default());
+                packets.2 = self.is_device_full[side];
                 engine.handle_timers(self.now);
                 self.events[side].extend(std::iter::from_fn(|| match self.defers_receipts {
                     true => engine.poll_event_deferred(self.now),
@@ -126,6 +132,7 @@ impl Pair {
                 }));
                 engine.transmit(self.now, &mut packets);
                 self.run_streams(side, packets.1);
+                packets.0.retain(|_| !packets.2);
                 for packet in packets.0.into_iter().flat_map(&mut forward) {
                     self.engines[1 - side].handle_packet(self.now, &packet, true);
                 }

@@ -216,6 +216,28 @@ impl Engine {
         }
     }
 
+    /// Serves the ready handshakes that do not need the full device, and arms the timeouts of the others.
+    #[cold]
+    pub(crate) fn transmit_stream_handshakes(
+        &mut self,
+        now: Nanos,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) {
+        for index in Vec::from_iter(std::iter::from_fn(|| self.control.handshakes.pop_ready())) {
+            let deadline = match self.control.handshakes.get(index) {
+                Some(entry) if entry.get_path().get_flow().is_none() => {
+                    self.transmit_handshake(now, index, writer);
+                    continue;
+                }
+                Some(Entry::Opening(opening)) => opening.handshake.get_deadline(),
+                Some(Entry::Closing(closing)) => closing.get_deadline(),
+                None => continue,
+            };
+            self.control.handshakes.mark_ready(index);
+            self.control.handshakes.timers.arm(index, deadline);
+        }
+    }
+
     /// Closes a path after a last frame, or with FIN if there is none.
     pub(crate) fn begin_closing(
         &mut self,

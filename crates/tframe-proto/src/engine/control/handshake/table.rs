@@ -109,6 +109,10 @@ impl HandshakeTable {
         self.slots.len() - self.free_indices.len()
     }
 
+    pub(super) fn get(&self, index: u32) -> Option<&Entry> {
+        Some(&self.slots.get(index as usize)?.as_ref()?.entry)
+    }
+
     /// Returns an entry that the caller is about to change, and schedules its transmission.
     pub fn mark_ready(&mut self, index: u32) -> Option<&mut Entry> {
         let slot = self.slots.get_mut(index as usize)?.as_mut()?;

@@ -1,0 +1,66 @@
+//! Closing idle paths to keep the flow budget.
+
+use crate::Nanos;
+use crate::engine::Engine;
+use crate::engine::group::Handoff;
+use crate::timeouts::{CLOSING_TIMEOUT_NS, FLOW_BUDGET_CHECK_NS};
+
+impl Engine {
+    /// Returns the time of the last arrival and the index of each path that may be evicted.
+    fn iter_evictable_paths(&self, now: Nanos) -> impl Iterator<Item = (Nanos, u32)> {
+        self.data.subflows.iter().filter_map(move |subflow| {
+            let received_at = subflow.session.get_path()?.get_receive_time();
+            (subflow.is_idle(now) && !subflow.protects_name)
+                .then_some((received_at, subflow.id.index))
+        })
+    }
+
+    /// Returns the endpoint's paths and how many it may have. Those that protect a name do not count.
+    fn get_path_usage(&self) -> (usize, usize) {
+        let protected_count = self
+            .group
+            .with_registry(|registry| registry.get_protected_count());
+        let path_count = self.group.lock_directory().path_count;
+        (path_count, self.config.limits.flow_budget + protected_count)
+    }
+
+    /// Closes the least recently used idle path, and returns whether a new one may open. The peer answers
+    /// the goodbye with RST, which frees a firewall entry sooner than FIN does.
+    pub(crate) fn evict_path(&mut self, now: Nanos) -> bool {
+        self.control.budget_check_at = self.control.budget_check_at.min(now + FLOW_BUDGET_CHECK_NS);
+        if let Some((_, index)) = self.iter_evictable_paths(now).min() {
+            self.close_idle_path(now, index);
+            return true;
+        }
+        let (path_count, limit) = self.get_path_usage();
+        path_count < limit
+    }
+
+    /// Closes the paths that exceeded the budget while none was idle.
+    #[cold]
+    pub(crate) fn evict_excess_paths(&mut self, now: Nanos) {
+        let (path_count, limit) = self.get_path_usage();
+        if path_count <= limit {
+            self.control.budget_check_at = Nanos::MAX;
+            return;
+        }
+        let mut directory = self.group.lock_directory();
+        if now < directory.evicting_until {
+            self.control.budget_check_at = directory.evicting_until;
+            return;
+        }
+        directory.evicting_until = now + 2 * CLOSING_TIMEOUT_NS;
+        drop(directory);
+        self.control.budget_check_at = now + FLOW_BUDGET_CHECK_NS;
+        let mut paths = Vec::from_iter(self.iter_evictable_paths(now));
+        paths.sort_unstable();
+        for &(_, index) in paths.iter().take(path_count - limit) {
+            self.close_idle_path(now, index);
+        }
+        if paths.is_empty() {
+            // The idle paths may be on an engine that has not seen the budget exceeded.
+            let engine = self.random.usize(..self.group.get_engine_count());
+            self.group.post_handoff(engine, Handoff::Evict);
+        }
+    }
+}

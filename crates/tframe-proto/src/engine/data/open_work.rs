@@ -1,0 +1,60 @@
+//! What counts as a subflow's open work. Draining, eviction, forgetting and dialling all depend on it.
+
+use super::subflow::Subflow;
+use crate::Nanos;
+use crate::path::PathLoss;
+use crate::timeouts::{FORGET_NS, MAX_STALL_NS};
+
+impl Subflow {
+    /// Returns whether either side may still wait for the outcome of a message or a call.
+    pub fn has_open_work(&self, now: Nanos) -> bool {
+        self.session.has_open_messages(now) || !self.held.is_empty()
+    }
+
+    /// Returns whether closing the path would interrupt nothing.
+    pub fn is_idle(&self, now: Nanos) -> bool {
+        self.session.is_idle() && !self.has_open_work(now)
+    }
+
+    /// Returns whether a subflow without a path must get another.
+    ///
+    /// After an interruption the peer may have messages that have not arrived. It dials for them, unless
+    /// it cannot, and it has no time to if this endpoint `is_draining`.
+    pub fn needs_path(&self, now: Nanos, is_draining: bool) -> bool {
+        if self.session.get_path().is_some() {
+            return false;
+        }
+        let redials_extra = self.extra.is_some() && self.dialer.redial.is_persistent(now);
+        // The peer chooses its deadlines, so they cause dials only for a bounded time.
+        self.session.has_unresolved_messages()
+            || (self.has_open_work(now) && now < self.disconnected_at + FORGET_NS)
+            || (self.is_interrupted && (is_draining || redials_extra))
+    }
+
+    /// Returns whether the peer may resume the session and depend on its state. Only a full peer table
+    /// then forgets it, because the peer's timeouts are unknown.
+    pub fn may_resume(&self, now: Nanos) -> bool {
+        self.is_interrupted || self.needs_path(now, false)
+    }
+
+    pub fn record_path_end(&mut self, loss: PathLoss) {
+        self.is_interrupted = true;
+        if matches!(loss, PathLoss::Goodbye | PathLoss::Finished) {
+            self.abandon_peer();
+        }
+    }
+
+    /// Starts a drain, which does not wait for a peer that has been away for longer than a flow lasts.
+    pub fn begin_drain(&mut self, now: Nanos) {
+        self.is_interrupted &= now < self.disconnected_at + MAX_STALL_NS;
+        if self.needs_path(now, true) {
+            self.dialer.request_path(now, 0);
+        }
+    }
+
+    /// Stops waiting for a peer that has closed in order or is gone.
+    pub fn abandon_peer(&mut self) {
+        self.is_interrupted = false;
+        self.session.abandon_received_messages();
+    }
+}
