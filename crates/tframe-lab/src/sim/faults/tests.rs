@@ -107,7 +107,25 @@ fn duplicated_packets_delay_no_message_for_a_second() {
 #[test]
 #[should_panic(expected = "FramingResumes")]
 fn framing_resumes_after_lasting_loss_behind_half_open_entries() {
+    use FaultKind::*;
     assert_no_violation(20_040_824);
+    let options = FaultOptions {
+        only: vec![
+            Restart,
+            Loss,
+            Containers,
+            Failover,
+            LongOutage,
+            DialBlocking,
+            StaleHalfOpen,
+            ExtraSubflows,
+        ],
+        ..FaultOptions::default()
+    };
+    for seed in [376, 1516] {
+        let violations = run_seed(seed, &options).violations;
+        assert!(violations.is_empty(), "seed {seed}: {:#?}", violations[0]);
+    }
 }
 
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
