@@ -41,8 +41,7 @@ def select_device(lab: Lab, network: Network, device: str, hosts: Sequence[Host]
     """Prepares hosts, by default all, and returns the configuration of their daemons."""
     if device == "packet":
         return "engines = 2"
-    if b"rte_eal_init" not in lab.cluster.binary.read_bytes():
-        pytest.skip("tframe was built without --features dpdk")
+    assert b"rte_eal_init" in lab.cluster.binary.read_bytes(), "build tframe with --features dpdk"
     for host in hosts or network.hosts:
         move_address_to_tap(host)
     return DPDK_CONFIG

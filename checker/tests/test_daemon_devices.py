@@ -12,7 +12,7 @@ from test_daemon_operations import run_failing_command
 from tframe_checker.daemon import Daemon
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Destination, by_address, by_name
-from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT
+from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP, Ownership
 
 SERVICE_ADDRESS = "10.96.0.1"
@@ -52,6 +52,45 @@ def test_dpdk_port_follows_its_interfaces(lab: Lab, change: str) -> None:
     assert lab.cluster.send_and_wait(stream_peer, by_address(pair.client), 1 << 20) == CONFIRMED_TCP
     daemon.check_log()
     lab.cluster.check_promises()
+
+
+@pytest.mark.parametrize("mode", ["embedded", "attached"])
+def test_dpdk_port_serves_a_tentative_ipv6_address(lab: Lab, mode: str) -> None:
+    """The TAP interface has no carrier until a process attaches to it."""
+    cluster, network = lab.cluster, lab.create_network(1)
+    host, config = network.hosts[0], select_device(lab, network, "dpdk")
+    for namespace, interface, address in (
+        (network.router, host.router_interface, "2001:db8::1/64 nodad"),
+        (host.namespace, "tf0", "2001:db8::2/64"),
+    ):
+        namespace.set_sysctl(f"net.ipv6.conf.{interface}.disable_ipv6", 0)
+        namespace.run_ip(f"address add {address} dev {interface}")
+    assert "2001:db8::2" in host.namespace.run_command("ip -6 address show tentative")
+    if mode == "attached":
+        daemon = Daemon(lab, host, config, "--address 2001:db8::2")
+        cluster.wait_until(lambda: "listening" in daemon.log_path.read_text(), 30, "readiness")
+        config = f'daemon = "{daemon.socket_path}"'
+    client = cluster.spawn_process("client", host, config=config, bound_address="[2001:db8::2]")
+    cluster.wait_until(lambda: client.is_ready, 30, "ready line")
+    server = cluster.start_process("server", Host(1, network.router), bound_address="[2001:db8::1]")
+    destination = by_address(server)._replace(to=f"[2001:db8::1]:{PORT}")
+    lab.wait_for_path(Pair(client, server, destination, by_name(client)), CONFIRMED_FRAMED, 10)
+    cluster.check_promises()
+
+
+def test_dpdk_port_announces_a_new_hardware_address(lab: Lab) -> None:
+    network, hardware_address = lab.create_network(), "02:00:00:00:00:77"
+    host = network.hosts[0]
+    daemon, pair = start_attached_pair(lab, network, select_device(lab, network, "dpdk", [host]))
+    # Their packets would also update the router's entry.
+    pair.client.kill()
+    pair.server.kill()
+    daemon.kill()
+    host.namespace.run_ip(f"link set {HOST_INTERFACE} address {hardware_address}")
+    daemon.start()
+    lab.cluster.wait_until(
+        lambda: hardware_address in network.router.run_command("ip neighbour"), 30, "announcement"
+    )
 
 
 def test_dpdk_daemon_serves_every_client_and_address(lab: Lab) -> None:

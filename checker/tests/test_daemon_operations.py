@@ -53,10 +53,6 @@ def test_descriptor_that_blocks_when_closed_delays_no_other_client(lab: Lab) -> 
     lab.cluster.check_promises()
 
 
-def has_client(daemon: Daemon) -> bool:
-    return "client attached" in daemon.log_path.read_text()
-
-
 @pytest.mark.parametrize("device", ["packet", "dpdk"])
 def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: str) -> None:
     cluster, network = lab.cluster, lab.create_network(3)
@@ -75,7 +71,6 @@ def test_rolling_restart_of_daemons_gives_no_unknown_outcome(lab: Lab, device: s
         cluster.run_for(1.5)
         daemon.drain()
         daemon.start()
-        cluster.wait_until(partial(has_client, daemon), 30, "attach")
     cluster.run_for(1.5)
     cluster.check_promises(allow_failures=True)
     lab.figures.update(messages=cluster.summarize())
@@ -171,6 +166,13 @@ def test_setting_without_effect_is_refused_by_name(lab: Lab) -> None:
             assert setting.split()[0] in run_failing_command(lab, host, arguments, setting)
     assert "RLIMIT_FSIZE" in run_failing_command(lab, host, start_daemon, "", "prlimit --fsize=1048576")
     daemon.start_client("named_by_option", PORT + 1, "fencing_token = 1")
+
+
+def test_daemon_that_can_open_no_device_is_not_ready(lab: Lab) -> None:
+    """In a new user namespace the process has every capability, and none applies to the network."""
+    host, arguments = lab.create_network(1).hosts[0], f"daemon --socket {lab.output_directory}/socket"
+    error = run_failing_command(lab, host, arguments, "", "unshare --map-root-user")
+    assert "AF_PACKET" in error and "listening" not in error, error
 
 
 def test_daemon_returns_the_memory_of_clients_that_have_exited(lab: Lab) -> None:

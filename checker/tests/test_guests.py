@@ -94,6 +94,20 @@ def test_kernel_device(lab: Lab, kernel: Path, model: str, device: str) -> None:
     check_device(lab, network, guest, server)
 
 
+def test_doctor_restores_lro_after_its_xdp_check(lab: Lab, kernel: Path) -> None:
+    network = create_network(lab, 2)
+    guest = replace_host(lab, kernel, network, network.hosts[1:], "vmxnet3")
+    offloads = guest.run_command("ethtool --show-offload eth0")
+    assert "large-receive-offload: on" in offloads
+    assert "AF_XDP" in describe_device(lab, guest, network.hosts[1], "xdp")
+    assert guest.run_command("ethtool --show-offload eth0") == offloads
+    guest.run_ip("link add upper type bond", "link set eth0 down", "link set eth0 master upper")
+    guest.run_ip("address add 10.89.0.1/24 dev upper")
+    assert "ethtool -K eth0 lro off" in guest.run_command(
+        f"{lab.cluster.binary} doctor --bind 10.89.0.1:0 | cat"
+    )
+
+
 @pytest.mark.full
 def test_dedicated_xdp_queue(lab: Lab, kernel: Path) -> None:
     network = create_network(lab, 2)
@@ -189,6 +203,11 @@ def test_upper_interface(lab: Lab, kernel: Path, kind: str) -> None:
 
     if cause := {"bond": "is a bond", "jumbo": "MTU is 9000"}.get(kind.split("_")[0]):
         assert cause in describe_device(lab, guests[0], hosts[0], "xdp")
+    if kind.startswith("bond"):
+        # The bond has the flag, and no member has.
+        assert "lro off" not in guests[0].run_command(
+            f"{lab.cluster.binary} doctor --bind {hosts[0].address}:0"
+        )
     pair = create_pair(
         *(guest.start_process(f"node{host.index}", host) for guest, host in zip(guests, hosts, strict=True))
     )

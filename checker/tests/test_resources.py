@@ -3,7 +3,7 @@
 import time
 
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import PORT
@@ -37,7 +37,6 @@ def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
     cluster.check_promises()
 
 
-@expect_failure("slow-route-blocks-other-clients", is_race=True)
 def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     host, sink_host = network.hosts[0], network.hosts[2]
@@ -61,7 +60,6 @@ def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab) -> Non
     require_promise(outcomes == {CONFIRMED_FRAMED}, f"outcomes on the idle interface: {outcomes}")
 
 
-@expect_failure("listener-open-while-successor-stopped")
 def test_health_checks_fail_while_a_daemons_successor_is_stopped(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     daemon = Daemon(lab, network.hosts[0])
@@ -78,7 +76,6 @@ def test_health_checks_fail_while_a_daemons_successor_is_stopped(lab: Lab) -> No
     require_promise(not is_open, "the port accepts connections 2.5 s after the daemon stopped")
 
 
-@expect_failure("reset-bypasses-host-firewall")
 def test_host_that_the_firewall_denies_gets_no_reset(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     pair = lab.start_pair(network)

@@ -18,6 +18,8 @@ use std::task::Wake;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::thread::CapabilitySet;
 use tframe::attached::{MetricsServer, Signal};
 use tframe::{BindError, Config, ConfigError, DeviceChoice, read_clock};
 use tframe_io::queue::QueueMemory;
@@ -38,6 +40,17 @@ pub enum StartError {
         "the daemon needs CAP_NET_RAW and CAP_NET_ADMIN; start it as root or with contrib/systemd/tframe-daemon.service"
     )]
     MissingCapability,
+    /// The process has the capabilities, and still cannot open a device's sockets.
+    #[error(
+        "cannot open an {family} socket: {error}; allow that address family, give the daemon its \
+         capabilities in the user namespace that owns the network, or set tcp_only"
+    )]
+    DeviceSocket {
+        /// The name of the address family.
+        family: &'static str,
+        /// The cause.
+        error: io::Error,
+    },
     /// The socket could not be created.
     #[error("cannot listen on {}: {error}", path.display())]
     Socket {
@@ -96,6 +109,30 @@ fn check_config(config: &Config) -> Result<(), ConfigError> {
     config.validate()
 }
 
+fn check_capabilities() -> Result<(), StartError> {
+    let required = CapabilitySet::NET_RAW | CapabilitySet::NET_ADMIN;
+    match rustix::thread::capabilities(None) {
+        Ok(sets) if sets.effective.contains(required) => Ok(()),
+        _ => Err(StartError::MissingCapability),
+    }
+}
+
+/// Without this check, a daemon that opens no device at its start would be ready and refuse every client.
+fn check_device_sockets() -> Result<(), StartError> {
+    for (family, value) in [
+        ("AF_PACKET", AddressFamily::PACKET),
+        ("AF_NETLINK", AddressFamily::NETLINK),
+    ] {
+        rustix::net::socket_with(value, SocketType::RAW, SocketFlags::CLOEXEC, None).map_err(
+            |error| StartError::DeviceSocket {
+                family,
+                error: error.into(),
+            },
+        )?;
+    }
+    Ok(())
+}
+
 impl Daemon {
     /// Starts `config.engines` worker threads, and listens at `socket_path`.
     pub fn start(socket_path: &Path, config: &Config) -> Result<Self, StartError> {
@@ -109,14 +146,12 @@ impl Daemon {
         config: &Config,
         addresses: &[IpAddr],
     ) -> Result<Self, StartError> {
-        use rustix::thread::CapabilitySet;
         check_config(config)?;
-        let required = CapabilitySet::NET_RAW | CapabilitySet::NET_ADMIN;
-        if !config.tcp_only
-            && !rustix::thread::capabilities(None)
-                .is_ok_and(|sets| sets.effective.contains(required))
-        {
-            return Err(StartError::MissingCapability);
+        if !config.tcp_only {
+            check_capabilities()?;
+            if addresses.is_empty() {
+                check_device_sockets()?;
+            }
         }
         QueueMemory::create_file().map_err(StartError::SharedMemory)?;
         let socket = SocketFile::create(socket_path).map_err(|error| StartError::Socket {

@@ -82,7 +82,10 @@ pub fn set_offloads(interface: &str, offloads: Offloads) -> io::Result<()> {
             other_flags | if offloads.lro { FLAG_LRO } else { 0 },
         ),
     ] {
-        run_command(interface, command + SET, value)?;
+        // One command sets several features, whose states may differ.
+        if run_command(interface, command, 0)?[1] != value {
+            run_command(interface, command + SET, value)?;
+        }
     }
     Ok(())
 }

@@ -91,6 +91,26 @@ impl Interface {
         ethtool::get_offloads(&self.name).context(format!("read the offloads of {}", self.name))
     }
 
+    /// Returns the interfaces below a bond, bridge or VLAN, at any depth, or else this one.
+    pub fn list_lowest_interfaces(&self) -> Result<Vec<Self>, Error> {
+        Ok(self.select_lowest_interfaces(&Self::list_all()?))
+    }
+
+    fn select_lowest_interfaces(&self, interfaces: &[Self]) -> Vec<Self> {
+        let is_below = |other: &&Self| match self.kind {
+            Some(InfoKind::Vlan | InfoKind::MacVlan | InfoKind::IpVlan) => {
+                Some(other.index) == self.lower_index
+            }
+            _ => other.controller_index == Some(self.index),
+        };
+        let lowest = (interfaces.iter().filter(is_below))
+            .flat_map(|other| other.select_lowest_interfaces(interfaces));
+        match Vec::from_iter(lowest) {
+            lowest if lowest.is_empty() => vec![self.clone()],
+            lowest => lowest,
+        }
+    }
+
     /// Returns the queue of each entry of the RSS indirection table, if the driver has one.
     pub fn get_rss_table(&self) -> Option<Vec<u32>> {
         ethtool::get_rss_table(&self.name)

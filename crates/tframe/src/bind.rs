@@ -285,6 +285,9 @@ fn attach_to_host(
     if config.drop_capabilities {
         tframe_io::confine_helper_threads();
     }
+    if config.device == DeviceChoice::Dpdk {
+        tframe_io::exception::activate_address(address.ip())?;
+    }
     let ports = Arc::new(match config.tcp_only {
         // Without filters, the kernel answers the pings and the flows of a framing predecessor.
         true => Ports::reserve_for_daemon(address, 0)?,

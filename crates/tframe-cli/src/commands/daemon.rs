@@ -49,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_target(false)
+        .with_ansi(false)
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
         .init();

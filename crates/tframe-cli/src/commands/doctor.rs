@@ -1,6 +1,7 @@
 //! `tframe doctor`.
 
 mod advice;
+mod offloads;
 
 use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
@@ -88,6 +89,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .iter()
         .any(|finding| finding.verdict == Verdict::Failure);
     for &address in addresses.iter().filter(|_| !has_failed) {
+        let saved_offloads = (config.device == DeviceChoice::Xdp)
+            .then(|| offloads::read_offloads(address.ip()))
+            .flatten();
         let can_frame = diagnosis.check_endpoint(address, &config);
         if let Err(error) = diagnosis.check_interface(address.ip()) {
             diagnosis.fail(
@@ -101,6 +105,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 diagnosis.check_path((address.ip(), 0).into(), peer, &config, can_frame)
         {
             diagnosis.add_finding("bind", Verdict::Failure, format!("{error:#}"), None);
+        }
+        if let Some((interface, offloads)) = saved_offloads {
+            diagnosis.restore_offloads(&interface, offloads);
         }
     }
     diagnosis.print(args.json)?;
@@ -262,45 +269,7 @@ impl Diagnosis {
             let detail = format!("{mtu} bytes; a 1,024-byte message may need two segments");
             self.warn("mtu", detail, format!("sudo ip link set {name} mtu 1500"));
         }
-        let offloads = interface.get_offloads()?;
-        for (check, is_on, expected, feature, consequence) in [
-            (
-                "checksum offload",
-                offloads.transmit_checksum,
-                true,
-                "tx",
-                "the kernel computes checksums",
-            ),
-            (
-                "tso",
-                offloads.tso,
-                true,
-                "tso",
-                "the kernel segments long messages",
-            ),
-            (
-                "gro",
-                offloads.gro,
-                true,
-                "gro",
-                "each segment of a long message is handled separately",
-            ),
-            (
-                "lro",
-                offloads.lro,
-                false,
-                "lro",
-                "it merges segments of different messages, so long messages use chunk frames",
-            ),
-        ] {
-            let [state, expected_state] = [is_on, expected].map(|on| if on { "on" } else { "off" });
-            if is_on == expected {
-                self.pass(check, state);
-            } else {
-                let fix = format!("sudo ethtool -K {name} {feature} {expected_state}");
-                self.warn(check, format!("{state}: {consequence}"), fix);
-            }
-        }
+        self.check_offloads(&interface)?;
         self.check_rss(
             &name,
             interface.receive_queue_count,

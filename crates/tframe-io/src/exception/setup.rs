@@ -1,20 +1,71 @@
 //! The host's addresses and routes, as far as they decide whether a TAP interface gets its traffic.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
 use netlink_packet_route::RouteNetlinkMessage;
-use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
+use netlink_packet_route::address::{
+    AddressAttribute, AddressHeaderFlags, AddressMessage, AddressScope,
+};
+use netlink_packet_route::link::LinkFlags;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
-use crate::Interface;
 use crate::error::{Context, Error};
 use crate::interface::LinkLayer;
 use crate::netlink::{self, Netlink};
+use crate::{Interface, TunQueue};
 
 /// Addresses that no network assigns, and so have the default route. They are only looked up.
 const OFF_LINK_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 const OFF_LINK_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 1, 0, 0, 0, 1);
+/// Duplicate address detection takes 1 to 3 s with the default settings.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Attaches to the TAP interface `interface`, which has a carrier until the result is dropped.
+pub(super) fn attach_queue(interface: &Interface) -> Result<TunQueue, Error> {
+    TunQueue::attach_tap(&interface.name).map_err(|cause| Error::TapUnavailable {
+        interface: interface.name.clone(),
+        cause,
+    })
+}
+
+fn is_tentative(ip: IpAddr) -> Result<bool, Error> {
+    let replies = Netlink::open()
+        .and_then(|netlink| {
+            netlink.dump(RouteNetlinkMessage::GetAddress(AddressMessage::default()))
+        })
+        .context("list the addresses")?;
+    Ok(replies.iter().any(|reply| {
+        matches!(reply, RouteNetlinkMessage::NewAddress(message)
+            if message.header.flags.contains(AddressHeaderFlags::Tentative)
+                && message.attributes.contains(&AddressAttribute::Address(ip)))
+    }))
+}
+
+/// Waits until sockets can bind `ip`, an address of a TAP interface. An IPv6 address is tentative until
+/// its interface has had a carrier for the duration of duplicate address detection.
+pub fn activate_address(ip: IpAddr) -> Result<(), Error> {
+    if ip.is_ipv4() || !is_tentative(ip)? {
+        return Ok(());
+    }
+    let interface = Interface::find_by_address(ip)?;
+    let (_queue, deadline) = (
+        attach_queue(&interface)?,
+        Instant::now() + DETECTION_TIMEOUT,
+    );
+    while is_tentative(ip)? {
+        if !interface.flags.contains(LinkFlags::Up) || Instant::now() >= deadline {
+            return Err(Error::InvalidParameter(format!(
+                "{ip} stays tentative; run `ip link set {:?} up`, or add the address with `nodad`",
+                interface.name
+            )));
+        }
+        std::thread::sleep(DETECTION_POLL_INTERVAL);
+    }
+    Ok(())
+}
 
 /// Returns each address that is neither link-local nor a loopback one, with its interface.
 fn list_global_addresses() -> Result<Vec<(IpNet, Interface)>, Error> {

@@ -116,12 +116,9 @@ impl Tap {
 
     /// Like [`attach`](Self::attach), for a changing set of `ports`.
     pub fn attach_shared(address: SocketAddr, ports: PortSet) -> Result<Self, Error> {
+        super::activate_address(address.ip())?;
         let interface = Interface::find_by_address(address.ip())?;
-        let queue =
-            TunQueue::attach_tap(&interface.name).map_err(|cause| Error::TapUnavailable {
-                interface: interface.name.clone(),
-                cause,
-            })?;
+        let queue = super::setup::attach_queue(&interface)?;
         Ok(Self {
             queue,
             interface,

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod receiver;
+mod send_socket;
 mod sender;
 mod setup;
 

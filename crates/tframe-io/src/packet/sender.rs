@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use bytes::Bytes;
-use socket2::{Domain, Socket};
 use tframe_proto::Class;
 
-use crate::error::{Context, Error};
+use super::send_socket::{PACKET_OVERHEAD_BYTES, SendSocket};
+use crate::error::Error;
 use crate::headers::{IpLayout, VirtioHeader};
 use crate::route::NextHop;
 use crate::{PacketHead, sys};
@@ -16,8 +16,6 @@ use crate::{PacketHead, sys};
 /// A batch is sent when it reaches either limit, so that a receiver can start on its first packets.
 const BATCH_PACKETS: usize = 32;
 const BATCH_BYTES: usize = 128 << 10;
-/// Limit of the bytes in the interface's queue. At the limit the device has no capacity.
-const QUEUE_BYTES: usize = 2 << 20;
 
 /// `TC_PRIO_INTERACTIVE`, the highest priority that needs no capability.
 const SHORT_PRIORITY: u32 = 6;
@@ -38,9 +36,9 @@ struct QueuedPacket {
 }
 
 pub(super) struct Sender {
-    socket: Socket,
+    socket: SendSocket,
     /// For the short class. A queueing discipline takes the priority from the socket.
-    priority_socket: Socket,
+    priority_socket: SendSocket,
     buffer: Vec<u8>,
     queue: Vec<QueuedPacket>,
     queued_bytes: usize,
@@ -50,8 +48,8 @@ pub(super) struct Sender {
 impl Sender {
     pub(super) fn open() -> Result<Self, Error> {
         Ok(Self {
-            socket: open_socket(0)?,
-            priority_socket: open_socket(SHORT_PRIORITY)?,
+            socket: SendSocket::open(0)?,
+            priority_socket: SendSocket::open(SHORT_PRIORITY)?,
             buffer: Vec::new(),
             queue: Vec::new(),
             queued_bytes: 0,
@@ -153,9 +151,9 @@ impl Sender {
         }
         let class = self.queue[0].class;
         let socket = if class == Class::Short {
-            &self.priority_socket
+            &mut self.priority_socket
         } else {
-            &self.socket
+            &mut self.socket
         };
         let count = self
             .queue
@@ -163,19 +161,15 @@ impl Sender {
             .take(BATCH_PACKETS)
             .take_while(|packet| packet.class == class)
             .count();
+        let byte_count = self.queue[..count]
+            .iter()
+            .map(|packet| packet.range.len() + packet.tagged_payload.len() + PACKET_OVERHEAD_BYTES)
+            .sum();
+        let socket = socket.reserve_bytes(byte_count)?;
         // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
         // the call. The kernel writes only to the messages.
         let status =
             unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count as _, 0) };
         sys::check_status(status).map(|count| count as usize)
     }
-}
-
-fn open_socket(priority: u32) -> Result<Socket, Error> {
-    let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
-    sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
-        .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
-        .and_then(|()| sys::set_send_buffer(&socket, QUEUE_BYTES))
-        .context("set up a sending packet socket")?;
-    Ok(socket)
 }

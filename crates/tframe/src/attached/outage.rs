@@ -2,8 +2,9 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::sync::Weak;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use tframe_io::Ports;
 use tframe_proto::Nanos;
@@ -80,37 +81,26 @@ impl Watchdog {
     }
 }
 
-pub(super) struct Outage<'a> {
-    socket_path: &'a Path,
-    start_time: Instant,
-    is_listener_blocked: bool,
-    last_error: String,
-}
-
-impl<'a> Outage<'a> {
-    pub(super) fn begin(socket_path: &'a Path) -> Self {
-        tracing::warn!(daemon = ?socket_path, "detached from the daemon");
-        Self {
-            socket_path,
-            start_time: Instant::now(),
-            is_listener_blocked: false,
-            last_error: String::new(),
-        }
+/// Calls `attach`, and blocks the listener from the end of the grace period until it returns. One
+/// attempt on a stopped daemon outlasts that period, so another thread measures it.
+pub(super) fn run_during_outage<T>(
+    ports: &Weak<Ports>,
+    attach: impl FnOnce() -> T,
+) -> io::Result<T> {
+    let result = std::thread::scope(|scope| {
+        let (_end_sender, end_receiver) = mpsc::channel::<()>();
+        let builder = std::thread::Builder::new().name("tframe-outage".into());
+        builder.spawn_scoped(scope, move || {
+            if end_receiver.recv_timeout(GRACE_PERIOD) == Err(RecvTimeoutError::Timeout)
+                && let Some(ports) = ports.upgrade()
+            {
+                block_listener(&ports);
+            }
+        })?;
+        io::Result::Ok(attach())
+    })?;
+    if let Some(ports) = ports.upgrade() {
+        unblock_listener(&ports);
     }
-
-    /// Blocks the listener after the grace period.
-    pub(super) fn record_failure(&mut self, ports: &Ports, error: &io::Error) {
-        if std::mem::replace(&mut self.last_error, error.to_string()) != self.last_error {
-            tracing::warn!(daemon = ?self.socket_path, error = self.last_error, "cannot attach again");
-        }
-        if !self.is_listener_blocked && self.start_time.elapsed() >= GRACE_PERIOD {
-            self.is_listener_blocked = true;
-            block_listener(ports);
-        }
-    }
-
-    pub(super) fn end(self, ports: &Ports) {
-        tracing::info!(daemon = ?self.socket_path, "attached again");
-        unblock_listener(ports);
-    }
+    Ok(result)
 }

@@ -26,8 +26,13 @@ impl ControlPlane {
         }
     }
 
-    /// Sends a segment of a probe's exchange, through the host's firewall and NAT if there are any.
-    pub(super) fn send_claim_packet(
+    /// Returns whether another answer to a segment of no flow may be queued.
+    pub(in crate::engine) fn can_queue_answer(&self) -> bool {
+        self.claims.count_packets() + self.actions.len() < MAX_STRAY_RESETS
+    }
+
+    /// Sends a segment that belongs to no flow, through the host's firewall and NAT if there are any.
+    pub(in crate::engine) fn send_claim_packet(
         &mut self,
         config: &Config,
         envelope: Envelope,
@@ -234,7 +239,7 @@ impl Engine {
     fn answer_claim_probe(&mut self, now: Nanos, segment: &Segment<'_>, token_id: u32) {
         let key = FlowKey::from_segment(segment);
         if self.is_ip_allowed(key.remote_ip)
-            && self.control.claims.count_packets() < MAX_STRAY_RESETS
+            && self.control.can_queue_answer()
             && self.is_key_free(key)
             && let (true, token) = self.group.with_registry(|registry| {
                 (

@@ -6,7 +6,6 @@ use super::ControlPlane;
 use super::claim_prober::ClaimTimer;
 use crate::connection::Ping;
 use crate::engine::Engine;
-use crate::engine::data::input::MAX_STRAY_RESETS;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::PING_LIFETIME_NS;
 use crate::wire::claim::ClaimToken;
@@ -82,17 +81,15 @@ impl Engine {
         }
     }
 
-    /// The answer takes the device, so that it waits wherever this engine's flows do.
     pub(super) fn answer_ping(&mut self, segment: &Segment<'_>, timestamp: u32) {
         let key = FlowKey::from_segment(segment);
         if self.is_ip_allowed(key.remote_ip)
-            && self.control.claims.count_packets() < MAX_STRAY_RESETS
+            && self.control.can_queue_answer()
             && self.group.lock_directory().is_key_free(key)
         {
             let reset = Envelope::new_reset(key, 0, Some(segment.header.sequence.wrapping_add(1)));
-            self.control
-                .claims
-                .push_packet(reset, ClaimToken::new_ping(timestamp).encode_answer());
+            let options = ClaimToken::new_ping(timestamp).encode_answer();
+            self.control.send_claim_packet(&self.config, reset, options);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::engine::group::Handoff;
 use crate::engine::{Engine, Route};
 use crate::path::ETHERNET_OVERHEAD_BYTES;
 use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
-use crate::wire::packet::{ACK, FIN, PSH, ParseError, RST, SYN, Segment};
+use crate::wire::packet::{ACK, FIN, Options, PSH, ParseError, RST, SYN, Segment};
 use crate::wire::{record, starts_with_offer, tag};
 use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
 
@@ -195,13 +195,12 @@ impl Engine {
             self.counters.dropped_stray += 1;
             if is_unambiguously_framed(segment)
                 && self.is_ip_allowed(key.remote_ip)
-                && self.data.final_packets.len() < MAX_STRAY_RESETS
+                && self.control.can_queue_answer()
             {
-                self.data.final_packets.push_back(Envelope::new_reset(
-                    key,
-                    segment.header.acknowledgment,
-                    None,
-                ));
+                // The host has admitted no connection of this source, so its firewall must see the RST.
+                let reset = Envelope::new_reset(key, segment.header.acknowledgment, None);
+                self.control
+                    .send_claim_packet(&self.config, reset, Options::new());
             }
         }
     }

@@ -17,7 +17,7 @@ use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Limits, Nanos, Pa
 
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
-use super::outage::Outage;
+use super::outage::run_during_outage;
 use super::sends::OpenSends;
 use crate::bind::{BUFFER_POOL, DIAL_PORT_COUNT, ProcessHistory};
 use crate::clock::get_deadline;
@@ -121,7 +121,8 @@ fn wait_for_daemon(
     config: &Config,
     history: ProcessHistory,
 ) -> Option<Connection> {
-    let mut outage = Outage::begin(path);
+    tracing::warn!(daemon = ?path, "detached from the daemon");
+    let mut last_error = String::new();
     loop {
         std::thread::sleep(REATTACH_INTERVAL);
         let control = connect_to_daemon(path, read_clock() + HANDSHAKE_TIMEOUT_NS);
@@ -130,10 +131,14 @@ fn wait_for_daemon(
             .and_then(|control| Connection::open(control, &ports, Settings::new(config, history)))
         {
             Ok(connection) => {
-                outage.end(&ports);
+                tracing::info!(daemon = ?path, "attached again");
                 return Some(connection);
             }
-            Err(error) => outage.record_failure(&ports, &error),
+            Err(error) if error.to_string() == last_error => {}
+            Err(error) => {
+                last_error = error.to_string();
+                tracing::warn!(daemon = ?path, error = last_error, "cannot attach again");
+            }
         }
     }
 }
@@ -175,10 +180,12 @@ impl AttachedPoller {
             tframe_io::drop_capabilities()?;
         }
         let history = ProcessHistory::new()?;
-        let connection = retry_during_restart(|| {
-            Connection::open(connect()?, &ports, Settings::new(config, history))
-        })
-        .map_err(convert_error)?;
+        let ports = Arc::new(ports);
+        let attempt = || Connection::open(connect()?, &ports, Settings::new(config, history));
+        let connection =
+            run_during_outage(&Arc::downgrade(&ports), || retry_during_restart(attempt))
+                .map_err(BindError::System)?
+                .map_err(convert_error)?;
         let metrics_address = metrics_listener.as_ref().map(|(_, address)| *address);
         let info = build_info(&connection.acceptance, ports.get_address(), metrics_address);
         let socket_path = std::path::absolute(path).map_err(convert_error)?;
@@ -186,7 +193,7 @@ impl AttachedPoller {
         let metrics_server =
             metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
         Ok(Self {
-            ports: Arc::new(ports),
+            ports,
             reattachment: None,
             history,
             fences: VecDeque::new(),
@@ -350,7 +357,8 @@ impl AttachedPoller {
         _ = std::thread::Builder::new()
             .name("tframe-attach".into())
             .spawn(move || {
-                if let Some(connection) = wait_for_daemon(&path, &ports, &config, history) {
+                let attach = || wait_for_daemon(&path, &ports, &config, history);
+                if let Ok(Some(connection)) = run_during_outage(&ports, attach) {
                     _ = sender.send(connection);
                     waker.wake();
                 }

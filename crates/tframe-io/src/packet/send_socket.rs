@@ -1,0 +1,113 @@
+//! A sending packet socket, and the limit of its bytes in the interfaces' queues.
+//!
+//! All routes share the socket, and in the daemon all clients of a worker do. If its buffer were the
+//! limit, one slow queue would stop them all. So the buffer is large, and [`QueueLimit`] counts only the
+//! bytes that leave promptly. The others are bounded by their flows' windows and their queueing discipline.
+
+use std::io;
+use std::os::fd::AsRawFd;
+
+use socket2::{Domain, Socket};
+use tframe_proto::Nanos;
+
+use crate::error::{Context, Error};
+use crate::sys;
+
+/// Limit of the bytes in the interfaces' queues. At the limit the device has no capacity.
+const QUEUE_BYTES: usize = 2 << 20;
+/// The longest wait at that limit. A link of 1 Gb/s sends a batch in a third of this time.
+const MAX_WAIT_NS: Nanos = 5_000_000;
+/// Limit of the kernel's memory for all queued packets.
+const BUFFER_BYTES: usize = 256 << 20;
+/// About what the kernel charges for a packet in addition to its length.
+pub(super) const PACKET_OVERHEAD_BYTES: usize = 1024;
+
+#[derive(Default)]
+struct QueueLimit {
+    /// Queued bytes that have outlasted a wait.
+    stalled_bytes: usize,
+    wait_start: Option<Nanos>,
+}
+
+impl QueueLimit {
+    /// Returns how many bytes may be added to `queued_bytes`.
+    fn compute_credit(&mut self, now: Nanos, queued_bytes: usize) -> usize {
+        self.stalled_bytes = self.stalled_bytes.min(queued_bytes);
+        if queued_bytes - self.stalled_bytes >= QUEUE_BYTES {
+            if now - *self.wait_start.get_or_insert(now) < MAX_WAIT_NS {
+                return 0;
+            }
+            self.stalled_bytes = queued_bytes;
+        }
+        self.wait_start = None;
+        QUEUE_BYTES - (queued_bytes - self.stalled_bytes)
+    }
+}
+
+pub(super) struct SendSocket {
+    socket: Socket,
+    limit: QueueLimit,
+    /// What may be sent before the queued bytes are read again.
+    credit_bytes: usize,
+}
+
+impl SendSocket {
+    pub(super) fn open(priority: u32) -> Result<Self, Error> {
+        let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
+        sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
+            .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
+            .and_then(|()| sys::set_send_buffer(&socket, BUFFER_BYTES))
+            .context("set up a sending packet socket")?;
+        Ok(Self {
+            socket,
+            limit: QueueLimit::default(),
+            credit_bytes: 0,
+        })
+    }
+
+    /// Returns the socket for a batch of `byte_count` bytes, or `WouldBlock` at the limit.
+    pub(super) fn reserve_bytes(&mut self, byte_count: usize) -> io::Result<&Socket> {
+        if self.credit_bytes == 0 {
+            let mut queued_bytes: libc::c_int = 0;
+            // SAFETY: The request, which is also `SIOCOUTQ`, writes one integer.
+            sys::check_status(unsafe {
+                libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &mut queued_bytes)
+            })?;
+            self.credit_bytes =
+                (self.limit).compute_credit(crate::get_time(), queued_bytes as usize);
+            if self.credit_bytes == 0 {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+        }
+        self.credit_bytes = self.credit_bytes.saturating_sub(byte_count);
+        Ok(&self.socket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_that_drains_promptly_stays_at_the_limit() {
+        let mut limit = QueueLimit::default();
+        for now in (0..10).map(|index| index * MAX_WAIT_NS) {
+            assert_eq!(limit.compute_credit(now, QUEUE_BYTES + 100), 0);
+            assert_eq!(
+                limit.compute_credit(now + MAX_WAIT_NS, QUEUE_BYTES - 100),
+                100
+            );
+        }
+    }
+
+    #[test]
+    fn stalled_bytes_are_exempt_until_they_leave() {
+        let mut limit = QueueLimit::default();
+        assert_eq!(limit.compute_credit(0, QUEUE_BYTES), 0);
+        assert_eq!(limit.compute_credit(MAX_WAIT_NS - 1, QUEUE_BYTES), 0);
+        assert_eq!(limit.compute_credit(MAX_WAIT_NS, QUEUE_BYTES), QUEUE_BYTES);
+        assert_eq!(limit.compute_credit(MAX_WAIT_NS, 2 * QUEUE_BYTES), 0);
+        assert_eq!(limit.compute_credit(MAX_WAIT_NS, 0), QUEUE_BYTES);
+        assert_eq!(limit.compute_credit(MAX_WAIT_NS, QUEUE_BYTES), 0);
+    }
+}
