@@ -153,6 +153,9 @@ pub struct SlowMessage {
     pub network_ns: Nanos,
     /// From the TCP acknowledgment to the receipt.
     pub reader_ns: Nanos,
+    /// From last transmission to the receipt, if no TCP acknowledgment divides that time, as on kernel TCP.
+    /// `network_ns` and `reader_ns` are then 0.
+    pub network_and_reader_ns: Option<Nanos>,
 }
 
 /// Snapshot of one peer.

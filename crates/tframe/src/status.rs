@@ -162,6 +162,9 @@ pub struct SlowMessage {
     pub network_ns: Nanos,
     /// From the TCP acknowledgment to the receipt.
     pub reader_ns: Nanos,
+    /// From last transmission to the receipt, if no TCP acknowledgment divides that time, as on kernel TCP.
+    /// `network_ns` and `reader_ns` are then 0.
+    pub network_and_reader_ns: Option<Nanos>,
 }
 
 impl SlowMessage {
@@ -174,6 +177,7 @@ impl SlowMessage {
             retransmission_ns: message.retransmission_ns,
             network_ns: message.network_ns,
             reader_ns: message.reader_ns,
+            network_and_reader_ns: message.network_and_reader_ns,
         }
     }
 }

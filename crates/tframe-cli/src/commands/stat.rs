@@ -330,14 +330,20 @@ fn format_peers(status: &EndpointStatus) -> String {
 
 fn format_slow_messages(status: &EndpointStatus) -> String {
     let rows = status.slow_messages.iter().map(|message| {
+        let [network, reader, network_and_reader] = match message.network_and_reader_ns {
+            None => [Some(message.network_ns), Some(message.reader_ns), None],
+            sum_ns => [None, None, sum_ns],
+        }
+        .map(|interval_ns| interval_ns.map_or("-".into(), format_nanos));
         [
             escape_text(&message.peer),
             message.length.to_string(),
             format_nanos(message.age_ns),
             format_nanos(message.send_queue_ns),
             format_nanos(message.retransmission_ns),
-            format_nanos(message.network_ns),
-            format_nanos(message.reader_ns),
+            network,
+            reader,
+            network_and_reader,
         ]
     });
     format_table(
@@ -349,6 +355,7 @@ fn format_slow_messages(status: &EndpointStatus) -> String {
             "RETRANSMISSION",
             "NETWORK",
             "READER",
+            "NETWORK + READER",
         ],
         rows,
     )

@@ -1,7 +1,7 @@
 //! The receiving side of a session: accepting each message once, and confirming or refusing it.
 
 use super::backlog::{QueueTimes, TransferTime};
-use super::budget::ReceiveBudget;
+use super::budget::{ReceiveBudget, Reservation};
 use super::inbox::Arrival;
 use super::incoming::{Announcement, CompleteMessage, Incoming, WaitingSummary};
 use super::long_message::create_digest;
@@ -169,6 +169,7 @@ impl Session {
         &mut self,
         now: Nanos,
         announcement: Announcement,
+        dropped_copy: Option<Reservation>,
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Result<(), PathLoss> {
@@ -192,7 +193,9 @@ impl Session {
                 Role::Reply { request, .. } => self.outbox.get_mut(request),
                 _ => None,
             };
-            let call_order = call.and_then(|call| call.submission.get_call_order());
+            let call_order = call
+                .and_then(|call| call.submission.get_call_order())
+                .or_else(|| dropped_copy?.call_order);
             let digest = create_digest(path, path.get_receive_key(), number, length as usize);
             let times = QueueTimes::new(now, self.convert_deadline(role));
             let message = Incoming::new(

@@ -93,8 +93,13 @@ impl Session {
         self.path.as_mut()
     }
 
-    pub fn find_oldest_call(&self) -> Option<CallOrder> {
-        self.outbox.find_oldest_call()
+    /// The calls of `dropped_replies` are open too, although they have left the outbox.
+    pub fn find_oldest_call(
+        &self,
+        dropped_replies: impl Iterator<Item = super::Reservation>,
+    ) -> Option<CallOrder> {
+        let orders = dropped_replies.filter_map(|reservation| reservation.call_order);
+        orders.chain(self.outbox.find_oldest_call()).min()
     }
 
     pub fn get_reassembly(&self) -> Option<&Reassembly> {

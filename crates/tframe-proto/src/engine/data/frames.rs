@@ -377,15 +377,20 @@ impl Engine {
                 {
                     std::hint::cold_path();
                     let first_sent_at = first_sent_at.unwrap_or(now);
-                    let acknowledged_at = acknowledged_at.min(now);
+                    let acknowledged_at =
+                        (acknowledged_at != Nanos::MAX).then_some(acknowledged_at);
                     self.latencies.add_slow_message(SlowMessage {
                         peer,
                         length: length.into(),
                         confirmed_at: now,
                         send_queue_ns: first_sent_at.saturating_sub(confirmation.accepted_at),
                         retransmission_ns: last_sent_at.saturating_sub(first_sent_at),
-                        network_ns: acknowledged_at.saturating_sub(last_sent_at),
-                        reader_ns: now.saturating_sub(acknowledged_at),
+                        network_ns: acknowledged_at
+                            .map_or(0, |time| time.saturating_sub(last_sent_at)),
+                        reader_ns: acknowledged_at.map_or(0, |time| now.saturating_sub(time)),
+                        network_and_reader_ns: acknowledged_at
+                            .is_none()
+                            .then(|| now.saturating_sub(last_sent_at)),
                     });
                 }
             }
@@ -514,7 +519,14 @@ impl Engine {
                     length,
                     is_unscheduled: unscheduled,
                 };
-                session.handle_announcement(now, announcement, budget, &mut self.counters)?;
+                let dropped_copy = subflow.held.get_dropped_reservation(number);
+                session.handle_announcement(
+                    now,
+                    announcement,
+                    dropped_copy,
+                    budget,
+                    &mut self.counters,
+                )?;
                 if !unscheduled {
                     self.bulk.admission.record_announcement(now, index);
                 }

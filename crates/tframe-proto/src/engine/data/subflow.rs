@@ -200,8 +200,8 @@ impl Subflow {
             return Some(held);
         }
         if held.ticket.is_some() {
+            held.drop_payload(self.unread_replies.get(&id.number).copied());
             release_reservation(&mut self.unread_replies, id.number, budget);
-            held.drop_payload();
             self.hold_message(now, held, budget);
         }
         None

@@ -146,9 +146,11 @@ impl Engine {
     pub(crate) fn refuse_late_messages(&mut self, now: Nanos) {
         self.delivery.receive_budget.update_oldest_call(now, || {
             let subflows = &self.data.subflows;
-            let calls = subflows
-                .iter()
-                .filter_map(|subflow| subflow.session.find_oldest_call());
+            let calls = subflows.iter().filter_map(|subflow| {
+                subflow
+                    .session
+                    .find_oldest_call(subflow.held.iter_dropped_reservations())
+            });
             (calls.min(), subflows.iter().count())
         });
         if now >= self.bulk.admission.get_deadline() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::event::{Delivery, FailureReason, Message};
 use crate::limits::SHORT_MESSAGE_BYTES;
-use crate::session::{Failure, ReceiveBudget, Ticket};
+use crate::session::{Failure, ReceiveBudget, Reservation, Ticket};
 use crate::timeouts::{LEASE_NS, MAX_HOLD_NS, SCARCE_HOLD_NS};
 use crate::{MICROSECOND, Nanos};
 
@@ -29,6 +29,8 @@ pub struct HeldMessage {
     pub drop_at: Nanos,
     /// Whether this is only the record of a dropped reply.
     pub is_dropped: bool,
+    /// What a dropped reply had reserved. Its repetition has the same precedence.
+    dropped_reservation: Option<Reservation>,
 }
 
 impl HeldMessage {
@@ -39,6 +41,7 @@ impl HeldMessage {
             expires_at: Nanos::MAX,
             drop_at: Nanos::MAX,
             is_dropped: false,
+            dropped_reservation: None,
             message,
             ticket,
         }
@@ -65,7 +68,8 @@ impl HeldMessage {
         self.drop_at = self.drop_at.min(now + hold_ns);
     }
 
-    pub fn drop_payload(&mut self) {
+    pub fn drop_payload(&mut self, reservation: Option<Reservation>) {
+        self.dropped_reservation = reservation;
         self.message.data = Bytes::new();
         (self.drop_at, self.is_dropped) = (Nanos::MAX, true);
     }
@@ -123,6 +127,16 @@ impl HeldMessages {
     #[inline(always)]
     pub fn has_dropped_replies(&self) -> bool {
         !self.dropped_replies.is_empty()
+    }
+
+    pub fn get_dropped_reservation(&self, number: u64) -> Option<Reservation> {
+        self.dropped_replies.get(&number)?.dropped_reservation
+    }
+
+    pub fn iter_dropped_reservations(&self) -> impl Iterator<Item = Reservation> {
+        self.dropped_replies
+            .values()
+            .filter_map(|held| held.dropped_reservation)
     }
 
     pub fn take_dropped_reply(

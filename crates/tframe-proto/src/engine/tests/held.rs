@@ -185,3 +185,24 @@ fn requeued_message_names_the_sender_of_its_session() {
     pair.run(10 * MILLISECOND);
     assert_eq!(take_messages(&mut pair, 0)[0].from.name, "side1");
 }
+
+#[test]
+fn repeated_reply_passes_unread_requests() {
+    let mut pair = create_small_pair();
+    pair.send_to(0, 0, 10);
+    pair.run(10 * MILLISECOND);
+    take_messages(&mut pair, 0);
+    let replies = dequeue_replies(&mut pair, 6, LONG_BYTES, 60 * SECOND);
+    pair.run_disconnected(400 * MILLISECOND);
+    for reply in replies {
+        pair.engines[0].requeue(pair.now, reply);
+    }
+    pair.run_disconnected(3 * SECOND);
+    // Unread messages of the caller to itself take the memory of the dropped replies.
+    pair.engines[0].set_delivery_paused(true);
+    (0..10).for_each(|tag| pair.send_to(0, tag, LONG_BYTES));
+    pair.run_disconnected(100 * MILLISECOND);
+    assert_eq!(pair.engines[0].get_receive_usage().1, 10 * LONG_BYTES);
+    pair.run(2 * SECOND);
+    assert_eq!(take_messages(&mut pair, 0).len(), 6);
+}

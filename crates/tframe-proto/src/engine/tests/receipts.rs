@@ -60,3 +60,31 @@ fn echoes_pass_a_backlog_of_full_records() {
         assert_backlog_remains(&pair);
     }
 }
+
+#[test]
+fn slow_reader_does_not_count_as_the_network() {
+    for is_tcp in [false, true] {
+        let mut pair = Pair::new();
+        pair.engines[0].set_forced_tcp(pair.now, None, is_tcp);
+        pair.defers_receipts = true;
+        pair.send_to(1, 0, 10);
+        pair.run(120 * MILLISECOND);
+        for event in &pair.events[1] {
+            if let Event::Message(message) = event {
+                pair.engines[1].confirm(pair.now, message.id);
+            }
+        }
+        pair.run(10 * MILLISECOND);
+        let message = &pair.engines[0].get_status().slow_messages[0];
+        let intervals_ns = [
+            message.network_ns,
+            message.reader_ns,
+            message.network_and_reader_ns.unwrap_or(0),
+        ];
+        assert_eq!(
+            intervals_ns.map(|interval_ns| interval_ns > 100 * MILLISECOND),
+            [false, !is_tcp, is_tcp],
+            "{message:?}"
+        );
+    }
+}
