@@ -44,3 +44,19 @@ def test_fleet_records_keep_the_promises(lab: Lab, binary: Path) -> None:
     assert len(check.runs) == 8
     assert check.counts["replied"] > 30_000
     assert check.counts["failed"] > 0
+
+
+def test_acceptance_test_fails_if_the_baseline_port_is_blocked(lab: Lab, binary: Path) -> None:
+    network, directory = lab.create_network(), str(lab.output_directory / "records")
+    network.set_rules("baseline", "tcp dport 7001 reject with tcp reset")
+    command = [str(binary), "fleet", "run", "--hosts", ",".join(host.address for host in network.hosts)]
+    command += f"--start {int(time.time()) + 6} --duration-s 1 --rate 20 --long-share 0".split()
+    machines = [
+        lab.start_program(host.namespace, [*command, "--output", directory], f"machine{host.index}.log")
+        for host in network.hosts
+    ]
+    assert [machine.wait(60) for machine in machines] == [0, 0]
+    merge = [str(binary), "fleet", "merge", "--expect-no-faults", directory]
+    result = subprocess.run(merge, capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert "tcp-tuned calls got no reply" in result.stderr

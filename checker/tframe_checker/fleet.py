@@ -15,12 +15,13 @@ from .record import Violation
 
 # An endpoint records only those pauses that exceed 250 ms.
 OUTCOME_ALLOWANCE_MS = 1000
-FORMAT = "tframe-fleet-1"
+FORMAT, FIRST_FORMAT = "tframe-fleet-2", "tframe-fleet-1"
 SENT_SHORT, SENT_LONG, RECEIVED, REPLIED, FAILED, CORRUPT, SESSIONS, ALIVE, RESUMED, BASELINE = range(1, 11)
+BASELINE_END = 11
 # Field counts, including delta_ms. A BASELINE record continues with two fields per bucket.
 FIELD_COUNTS = {
     SENT_SHORT: 2, SENT_LONG: 2, RECEIVED: 4, REPLIED: 3, FAILED: 4,
-    CORRUPT: 2, SESSIONS: 4, ALIVE: 1, RESUMED: 1, BASELINE: 4,
+    CORRUPT: 2, SESSIONS: 4, ALIVE: 1, RESUMED: 1, BASELINE: 4, BASELINE_END: 2,
 }  # fmt: skip
 DELIVERY_NO, DELIVERY_UNKNOWN, DELIVERY_YES, NO_OUTCOME = range(4)
 
@@ -177,7 +178,7 @@ def load_headers(paths: list[Path]) -> list[EndpointRun]:
         if not line:
             continue
         header = json.loads(line) if line.startswith(b"{") else {}
-        if header.get("format") != FORMAT:
+        if header.get("format") not in (FORMAT, FIRST_FORMAT):
             raise ValueError(f"{path} is not in the format {FORMAT}")
         run_identifiers.add((header["run"], header["start_unix_ms"]))
         run = EndpointRun(path, header["endpoint"], header["epoch"], header["ready_ms"], header["timeout_ms"])

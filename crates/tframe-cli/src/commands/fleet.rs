@@ -72,7 +72,7 @@ struct MergeArgs {
     /// Skip the checks that need the records of lost machines
     #[arg(long)]
     allow_missing: bool,
-    /// Acceptance test: also fail if a call failed, a session left framing or a framed phase is incomplete
+    /// Acceptance test: also fail if a call of either transport failed, a session left framing or a phase is incomplete
     #[arg(long)]
     expect_no_faults: bool,
 }
@@ -150,5 +150,17 @@ fn print_report(args: &MergeArgs) -> anyhow::Result<()> {
         report.calls.sent.saturating_sub(report.calls.replied),
         report.sessions.used_tcp
     );
+    ensure!(
+        !args.expect_no_faults || report.unanswered_baseline_calls == 0,
+        "{} tcp-tuned calls got no reply; open each endpoint's second port, lower --rate, or run with --no-baseline",
+        report.unanswered_baseline_calls
+    );
+    if let Some(endpoint) = report.incomplete_baseline_endpoints.first() {
+        ensure!(
+            !args.expect_no_faults,
+            "the records of {} endpoints do not cover a tcp-tuned phase, such as endpoint {endpoint}; copy the records after the run has ended",
+            report.incomplete_baseline_endpoints.len()
+        );
+    }
     Ok(())
 }

@@ -11,7 +11,9 @@ use tframe::{Delivery, FailureReason};
 use super::workload::WorkloadOptions;
 
 /// Value of [`Header::format`].
-pub const FORMAT: &str = "tframe-fleet-1";
+pub const FORMAT: &str = "tframe-fleet-2";
+/// The format that lacks [`Record::BaselineEnd`].
+pub const FIRST_FORMAT: &str = "tframe-fleet-1";
 /// File name extension.
 pub const EXTENSION: &str = "tfr";
 const MAX_HEADER_BYTES: u64 = 1 << 16;
@@ -97,6 +99,8 @@ pub enum Record {
         failed_count: u64,
         round_trips: Vec<(u64, u64)>,
     },
+    /// The `tcp-tuned` phase is over. The count is of calls without a reply, with the warm-up.
+    BaselineEnd { unanswered_count: u64 },
 }
 
 impl Record {
@@ -159,6 +163,7 @@ impl Record {
                 );
                 append(10, &fields);
             }
+            Self::BaselineEnd { unanswered_count } => append(11, &[unanswered_count]),
         }
     }
 
@@ -201,6 +206,9 @@ impl Record {
                 round_trips: (0..read_count(input)?)
                     .map(|_| Ok((read_field(input)?, read_count(input)?)))
                     .collect::<io::Result<_>>()?,
+            },
+            11 => Self::BaselineEnd {
+                unanswered_count: read_count(input)?,
             },
             _ => return Err(io::Error::other(format!("unknown record type {kind}"))),
         };
@@ -306,8 +314,8 @@ impl Reader {
         let header: Header =
             serde_json::from_slice(&line).context("the first line is not a fleet record header")?;
         ensure!(
-            header.format == FORMAT,
-            "the format is {:?}; expected {FORMAT}",
+            [FORMAT, FIRST_FORMAT].contains(&header.format.as_str()),
+            "the format is {:?}; expected {FORMAT} or {FIRST_FORMAT}",
             header.format
         );
         Ok(Some(Self {

@@ -121,6 +121,12 @@ pub struct Report {
     /// The other endpoints that lack, for some framed phase, one file from its start to its end.
     #[serde(skip)]
     pub incomplete_endpoints: Vec<u32>,
+    /// The same for the `tcp-tuned` phases.
+    #[serde(skip)]
+    pub incomplete_baseline_endpoints: Vec<u32>,
+    /// `tcp-tuned` calls that got no reply.
+    #[serde(skip)]
+    pub unanswered_baseline_calls: u64,
     /// Incarnations after the first of each endpoint.
     pub restarts: u64,
     /// Pauses that endpoints detected.
@@ -179,6 +185,13 @@ impl fmt::Display for Report {
         )?;
         for (reason, count) in &calls.failed {
             writeln!(f, "  failed with {reason}: {count}")?;
+        }
+        if self.unanswered_baseline_calls > 0 {
+            writeln!(
+                f,
+                "tcp-tuned calls: {} got no reply",
+                self.unanswered_baseline_calls
+            )?;
         }
         if let Some(share) = sessions.stayed_framed_share {
             writeln!(

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use tframe::Delivery;
 
 use super::MAX_ENDPOINTS;
-use super::record::{EXTENSION, Header, Reader, Record};
+use super::record::{EXTENSION, FIRST_FORMAT, Header, Reader, Record};
 use super::recorder::MILLISECOND;
 use super::report::{Report, RoundTrips};
 use crate::transport::TransportKind;
@@ -66,7 +66,7 @@ struct Merger<'a> {
     options: &'a MergeOptions,
     /// By endpoint and epoch.
     incarnations: BTreeMap<(u32, u32), Incarnation>,
-    /// The endpoint and phase of each file that covers a whole framed phase.
+    /// The endpoint and phase of each file that covers a whole phase.
     complete_phases: BTreeSet<(u32, u32)>,
     /// Short, then long.
     framed: [RoundTrips; 2],
@@ -112,12 +112,24 @@ pub fn merge_records(options: &MergeOptions) -> anyhow::Result<Report> {
         .filter(|e| !recorded.contains(e))
         .collect();
     let plans = first.workload.list_phases();
-    let is_incomplete = |&endpoint: &u32| {
-        plans.iter().zip(0..).any(|(plan, phase)| {
-            plan.transport == TransportKind::Framed && !complete_phases.contains(&(endpoint, phase))
-        })
+    let list_incomplete_endpoints = |transport| {
+        let is_incomplete = |&endpoint: &u32| {
+            plans.iter().zip(0..).any(|(plan, phase)| {
+                plan.transport == transport && !complete_phases.contains(&(endpoint, phase))
+            })
+        };
+        recorded.iter().copied().filter(is_incomplete).collect()
     };
-    report.incomplete_endpoints = recorded.into_iter().filter(is_incomplete).collect();
+    report.incomplete_endpoints = list_incomplete_endpoints(TransportKind::Framed);
+    if files
+        .iter()
+        .all(|(_, header)| header.format != FIRST_FORMAT)
+    {
+        report.incomplete_baseline_endpoints = list_incomplete_endpoints(TransportKind::TcpTuned);
+    }
+    // A file without `BaselineEnd` has only the failures after the warm-up.
+    let failed_count = baseline.iter().map(|class| class.failed_count).sum();
+    report.unanswered_baseline_calls = report.unanswered_baseline_calls.max(failed_count);
     let phases: BTreeSet<_> = files
         .iter()
         .map(|(_, header)| (header.endpoint, header.phase))
@@ -229,7 +241,7 @@ impl Merger<'_> {
                     continue;
                 }
                 // A signal also ends a phase with this record.
-                Record::Sessions { .. }
+                Record::Sessions { .. } | Record::BaselineEnd { .. }
                     if incarnation.ready_ms <= phase.start / MILLISECOND
                         && time_ms >= phase.end / MILLISECOND =>
                 {
@@ -342,6 +354,9 @@ impl Merger<'_> {
                     self.report.sessions.stayed_framed += stayed_framed;
                     self.report.sessions.used_tcp += used_tcp;
                     self.report.sessions.ended_on_tcp += ended_on_tcp;
+                }
+                Record::BaselineEnd { unanswered_count } => {
+                    self.report.unanswered_baseline_calls += unanswered_count;
                 }
                 Record::Baseline {
                     is_long,

@@ -183,3 +183,16 @@ fn only_a_file_from_the_start_to_the_end_of_a_framed_phase_is_complete() {
         assert_eq!(report.incomplete_endpoints, expected, "{records:?}");
     }
 }
+
+#[test]
+fn baseline_counts_the_failures_of_its_warm_up_and_needs_its_own_file() {
+    let records = [(
+        0,
+        Record::BaselineEnd {
+            unanswered_count: 2,
+        },
+    )];
+    let report = merge_files(&[(0, 0, &records)], true);
+    assert_eq!(report.unanswered_baseline_calls, 2);
+    assert_eq!(report.incomplete_baseline_endpoints, [0]);
+}

@@ -35,6 +35,8 @@ pub(super) struct BaselinePhase {
     /// Short, then long.
     outcomes: [Outcomes; 2],
     next_record_time: Nanos,
+    /// Calls that are open or have failed, with those of the warm-up.
+    unanswered_count: u64,
 }
 
 impl BaselinePhase {
@@ -61,6 +63,7 @@ impl BaselinePhase {
                 failed_count: 0,
             }),
             next_record_time: 0,
+            unanswered_count: 0,
         })
     }
 
@@ -71,6 +74,23 @@ impl BaselinePhase {
             match round_trip_us {
                 Some(value) => outcomes.round_trips_us.saturating_record(value),
                 None => outcomes.failed_count += 1,
+            }
+        }
+    }
+
+    fn record_outcomes(&mut self, recorder: &mut Recorder) {
+        for (outcomes, is_long) in self.outcomes.iter_mut().zip([false, true]) {
+            let round_trips: Vec<_> = (outcomes.round_trips_us.iter_recorded())
+                .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+                .collect();
+            let failed_count = std::mem::take(&mut outcomes.failed_count);
+            outcomes.round_trips_us.reset();
+            if failed_count > 0 || !round_trips.is_empty() {
+                recorder.push_record(&Record::Baseline {
+                    is_long,
+                    failed_count,
+                    round_trips,
+                });
             }
         }
     }
@@ -103,6 +123,7 @@ impl Phase for BaselinePhase {
     fn send_calls(&mut self, worker: &mut Worker<'_>, calls: &[Arrival]) -> anyhow::Result<()> {
         for call in calls {
             let tag = worker.prepare_call(call);
+            self.unanswered_count += 1;
             let address = worker
                 .plan
                 .get_binding(call.destination, TransportKind::TcpTuned)
@@ -131,6 +152,7 @@ impl Phase for BaselinePhase {
                     ..
                 } => {
                     if let Some((call, round_trip_us)) = worker.complete_call(tag, &data) {
+                        self.unanswered_count -= 1;
                         self.count_outcome(worker.plan, &call, Some(round_trip_us));
                     }
                 }
@@ -154,25 +176,15 @@ impl Phase for BaselinePhase {
         let now = worker.recorder.update_time();
         if now >= self.next_record_time {
             self.next_record_time = now + RECORD_INTERVAL_NS;
-            self.record_totals(&mut worker.recorder);
+            self.record_outcomes(&mut worker.recorder);
         }
         Ok(())
     }
 
     fn record_totals(&mut self, recorder: &mut Recorder) {
-        for (outcomes, is_long) in self.outcomes.iter_mut().zip([false, true]) {
-            let round_trips: Vec<_> = (outcomes.round_trips_us.iter_recorded())
-                .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
-                .collect();
-            let failed_count = std::mem::take(&mut outcomes.failed_count);
-            outcomes.round_trips_us.reset();
-            if failed_count > 0 || !round_trips.is_empty() {
-                recorder.push_record(&Record::Baseline {
-                    is_long,
-                    failed_count,
-                    round_trips,
-                });
-            }
-        }
+        self.record_outcomes(recorder);
+        recorder.push_record(&Record::BaselineEnd {
+            unanswered_count: self.unanswered_count,
+        });
     }
 }
