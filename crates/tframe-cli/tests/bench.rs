@@ -246,3 +246,13 @@ fn crashed_host_is_reported_and_the_others_end() {
     assert!(errors.contains("ended early"), "{errors}");
     wait_for_exit(&hosts);
 }
+
+#[test]
+fn daemons_leave_no_directory() {
+    let (_cores, directory) = (lock_cores(), tempfile::tempdir().unwrap());
+    let arguments = format!("bench {SMALL_RUN} --hosts 2 --attach tap --daemon");
+    let mut command = create_command(directory.path(), &arguments);
+    let output = command.env("TMPDIR", directory.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

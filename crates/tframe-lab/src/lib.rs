@@ -4,6 +4,7 @@ mod device_filter;
 pub mod emulator;
 pub mod fleet;
 pub mod namespace;
+mod private_daemon;
 pub mod rate;
 pub mod report;
 pub mod sim;

@@ -7,11 +7,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::{Context, Result};
-use tframe_daemon::Daemon;
 use tframe_fabric::Network;
 
 use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
 use super::load::{LoadLoop, LoopResponse, LoopResult};
+use crate::private_daemon::PrivateDaemon;
 
 struct LoopHandle {
     traffic_index: usize,
@@ -32,14 +32,11 @@ pub fn run_host() -> Result<()> {
 fn serve_commands(config: &HostConfig) -> Result<()> {
     // The default slack of 50 µs would delay the sends of a loop that sleeps. Threads inherit it.
     rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
-    let directory = config.has_daemon.then(tempfile::tempdir).transpose()?;
-    let socket_path = directory
-        .as_ref()
-        .map(|directory| directory.path().join("daemon.sock"));
-    let _daemon = socket_path
-        .as_ref()
-        .map(|path| start_daemon(config, path))
+    let daemon = config
+        .has_daemon
+        .then(|| start_daemon(config))
         .transpose()?;
+    let socket_path = daemon.as_ref().map(PrivateDaemon::get_socket_path);
     let loops = spawn_load_loops(config, socket_path.as_deref())?;
     loop {
         write_line(&mut stdout().lock(), &combine_responses(&loops)?)?;
@@ -53,7 +50,7 @@ fn serve_commands(config: &HostConfig) -> Result<()> {
     }
 }
 
-fn start_daemon(config: &HostConfig, socket_path: &Path) -> Result<Daemon> {
+fn start_daemon(config: &HostConfig) -> Result<PrivateDaemon> {
     let daemon_config = tframe::Config {
         link_gbps: Some(config.network.link_gbps),
         short_dscp: config.network.switch.get_priority_dscp(),
@@ -61,7 +58,7 @@ fn start_daemon(config: &HostConfig, socket_path: &Path) -> Result<Daemon> {
         spin_us: 0,
         ..Default::default()
     };
-    Ok(Daemon::start(socket_path, &daemon_config)?)
+    PrivateDaemon::start(&daemon_config)
 }
 
 fn spawn_load_loops(config: &HostConfig, daemon_socket: Option<&Path>) -> Result<Vec<LoopHandle>> {

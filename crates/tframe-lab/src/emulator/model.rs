@@ -31,7 +31,8 @@ pub(super) struct Model<P> {
     pending: PendingDeliveries<P>,
     link_work: LinkWorkReader,
     next_exchange_ns: u64,
-    has_origin: bool,
+    /// The packets sent before the origin was set, once it is.
+    setup_packet_count: Option<u64>,
 }
 
 impl<P: Payload> Model<P> {
@@ -47,7 +48,7 @@ impl<P: Payload> Model<P> {
             pending: PendingDeliveries((0..layout.host_count).map(|_| VecDeque::new()).collect()),
             link_work: LinkWorkReader::new(index, layout.host_count),
             next_exchange_ns: if layout.shard_count > 1 { 0 } else { u64::MAX },
-            has_origin: false,
+            setup_packet_count: None,
             shared,
         }
     }
@@ -60,8 +61,19 @@ impl<P: Payload> Model<P> {
         packet: Packet<P>,
         segment_size: Option<u16>,
     ) {
+        self.adopt_origin();
         capture_packet(&self.shared, time_ns, host, &packet);
         (self.partition).send(time_ns, host, packet, segment_size, &mut self.pending);
+    }
+
+    #[inline(always)]
+    fn adopt_origin(&mut self) {
+        if self.setup_packet_count.is_none()
+            && let Some(timeline) = self.shared.timeline.get()
+        {
+            (self.partition).schedule_configured_changes(timeline.origin_ns);
+            self.setup_packet_count = Some(self.partition.get_stats().sent_packets);
+        }
     }
 
     /// Starts to load what the next `advance` reads from other shards.
@@ -75,12 +87,7 @@ impl<P: Payload> Model<P> {
     /// Runs the model until `now_ns`.
     #[inline]
     pub fn advance(&mut self, now_ns: u64) {
-        if !self.has_origin
-            && let Some(timeline) = self.shared.timeline.get()
-        {
-            (self.partition).schedule_configured_changes(timeline.origin_ns);
-            self.has_origin = true;
-        }
+        self.adopt_origin();
         if now_ns >= self.next_exchange_ns {
             (self.link_work).exchange(&self.shared.link_work, &mut self.partition, now_ns);
             self.next_exchange_ns = now_ns + EXCHANGE_INTERVAL_NS;
@@ -104,8 +111,11 @@ impl<P: Payload> Model<P> {
             .min()
     }
 
+    /// `sent_packets` leaves out the packets that opened the flows of a warm start.
     pub fn get_stats(&self) -> Stats {
-        self.partition.get_stats()
+        let mut stats = self.partition.get_stats();
+        stats.sent_packets -= self.setup_packet_count.unwrap_or(0);
+        stats
     }
 }
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tframe::{Endpoint, Monitor, Nanos, read_clock};
-use tframe_daemon::Daemon;
 use tframe_io::TunQueue;
 use tframe_io::ring::RingLink;
 
@@ -24,6 +23,7 @@ use super::trial::{
 };
 use super::{Device, HostRole, Interface, Measurement, SizeRange, raw};
 use crate::namespace::{self, Namespace};
+use crate::private_daemon::PrivateDaemon;
 use crate::transport::framed::{FramedTransport, bind_pollers};
 use crate::transport::{TransportConfig, TransportKind, open_transports};
 use crate::workload::get_expected_content;
@@ -144,7 +144,7 @@ struct Host<'a> {
     callers: Vec<Box<dyn Caller>>,
     /// One per endpoint of the framed transport.
     monitors: Vec<Monitor>,
-    _daemon: Option<(Daemon, tempfile::TempDir)>,
+    _daemon: Option<PrivateDaemon>,
 }
 
 impl<'a> Host<'a> {
@@ -189,14 +189,15 @@ impl<'a> Host<'a> {
     fn attach_endpoints(&mut self, mut config: TransportConfig, client_count: usize) -> Result<()> {
         let cpus = &self.trial.host_cpus[client_count..];
         let (client_cpus, daemon_cpus) = cpus.split_at(cpus.len() - config.core_count);
-        let directory = tempfile::tempdir()?;
-        let socket_path = directory.path().join("daemon.sock");
         let daemon_config = tframe::Config {
             engines: config.core_count,
             cores: daemon_cpus.into(),
             ..config.framed.clone()
         };
-        self._daemon = Some((Daemon::start(&socket_path, &daemon_config)?, directory));
+        let socket_path = self
+            ._daemon
+            .insert(PrivateDaemon::start(&daemon_config)?)
+            .get_socket_path();
         (config.core_count, config.framed.daemon) = (1, Some(socket_path));
         for index in 0..client_count {
             config.framed.cores = Vec::from_iter(client_cpus.get(index).copied());

@@ -125,19 +125,21 @@ impl RunOptions {
             duration_ns: (self.duration_ms.unwrap_or(default_duration_ms) * 1e6) as u64,
             seed: self.seed,
         };
-        let host_count = parameters.host_count;
+        let host_count = self.hosts;
+        let replay =
+            |trace: Trace| Workload::replay(trace.divide_hosts(endpoints_per_host), parameters);
         let is_incast = self.workload == WorkloadName::Incast;
         ensure!(
             is_incast || (self.senders.is_none() && self.message_bytes.is_none()),
             "--senders and --message-bytes apply only to incast; add --workload incast"
         );
         let workload = if let Some(path) = &self.trace {
-            Workload::replay(Trace::read_file(path, host_count)?, parameters)
+            replay(Trace::read_file(path, host_count)?)
         } else if is_incast {
             let sender_count = self.senders.unwrap_or(host_count - 1);
             let message_bytes = self.message_bytes.unwrap_or(1000);
             let trace = Trace::create_incast(host_count, sender_count, message_bytes)?;
-            Workload::replay(trace, parameters)
+            replay(trace)
         } else {
             Workload::generate(self.workload, parameters)?
         };

@@ -85,6 +85,8 @@ pub struct Recorder {
     /// Equal parts of the run, warm-up included. Counts and latencies are of short messages.
     intervals: Vec<Series>,
     unlabelled_offers: Vec<Sighting>,
+    /// Offers that no delivery can belong to.
+    refused_offers: Vec<Sighting>,
     unlabelled_deliveries: Vec<Sighting>,
 }
 
@@ -103,6 +105,7 @@ impl Recorder {
             size_classes: vec![Series::default(); SIZE_CLASS_COUNT],
             intervals: vec![Series::default(); INTERVAL_COUNT],
             unlabelled_offers: Vec::new(),
+            refused_offers: Vec::new(),
             unlabelled_deliveries: Vec::new(),
         }
     }
@@ -188,6 +191,10 @@ impl Recorder {
         self.unlabelled_offers.push((envelope, print, time_ns));
     }
 
+    pub(crate) fn withdraw_unlabelled_offer(&mut self) {
+        self.refused_offers.extend(self.unlabelled_offers.pop());
+    }
+
     pub(crate) fn record_unlabelled_delivery(&mut self, envelope: Envelope, print: u16, now: u64) {
         self.counts.delivered += 1;
         self.unlabelled_deliveries.push((envelope, print, now));
@@ -213,12 +220,13 @@ impl Recorder {
             sum.merge(series);
         }
         self.unlabelled_offers.extend(other.unlabelled_offers);
+        self.refused_offers.extend(other.refused_offers);
         self.unlabelled_deliveries
             .extend(other.unlabelled_deliveries);
     }
 
-    /// Pairs unlabelled sends with deliveries, in time order among equal messages. Returns the
-    /// slowdowns in thousandths.
+    /// Pairs unlabelled sends with deliveries, in time order among equal messages. If some failed, a
+    /// delivery gets the latest send that is possible. Returns the slowdowns in thousandths.
     fn join_unlabelled(&mut self, get_idle_ns: impl Fn(&Envelope) -> f64) -> Series {
         let mut offers = std::mem::take(&mut self.unlabelled_offers);
         let mut deliveries = std::mem::take(&mut self.unlabelled_deliveries);
@@ -232,6 +240,7 @@ impl Recorder {
         let mut slowdowns = Series {
             offered_count: offers
                 .iter()
+                .chain(&self.refused_offers)
                 .filter(|offer| has_slowdown(self, offer))
                 .count() as u64,
             ..Series::default()
@@ -246,7 +255,13 @@ impl Recorder {
             } else {
                 self.counts.duplicated += surplus;
             }
-            for (offer, &(envelope, _, now_ns)) in offers[start..end].iter().zip(group) {
+            let mut candidates = &offers[start..end];
+            for (index, &(envelope, _, now_ns)) in group.iter().enumerate().take(end - start).rev()
+            {
+                let earlier_count = candidates.partition_point(|offer| offer.2 <= now_ns);
+                let offer_index = earlier_count.saturating_sub(1).max(index);
+                let offer = &candidates[offer_index];
+                candidates = &candidates[..offer_index];
                 self.record_delivery(&envelope, offer.2, now_ns);
                 if has_slowdown(self, offer) {
                     let slowdown = now_ns.saturating_sub(offer.2) as f64 / get_idle_ns(&envelope);

@@ -144,6 +144,8 @@ pub(super) struct Cluster<P> {
     lookahead_ns: Nanos,
     clock: CachePadded<Clock>,
     tally: CachePadded<Tally>,
+    /// The index and the start of the window with which a stopped run continues.
+    next_window: Mutex<(u64, Nanos)>,
 }
 
 impl<P: Program> Cluster<P> {
@@ -181,6 +183,7 @@ impl<P: Program> Cluster<P> {
             lookahead_ns: network.get_lookahead_ns(),
             clock: CachePadded::default(),
             tally: CachePadded::default(),
+            next_window: Mutex::default(),
         }
     }
 
@@ -203,13 +206,45 @@ impl<P: Program> Cluster<P> {
     /// Runs until `rule` is met, calling `report_progress` with the virtual time now and then.
     /// Returns the hosts, the network's counters and the final time.
     pub fn run(
-        self,
+        mut self,
         rule: StopRule,
         thread_count: usize,
         report_progress: &(dyn Fn(Nanos) + Sync),
     ) -> (Vec<Host<P>>, Stats, Nanos) {
+        self.advance(rule, thread_count, report_progress);
+        let take_hosts = |slot: &Slot<P>| std::mem::take(&mut lock(&slot.shard).hosts);
+        let hosts = self.slots.iter().flat_map(take_hosts).collect();
+        (hosts, self.get_stats(), self.clock.window_end.load(Relaxed))
+    }
+
+    /// Returns the network's counters.
+    pub fn get_stats(&self) -> Stats {
+        let mut stats = Stats::default();
+        for slot in &self.slots {
+            stats.merge(&lock(&slot.shard).scratch.partition.get_stats());
+        }
+        stats
+    }
+
+    /// Returns the sum of `count` over the hosts.
+    pub fn sum_hosts(&self, count: impl Fn(&Host<P>) -> usize) -> usize {
+        let sum_shard = |slot: &Slot<P>| lock(&slot.shard).hosts.iter().map(&count).sum::<usize>();
+        self.slots.iter().map(sum_shard).sum()
+    }
+
+    /// Like [`run`](Self::run), but the run can continue afterwards.
+    pub fn advance(
+        &mut self,
+        rule: StopRule,
+        thread_count: usize,
+        report_progress: &(dyn Fn(Nanos) + Sync),
+    ) {
         let thread_count = thread_count.clamp(1, self.slots.len());
-        self.clock.window_end.store(self.lookahead_ns, Relaxed);
+        let (window, start) = *lock(&self.next_window);
+        self.clock.window_index.store(window, Relaxed);
+        self.clock
+            .window_end
+            .store(start.min(rule.latest) + self.lookahead_ns, Relaxed);
         self.tally.next_time.store(Nanos::MAX, Relaxed);
         std::thread::scope(|scope| {
             let cluster = &self;
@@ -218,13 +253,6 @@ impl<P: Program> Cluster<P> {
             }
             cluster.run_worker(0, thread_count, rule, report_progress);
         });
-        let (mut hosts, mut stats) = (Vec::new(), Stats::default());
-        for slot in &self.slots {
-            let mut shard = lock(&slot.shard);
-            stats.merge(&shard.scratch.partition.get_stats());
-            hosts.append(&mut shard.hosts);
-        }
-        (hosts, stats, self.clock.window_end.load(Relaxed))
     }
 
     /// Each thread first takes its own shards, which keeps them in its cache, and then any that
@@ -312,6 +340,7 @@ impl<P: Program> Cluster<P> {
         let is_done = self.tally.active_count.swap(0, Relaxed) == 0;
         self.tally.finished_count.store(0, Relaxed);
         let window = if is_done || start >= rule.latest {
+            *lock(&self.next_window) = (window, start.max(previous_end));
             STOPPED
         } else {
             let end = start.max(previous_end) + self.lookahead_ns;

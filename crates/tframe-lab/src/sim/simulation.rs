@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use itertools::Itertools;
 use serde::Serialize;
 use tframe_fabric::{Change, Network, NetworkConfig};
 use tframe_proto::{CongestionControl, Limits, Link, Nanos, SendOptions, Tuning};
@@ -24,8 +25,19 @@ const DEFAULT_HOST_MS: f64 = 2000.0;
 /// A thread with less host link rate than this to simulate spends its time waiting for the others.
 const MIN_GBPS_PER_THREAD: f64 = 50.0;
 const PROCESS_START_NS: Nanos = START_NS - 450 * MILLISECOND;
-/// Flows are opened at even intervals in this part of the virtual time.
-const CONNECT_INTERVAL: Range<Nanos> = START_NS - 60 * MILLISECOND..START_NS - 20 * MILLISECOND;
+/// Flows are opened at even intervals in the first two thirds of the setup, which precedes time 0.
+/// A run takes the first of these lengths in which they all open.
+const SETUP_LENGTHS_MS: [u64; 5] = [60, 200, 600, 2000, 9000];
+const SETUP_START_NS: Nanos = START_NS - SETUP_LENGTHS_MS[0] * MILLISECOND;
+
+/// What happened before time 0.
+pub(super) struct Setup {
+    /// Time 0 of the run on the virtual clock.
+    origin: Nanos,
+    pub packet_count: u64,
+    /// Flows that did not open, counted at both ends.
+    pub unopened_flow_count: usize,
+}
 
 /// How receivers size their grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -95,6 +107,8 @@ pub struct Simulation {
     pub(super) workloads: Vec<(Nanos, Workload)>,
     pub(super) window: Window,
     pub(super) is_cold: bool,
+    /// Whether time 0 waits for flows that are slow to open.
+    pub(super) extends_setup: bool,
     pub(super) limits: Limits,
     pub(super) tuning: Tuning,
     pub(super) timeout_ns: Nanos,
@@ -144,6 +158,7 @@ impl Simulation {
             workloads: vec![(0, workload)],
             window,
             is_cold: run.cold,
+            extends_setup: true,
             limits: Limits::default(),
             tuning,
             timeout_ns: SendOptions::default().timeout_ns,
@@ -205,6 +220,10 @@ impl Simulation {
         self.options.engines.map_or(default, usize::from)
     }
 
+    pub(super) fn get_costs(&self) -> CostTable {
+        CostTable::new(self.options.device).scale_costs(self.options.cost_scale)
+    }
+
     fn get_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let total_gbps = self.network.get_host_count() as f64 * self.network.get_config().link_gbps;
@@ -219,7 +238,7 @@ impl Simulation {
         self.window.end_ns
     }
 
-    fn create_program(&self, index: u32) -> TrafficProgram {
+    fn create_program(&self, index: u32, origin: Nanos) -> TrafficProgram {
         let endpoint_count = self.get_endpoint_count();
         let mut application = self.workloads[0].1.create_application(index, self.window);
         application
@@ -233,27 +252,35 @@ impl Simulation {
                 get_endpoint_address(&self.network, self.options.endpoints_per_host, index, peer)
             })
             .collect();
-        let mut program =
-            TrafficProgram::new(index, application, schedules, addresses, self.timeout_ns);
+        let mut program = TrafficProgram::new(
+            index,
+            application,
+            schedules,
+            addresses,
+            self.timeout_ns,
+            origin,
+        );
         if let Some((_, interval)) = self.stall.as_ref().filter(|stall| stall.0 == index) {
-            program.stall = START_NS + interval.start..START_NS + interval.end;
+            program.stall = origin + interval.start..origin + interval.end;
         }
         program.warmup_ns = self.window.start_ns;
         program.cancellation = (self.cancellation)
             .filter(|&(_, source, _)| source == index)
-            .map(|(time, _, peer)| (START_NS + time, peer));
+            .map(|(time, _, peer)| (origin + time, peer));
         if !self.is_cold {
             // One side of each pair connects, and the sides alternate. The other side then verifies
             // the address.
-            let step_ns =
-                (CONNECT_INTERVAL.end - CONNECT_INTERVAL.start) / u64::from(endpoint_count);
+            let step_ns = (origin - SETUP_START_NS) * 2 / 3 / u64::from(endpoint_count);
             let schedule_connection = |offset: u32| {
                 let peer = (index + offset) % endpoint_count;
                 let delay_ns = match (index < peer) == (index + peer).is_multiple_of(2) {
                     true => u64::from(offset) * step_ns,
-                    false => u64::from(endpoint_count - offset) * step_ns + MILLISECOND,
+                    false => {
+                        u64::from(endpoint_count - offset) * step_ns
+                            + (origin - SETUP_START_NS) / 60
+                    }
                 };
-                (CONNECT_INTERVAL.start + delay_ns, peer)
+                (SETUP_START_NS + delay_ns, peer)
             };
             program.connections = (1..endpoint_count)
                 .map(schedule_connection)
@@ -270,7 +297,7 @@ impl Simulation {
         program
     }
 
-    fn create_host(&self, host: usize) -> Host<TrafficProgram> {
+    fn create_host(&self, host: usize, origin: Nanos) -> Host<TrafficProgram> {
         let endpoint_count = self.options.endpoints_per_host as usize;
         let link = self.create_link();
         let endpoints = (0..endpoint_count).map(|local_index| {
@@ -289,33 +316,74 @@ impl Simulation {
             setup.config.engine_count = self.get_engine_count();
             setup.config.limits = self.limits.clone();
             setup.config.tuning = self.tuning.clone();
-            setup.costs = CostTable::new(self.options.device).scale_costs(self.options.cost_scale);
+            setup.costs = self.get_costs();
             setup.busy_poll = self.options.busy_poll;
             if self.options.steering && self.options.engines.is_none() {
                 setup.config.min_engine_count = 1;
             }
             setup.can_steer = self.options.steering;
-            setup.measured = START_NS + self.window.start_ns..START_NS + self.window.end_ns;
+            setup.measured = origin + self.window.start_ns..origin + self.window.end_ns;
             setup.endpoint_count = endpoint_count;
             let seed = derive_seed(!self.seed, index.into());
             let mut controls = vec![(PROCESS_START_NS, Control::Start(seed))];
             let scheduled = self.controls.iter().filter(|control| control.1 == index);
-            controls.extend(scheduled.map(|&(time, _, control)| (START_NS + time, control)));
-            Endpoint::new(setup, self.create_program(index), controls, seed)
+            controls.extend(scheduled.map(|&(time, _, control)| (origin + time, control)));
+            Endpoint::new(setup, self.create_program(index, origin), controls, seed)
         });
         Host::new(host, endpoints.collect())
     }
 
+    /// Returns the cluster at time 0.
+    fn run_setup(&self) -> (Cluster<TrafficProgram>, Setup) {
+        let host_count = self.network.get_host_count();
+        let mut lengths_ms = SETUP_LENGTHS_MS.into_iter().peekable();
+        loop {
+            let length_ns = lengths_ms.next().expect("the last length returns") * MILLISECOND;
+            let origin = SETUP_START_NS + length_ns;
+            let hosts = (0..host_count)
+                .map(|host| self.create_host(host, origin))
+                .collect();
+            let mut cluster = Cluster::new(&self.network, hosts, host_count > 2, self.seed);
+            cluster.schedule_configured_changes(origin);
+            for (time, change) in &self.changes {
+                cluster.schedule_change(origin + time, change);
+            }
+            let expected_count = cluster.sum_hosts(|host| {
+                (host.endpoints.iter())
+                    .map(|endpoint| endpoint.program.connections.len())
+                    .sum()
+            });
+            let advance_to = |cluster: &mut Cluster<_>, latest| {
+                let rule = StopRule {
+                    earliest: Nanos::MAX,
+                    latest,
+                };
+                cluster.advance(rule, self.get_thread_count(), &|_| {});
+            };
+            // The last sixth is for the probes and address proofs that follow a handshake.
+            advance_to(&mut cluster, origin - length_ns / 6);
+            let open_count =
+                cluster.sum_hosts(|host| host.endpoints.iter().map(count_connected_peers).sum());
+            let unopened_flow_count = expected_count.saturating_sub(open_count);
+            if unopened_flow_count == 0 || !self.extends_setup || lengths_ms.peek().is_none() {
+                advance_to(&mut cluster, origin - self.network.get_lookahead_ns());
+                let packet_count = cluster.get_stats().sent_packets;
+                return (
+                    cluster,
+                    Setup {
+                        origin,
+                        packet_count,
+                        unopened_flow_count,
+                    },
+                );
+            }
+        }
+    }
+
     /// Runs until every message has an outcome. `report_progress` gets the time of the run.
     pub fn run(&self, report_progress: &(dyn Fn(Nanos) + Sync)) -> SimReport {
-        let host_count = self.network.get_host_count();
-        let hosts = (0..host_count).map(|host| self.create_host(host)).collect();
-        let mut cluster = Cluster::new(&self.network, hosts, host_count > 2, self.seed);
-        cluster.schedule_configured_changes(START_NS);
-        for (time, change) in &self.changes {
-            cluster.schedule_change(START_NS + time, change);
-        }
-        let end = START_NS + self.window.end_ns;
+        let (cluster, setup) = self.run_setup();
+        let end = setup.origin + self.window.end_ns;
         let rule = StopRule {
             earliest: end,
             // A request and then its reply can each take a whole timeout.
@@ -326,10 +394,20 @@ impl Simulation {
             let window = workload.get_window(Some(self.window.start_ns.saturating_sub(*origin)));
             let floor = scope.spawn(move || compute_floor_p99(&self.network, workload, window));
             let (hosts, stats, _) = cluster.run(rule, self.get_thread_count(), &|time| {
-                report_progress(time.saturating_sub(START_NS));
+                report_progress(time.saturating_sub(setup.origin));
             });
             let floor_p99_us = floor.join().expect("the floor computation does not panic");
-            SimReport::new(self, hosts, stats, floor_p99_us)
+            SimReport::new(self, &setup, hosts, stats, floor_p99_us)
         })
     }
+}
+
+fn count_connected_peers(endpoint: &Endpoint<TrafficProgram>) -> usize {
+    let peers = endpoint
+        .cores
+        .iter()
+        .flat_map(|core| core.engine.list_peers());
+    (peers.filter(|status| status.path.is_some()))
+        .unique_by(|status| status.peer)
+        .count()
 }

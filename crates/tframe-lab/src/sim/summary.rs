@@ -10,6 +10,7 @@ use tframe_proto::Counters;
 
 use super::host::Host;
 use super::queueing::Queueing;
+use super::simulation::Setup;
 use super::traffic::TrafficProgram;
 use super::{CostTable, Simulation, Wait};
 use crate::report::{FirewallSummary, Mode, Recorder, Report};
@@ -36,6 +37,8 @@ pub struct SimReport {
     pub peak_unresolved_messages: u64,
     /// Sessions on kernel TCP when the run ended, counted at both ends.
     pub final_fallback_sessions: usize,
+    /// Flows that a warm start could not open before time 0, counted at both ends.
+    pub unopened_flows: usize,
     /// Longest run of passes in which an engine claimed pending work and did nothing.
     pub max_idle_passes: u32,
     /// The network's counters.
@@ -51,6 +54,7 @@ fn get_ratio(numerator: u64, denominator: u64) -> f64 {
 impl SimReport {
     pub(super) fn new(
         simulation: &Simulation,
+        setup: &Setup,
         hosts: Vec<Host<TrafficProgram>>,
         network: Stats,
         floor_p99_us: f64,
@@ -102,7 +106,7 @@ impl SimReport {
                     counters.bytes_sent,
                 ),
                 packets_per_message: get_ratio(
-                    network.sent_packets,
+                    network.sent_packets - setup.packet_count,
                     measurements.messages.delivered,
                 ),
                 core_load_max_over_mean: max_over_mean,
@@ -116,7 +120,7 @@ impl SimReport {
             },
             floor_p99_us,
             queueing: queueing.summarize(),
-            cpu_costs: CostTable::new(simulation.options.device),
+            cpu_costs: simulation.get_costs(),
             engines,
             busy_cores: get_ratio(
                 busy_ns,
@@ -125,6 +129,7 @@ impl SimReport {
             max_core_utilization: get_ratio(max_busy_ns, window_ns),
             peak_unresolved_messages,
             final_fallback_sessions,
+            unopened_flows: setup.unopened_flow_count,
             max_idle_passes,
             network,
             counters: counters
@@ -176,6 +181,13 @@ impl fmt::Display for SimReport {
             "switch queue     {} bytes at peak",
             self.network.peak_queue_bytes
         )?;
+        if self.unopened_flows > 0 {
+            writeln!(
+                out,
+                "warm start       {} flow ends were not open at time 0",
+                self.unopened_flows
+            )?;
+        }
         for (reason, count) in &self.network.drops {
             writeln!(
                 out,

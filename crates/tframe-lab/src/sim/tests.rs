@@ -207,3 +207,66 @@ fn one_pair_spreads_over_its_engines() {
     assert!(report.common.core_load_max_over_mean < 2.0, "{report}");
     assert!(report.common.firewall.peak_entries <= 12, "{report}");
 }
+
+fn create_incast(hosts: u32) -> RunOptions {
+    RunOptions {
+        hosts,
+        workload: crate::workload::WorkloadName::Incast,
+        ..RunOptions::default()
+    }
+}
+
+#[test]
+fn a_warm_start_measures_no_handshake() {
+    let run = RunOptions {
+        link_gbps: Some(0.01),
+        ..create_incast(16)
+    };
+    let report = run_simulation(&run, SimOptions::default());
+    assert_eq!(report.unopened_flows, 0);
+    assert!(
+        report.common.measurements.completion_us < 1.2 * report.floor_p99_us,
+        "{report}"
+    );
+    let report = run_simulation(&create_incast(4), SimOptions::default());
+    assert!(report.common.packets_per_message <= 4.0, "{report}");
+}
+
+#[test]
+fn the_report_has_the_scaled_costs() {
+    let options = SimOptions {
+        cost_scale: 3.0,
+        ..SimOptions::default()
+    };
+    let report = run_simulation(&create_incast(2), options);
+    assert_eq!(
+        report.cpu_costs.poll_ns,
+        3 * CostTable::new(Device::Dpdk).poll_ns
+    );
+}
+
+#[test]
+fn a_trace_names_hosts_whatever_their_endpoint_count() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = "time_ns,source,destination,request_bytes,reply_bytes\n0,0,1,4000000,0\n0,1,2,4000000,0\n0,2,3,4000000,0";
+    std::fs::write(&file, text).unwrap();
+    let run = RunOptions {
+        trace: Some(file.path().into()),
+        link_gbps: Some(1.0),
+        ..RunOptions::default()
+    };
+    let [expected_us, completion_us] = [1, 4].map(|endpoints_per_host| {
+        let options = SimOptions {
+            endpoints_per_host,
+            ..SimOptions::default()
+        };
+        run_simulation(&run, options)
+            .common
+            .measurements
+            .completion_us
+    });
+    assert!(
+        (completion_us / expected_us - 1.0).abs() < 0.1,
+        "{completion_us} µs, expected {expected_us}"
+    );
+}

@@ -10,7 +10,6 @@ use tframe_proto::{
     SendOptions,
 };
 
-use super::START_NS;
 use super::core::Core;
 use super::endpoint::{Control, MAX_ENGINES, Program};
 use super::queueing::SAMPLE_PERIOD;
@@ -42,6 +41,8 @@ pub(super) struct TrafficProgram {
     /// Index of the endpoint in the workload.
     pub index: u32,
     pub application: Application,
+    /// Time 0 of the run on the virtual clock.
+    origin: Nanos,
     /// Each with its start, counted from time 0 of the run.
     schedules: Vec<(Nanos, Schedule)>,
     /// Indexed by endpoint.
@@ -71,10 +72,12 @@ impl TrafficProgram {
         schedules: Vec<(Nanos, Schedule)>,
         addresses: Vec<SocketAddr>,
         timeout_ns: Nanos,
+        origin: Nanos,
     ) -> Self {
         Self {
             index,
             application,
+            origin,
             schedules,
             addresses,
             connections: Vec::new(),
@@ -101,7 +104,8 @@ impl TrafficProgram {
 
     fn send_arrival(&mut self, core: &mut Core, arrival: &Arrival) {
         if arrival.index.is_multiple_of(SAMPLE_PERIOD) && arrival.time_ns >= self.warmup_ns {
-            self.send_wait.record(core.now - START_NS - arrival.time_ns);
+            self.send_wait
+                .record(core.now - self.origin - arrival.time_ns);
         }
         core.charge_message();
         let destination = self.addresses[arrival.destination as usize].into();
@@ -135,7 +139,7 @@ impl TrafficProgram {
             MessageKind::Reply { .. } => Role::Reply,
         };
         self.unresolved_count -= u64::from(role == Role::Reply);
-        let time_ns = core.now - START_NS;
+        let time_ns = core.now - self.origin;
         if let Some(received) = self
             .application
             .receive_shared(time_ns, source, role, message.data)
@@ -191,7 +195,7 @@ impl Program for TrafficProgram {
             self.next_time = self.next_time.min(time);
         }
         for (start_ns, schedule) in &mut self.schedules {
-            let origin = START_NS + *start_ns;
+            let origin = self.origin + *start_ns;
             while now >= origin
                 && let Some(mut arrival) = schedule.pop_due(now - origin)
             {

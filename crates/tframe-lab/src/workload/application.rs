@@ -86,6 +86,7 @@ pub struct Application {
     /// The number of applications that share the host.
     sequence_step: u32,
     reply_count: u64,
+    is_last_message_labelled: bool,
     received: Vec<SequenceSet>,
     /// Reply lengths of a trace's unlabelled requests, by envelope and fingerprint.
     expected_requests: FxHashMap<(Envelope, u16), VecDeque<u32>>,
@@ -104,6 +105,7 @@ impl Application {
             next_sequences: vec![0; host_count as usize],
             sequence_step: 1,
             reply_count: 0,
+            is_last_message_labelled: true,
             received: vec![SequenceSet::default(); host_count as usize],
             expected_requests: FxHashMap::default(),
             unverified: VecDeque::new(),
@@ -160,7 +162,8 @@ impl Application {
 
     fn create_outgoing(&mut self, envelope: Envelope, arrival: &Arrival) -> Outgoing<'_> {
         self.recorder.record_offer(&envelope, arrival.time_ns);
-        let body = if payload::has_label(envelope.length) {
+        self.is_last_message_labelled = payload::has_label(envelope.length);
+        let body = if self.is_last_message_labelled {
             let next_sequence = &mut self.next_sequences[envelope.destination as usize];
             let label = Label {
                 stamp: arrival.time_ns,
@@ -183,8 +186,11 @@ impl Application {
         }
     }
 
-    /// Counts a message that the transport refused.
+    /// Counts the message that was created last as refused by the transport.
     pub fn record_refusal(&mut self) {
+        if !self.is_last_message_labelled {
+            self.recorder.withdraw_unlabelled_offer();
+        }
         self.recorder.counts.refused += 1;
     }
 
@@ -308,7 +314,7 @@ fn get_envelope(source: u32, arrival: &Arrival) -> Envelope {
     Envelope {
         source,
         destination: arrival.destination,
-        length: arrival.request_bytes,
+        length: arrival.request_bytes.max(payload::FINGERPRINT_BYTES),
         role: match arrival.reply_bytes {
             0 => Role::OneWay,
             _ => Role::Request,

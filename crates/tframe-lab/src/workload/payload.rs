@@ -2,7 +2,7 @@
 //!
 //! A message of 20 bytes to 16 KiB starts with a [`Label`], which determines its other bytes.
 //! A shorter message has no room for one, and a longer message is a slice of a shared pattern, so
-//! that sending it copies nothing. Those two kinds carry a fingerprint of up to 16 bits instead,
+//! that sending it copies nothing. Those two kinds carry a fingerprint of 16 bits instead,
 //! and the recorder joins their sends with their deliveries. Fleet mode, which has no common
 //! recorder, labels long messages too.
 
@@ -15,6 +15,8 @@ use super::{MAX_MESSAGE_BYTES, mix_bits};
 use crate::report::Envelope;
 
 pub(crate) const LABEL_BYTES: usize = 20;
+/// A shorter message is padded to this length, because its delivery could not be joined with its send.
+pub(super) const FINGERPRINT_BYTES: u32 = 2;
 const MAX_LABELLED_BYTES: usize = 16 << 10;
 /// Labelled bodies start within this many bytes of the pattern, which keeps them in the cache.
 const BODY_OFFSET_COUNT: u64 = 4096;

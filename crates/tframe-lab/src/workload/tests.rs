@@ -134,3 +134,93 @@ fn trace_errors_name_the_line_and_the_value() {
         assert!(format!("{error:#}").starts_with(expected), "{error:#}");
     }
 }
+
+#[test]
+fn ambiguous_traces_are_errors() {
+    let header = HEADER.trim_end();
+    for (text, expected) in [
+        (
+            format!("{header},note\n0,0,1,5,0,\"a\n1,0,1,5,0,b\n"),
+            "line 2: a quoted field",
+        ),
+        (
+            format!("{header}\n0,0,1,5,0\n# a,\"b\n1,0,1,5,0\n"),
+            "line 3: a quoted field",
+        ),
+        (
+            format!("{header},note\n0,0,1,1,500,300,\n"),
+            "line 2: the row has 7 fields",
+        ),
+        (
+            format!("{header},note\n0,0,1,5,0\n0,0,1,1,500,300\n"),
+            "line 3: the row has 6 fields",
+        ),
+        (
+            format!("{header},source\n0,0,1,5,0,1\n"),
+            "the header names source twice",
+        ),
+        (
+            format!(
+                "# {header}\n0,0,1,5,0\n# time_ns,destination,source,request_bytes,reply_bytes\n0,0,1,5,0"
+            ),
+            "line 3: this header has another column order",
+        ),
+    ] {
+        let error = Trace::parse_csv(&text, 2).expect_err(&text);
+        assert!(format!("{error:#}").starts_with(expected), "{error:#}");
+    }
+}
+
+#[test]
+fn quoted_notes_hide_no_row() {
+    let text =
+        format!("note,{HEADER}\"# 1\",0,0,1,5,0\n\"a\nb\",1,0,1,5,0\n\"# a, b\",,\n# c,2,0,1,5,0");
+    let expected = Trace::parse_csv(&format!("{HEADER}0,0,1,5,0\n1,0,1,5,0"), 2).unwrap();
+    assert_eq!(Trace::parse_csv(&text, 2).unwrap(), expected);
+}
+
+#[test]
+fn undelivered_tiny_messages_do_not_change_the_latency_of_others() {
+    const LATENCY_NS: u64 = 100_000_000;
+    // The fingerprint of a refused message recurs within `LATENCY_NS`.
+    for (request_bytes, interval_ns, is_refused) in [
+        (0, 10_000, false),
+        (1, 10_000, false),
+        (19, 10_000, false),
+        (19, 1000, true),
+    ] {
+        let window = Window {
+            start_ns: 0,
+            end_ns: 1 << 40,
+        };
+        let [mut client, mut server] = [0, 1].map(|host| Application::new(host, 2, window));
+        for index in 0..300_000 {
+            let time_ns = index * interval_ns;
+            let arrival = Arrival {
+                time_ns,
+                destination: 1,
+                request_bytes,
+                reply_bytes: 0,
+                index,
+            };
+            let message = client.create_message(&arrival);
+            if index % 5 != 0 {
+                server.receive(
+                    time_ns + LATENCY_NS,
+                    0,
+                    Role::OneWay,
+                    message.body.as_slice(),
+                );
+            } else if is_refused {
+                client.record_refusal();
+            }
+        }
+        let mut recorder = client.into_recorder();
+        recorder.merge(server.into_recorder());
+        let median_us = recorder.summarize(1.0, |_| 1.0).short_latency_us.p50;
+        assert!(
+            (100_000.0..101_000.0).contains(&median_us),
+            "{request_bytes} bytes: {median_us}"
+        );
+    }
+}

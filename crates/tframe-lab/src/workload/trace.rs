@@ -14,6 +14,7 @@ const COLUMNS: [&str; 5] = [
     "request_bytes",
     "reply_bytes",
 ];
+const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TIME_NS: u64 = 24 * 3600 * 1_000_000_000;
 
 /// One message of a trace.
@@ -97,9 +98,9 @@ impl Trace {
     /// Parses CSV text. Columns may be in any order, among others, and separated by commas,
     /// semicolons, tabs or bars. Lines above the header, empty rows and `#` comments are skipped.
     pub fn parse_csv(text: &str, host_count: u32) -> Result<Self> {
-        let (mut reader, indexes) = [b',', b';', b'\t', b'|']
+        let (delimiter, (mut reader, indexes)) = DELIMITERS
             .into_iter()
-            .find_map(|delimiter| find_header(text, delimiter))
+            .find_map(|delimiter| Some((delimiter, find_header(text, delimiter)?)))
             .ok_or_else(|| {
                 anyhow!(
                     "none of the first {MAX_HEADER_ROW} rows names all five columns; use the header {}",
@@ -110,21 +111,76 @@ impl Trace {
         let mut record = csv::StringRecord::new();
         let mut header = csv::StringRecord::new();
         reader.read_record(&mut header)?;
+        let names = list_column_names(&header);
+        for column in COLUMNS {
+            ensure!(
+                names.iter().filter(|name| *name == column).count() == 1,
+                "the header names {column} twice; rename one of those columns"
+            );
+        }
+        let get_line_number = |offset: usize| {
+            let before = text[..offset].replace("\r\n", "\n");
+            before.matches(['\r', '\n']).count() + 1
+        };
+        let surplus_index = indexes.into_iter().fold(0, usize::max) + 1;
+        // Unquoted digit grouping adds a field, and moves a number past the last of `COLUMNS`.
+        let (mut min_field_count, mut widest_numeric_row) = (header.len(), (0, 0));
         while reader.read_record(&mut record)? {
-            if record.iter().all(str::is_empty) || is_comment(&record) || record == header {
+            // A record's position precedes the line terminators that the reader skipped.
+            let start = record.position().map_or(0, |position| position.byte()) as usize;
+            let offset = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
+            let describe_line = || format!("line {}", get_line_number(offset));
+            ensure!(
+                !record.iter().any(contains_row),
+                "{}: a quoted field includes the rows below it; close or remove the quotation mark",
+                describe_line()
+            );
+            if record.iter().all(str::is_empty) || record == header {
                 continue;
             }
-            let row = parse_row(&record, header.len(), indexes, host_count).with_context(|| {
-                // A record's position precedes the line terminators that the reader skipped.
-                let start = record.position().map_or(0, |position| position.byte()) as usize;
-                let end = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
-                let before = text[..end].replace("\r\n", "\n");
-                format!("line {}", before.matches(['\r', '\n']).count() + 1)
-            })?;
-            rows.push(row);
+            let is_quoted_cell =
+                text[offset..].starts_with('"') && !record.iter().skip(1).all(str::is_empty);
+            if is_comment(&record) && !is_quoted_cell {
+                ensure!(
+                    !is_comment(&header)
+                        || find_columns(&record).is_none_or(|other| other == indexes),
+                    "{}: this header has another column order than the first; use one order",
+                    describe_line()
+                );
+                continue;
+            }
+            let row = parse_row(&record, header.len(), indexes, host_count);
+            rows.push(row.with_context(describe_line)?);
+            min_field_count = min_field_count.min(record.len());
+            if record.get(surplus_index).and_then(parse_integer).is_some() {
+                widest_numeric_row = widest_numeric_row.max((record.len(), offset));
+            }
         }
+        let (field_count, offset) = widest_numeric_row;
+        ensure!(
+            delimiter != b',' || field_count <= min_field_count,
+            "line {}: the row has {field_count} fields and another {min_field_count}; write numbers without separators, and give every row the same fields",
+            get_line_number(offset)
+        );
         ensure!(!rows.is_empty(), "no rows below the header; add a message");
         Ok(Self::from_rows(host_count, rows))
+    }
+
+    /// Returns the trace in which `endpoint_count` consecutive sources replace each host. The rows of a
+    /// host take its endpoints, and those of their destinations, in turn.
+    pub fn divide_hosts(self, endpoint_count: u32) -> Self {
+        let source_count = self.arrivals.len() as u32 * endpoint_count;
+        let rows = (self.arrivals.into_iter().zip(0..)).flat_map(|(arrivals, host): (_, u32)| {
+            (arrivals.into_iter().zip(host..)).map(move |(arrival, turn)| TraceRow {
+                time_ns: arrival.time_ns,
+                source: host * endpoint_count + turn % endpoint_count,
+                destination: arrival.destination * endpoint_count
+                    + (turn + turn / endpoint_count) % endpoint_count,
+                request_bytes: arrival.request_bytes,
+                reply_bytes: arrival.reply_bytes,
+            })
+        });
+        Self::from_rows(source_count, rows.collect())
     }
 
     pub(super) fn get_arrival(&self, host: u32, index: u64) -> Option<Arrival> {
@@ -160,6 +216,31 @@ fn is_comment(record: &csv::StringRecord) -> bool {
     record[0].starts_with("# ") || (record[0].starts_with('#') && record.len() == 1)
 }
 
+/// Returns whether `field` has several lines, and one has the numbers of a row.
+fn contains_row(field: &str) -> bool {
+    field.contains(['\r', '\n'])
+        && field.split(['\r', '\n']).any(|line| {
+            let cells = line.split(DELIMITERS.map(char::from));
+            cells.filter_map(|cell| parse_integer(cell.trim())).count() >= COLUMNS.len()
+        })
+}
+
+fn list_column_names(record: &csv::StringRecord) -> Vec<String> {
+    (record.iter())
+        .map(|name| name.trim_matches(['#', '"', ' ']))
+        .map(|name| name.to_lowercase().replace([' ', '-'], "_"))
+        .collect()
+}
+
+/// Returns the index of each of [`COLUMNS`], if `record` is a header.
+fn find_columns(record: &csv::StringRecord) -> Option<[usize; 5]> {
+    let (names, mut indexes) = (list_column_names(record), [0; 5]);
+    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
+        *index = names.iter().position(|name| name == column)?;
+    }
+    Some(indexes)
+}
+
 /// Reads UTF-8, or UTF-16 with a byte order mark.
 pub(crate) fn read_text_file(path: &Path) -> Result<String> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
@@ -177,17 +258,9 @@ fn find_header(text: &str, delimiter: u8) -> Option<(csv::Reader<&[u8]>, [usize;
             .from_reader(text.as_bytes())
     };
     let records = create_reader().into_records().take(MAX_HEADER_ROW);
-    let (row_index, indexes) = records.enumerate().find_map(|(row_index, record)| {
-        let names: Vec<String> = (record.ok()?.iter())
-            .map(|name| name.trim_matches(['#', '"', ' ']))
-            .map(|name| name.to_lowercase().replace([' ', '-'], "_"))
-            .collect();
-        let mut indexes = [0; 5];
-        for (index, column) in indexes.iter_mut().zip(COLUMNS) {
-            *index = names.iter().position(|name| name == column)?;
-        }
-        Some((row_index, indexes))
-    })?;
+    let (row_index, indexes) = records
+        .enumerate()
+        .find_map(|(row_index, record)| Some((row_index, find_columns(&record.ok()?)?)))?;
     let mut reader = create_reader();
     reader.records().take(row_index).for_each(drop);
     Some((reader, indexes))

@@ -19,6 +19,8 @@ struct Overload {
     /// The load before and after the overload.
     normal_load: f64,
     start_ns: Nanos,
+    /// Otherwise the last flows open under the normal load.
+    extends_setup: bool,
     /// The load that fills the link together with the protocol's own bytes.
     max_load: f64,
     is_fallback: bool,
@@ -33,6 +35,7 @@ const MANY_LONG_SENDERS: Overload = Overload {
     link_mbps: 1000,
     normal_load: NORMAL_LOAD,
     start_ns: OVERLOAD_START_NS,
+    extends_setup: true,
     max_load: 1.0,
     is_fallback: false,
     length: 1 << 20,
@@ -45,6 +48,7 @@ const MANY_SHORT_SENDERS: Overload = Overload {
     link_mbps: 10,
     normal_load: 0.4,
     start_ns: 5 * SECOND,
+    extends_setup: false,
     // Each message also costs 55 bytes of frames, and the acknowledgment of its receipt.
     max_load: 0.82,
     length: 600,
@@ -129,6 +133,7 @@ impl Overload {
             self.sender_count + 1,
             self.create_rows(end, options.seed),
         )?;
+        simulation.extends_setup = self.extends_setup;
         simulation.timeout_ns = self.timeout_ms * MILLISECOND;
         simulation.window.start_ns = self.get_end() + SECOND;
         let Self {
@@ -166,6 +171,7 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
             link_mbps: 1000,
             normal_load: NORMAL_LOAD,
             start_ns: OVERLOAD_START_NS,
+            extends_setup: true,
             max_load: 1.0,
             is_fallback,
             length,
@@ -194,6 +200,17 @@ mod tests {
 
     #[test]
     fn senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput() {
+        check_many_short_senders(false);
+    }
+
+    /// See `journal/bug-slow-link-incast-collapses.md`.
+    #[test]
+    #[should_panic(expected = "goodput in the last third")]
+    fn senders_that_connected_on_an_idle_link_keep_their_goodput() {
+        check_many_short_senders(true);
+    }
+
+    fn check_many_short_senders(extends_setup: bool) {
         let mut options = ScenarioOptions {
             seed: 1,
             ..ScenarioOptions::default()
@@ -202,6 +219,7 @@ mod tests {
         let overload = Overload {
             link_mbps: 5,
             sender_count: 90,
+            extends_setup,
             ..MANY_SHORT_SENDERS
         };
         let figures = overload.create_case(&options).unwrap().run().figures;
