@@ -10,7 +10,7 @@ use crate::timeouts::DISTANT_PEER_RTT_NS;
 use crate::wire::host_packet::{URG, build_packet, encode_kernel_timestamps};
 use crate::wire::offer::Offer;
 use crate::wire::packet::{ACK, FIN, RST, Segment, TIMESTAMP_OPTION_BYTES, TcpHeader, Timestamps};
-use crate::wire::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
+use crate::wire::{LOWEST_VERSION, MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
 use crate::{FlowOrigin, MILLISECOND, Nanos, TcpParameters};
 
 /// What this side proposes in its offers.
@@ -125,7 +125,7 @@ impl Takeover {
 
     pub fn build_offer(&self) -> Offer {
         Offer {
-            lowest_version: VERSION,
+            lowest_version: LOWEST_VERSION,
             highest_version: VERSION,
             has_separate_link: self.settings.has_separate_link,
             has_ecn: self.settings.has_ecn,

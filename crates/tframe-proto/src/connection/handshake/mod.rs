@@ -31,7 +31,7 @@ use crate::wire::frame::Frame;
 use crate::wire::hello::{Bind, Hello};
 use crate::wire::offer::Offer;
 use crate::wire::packet::{ACK, FIN, PSH, RST, Segment};
-use crate::wire::{VERSION, tag};
+use crate::wire::{LOWEST_VERSION, VERSION, tag};
 use crate::{Nanos, Output, TcpParameters};
 
 /// Each side sends a small record and a full-size one.
@@ -367,7 +367,7 @@ impl Handshake {
     }
 
     fn handle_offer(&mut self, offer: Offer, position: u64) -> Result<(), DialFailure> {
-        if !(offer.lowest_version..=offer.highest_version).contains(&VERSION) {
+        if offer.lowest_version.max(LOWEST_VERSION) > offer.highest_version.min(VERSION) {
             return Err(DialFailure::VersionMismatch(offer.highest_version));
         }
         let positions = Positions {

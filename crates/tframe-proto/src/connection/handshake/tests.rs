@@ -327,6 +327,25 @@ fn a_version_mismatch_names_the_peers_version() {
 }
 
 #[test]
+fn versions_3_and_4_are_offered_and_accepted() {
+    let own_offer = Pair::new().sides[1].takeover.build_offer();
+    assert_eq!(
+        (own_offer.lowest_version, own_offer.highest_version),
+        (3, 4)
+    );
+    for version in 2..=5 {
+        let offer = Offer {
+            lowest_version: version,
+            highest_version: version,
+            ..own_offer
+        };
+        let result = Pair::new().sides[0].handle_frame(0, Some(Frame::Offer(offer.into())), 0);
+        let expected = matches!(version, 2 | 5).then_some(DialFailure::VersionMismatch(version));
+        assert_eq!(result.err(), expected);
+    }
+}
+
+#[test]
 fn a_slow_handshake_is_weak_evidence_of_a_block() {
     let mut pair = Pair {
         step_ns: 50 * MILLISECOND,
