@@ -59,18 +59,20 @@ impl Totals {
     }
 }
 
+fn format_list_option(option: &str, values: &[impl ValueEnum]) -> String {
+    let values = Vec::from_iter(values.iter().filter_map(ValueEnum::to_possible_value));
+    let names = Vec::from_iter(values.iter().map(|value| value.get_name()));
+    match names.is_empty() {
+        true => String::new(),
+        false => format!(" {option} {}", names.join(",")),
+    }
+}
+
 fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
     let mut command = format!("tframe faults --seed {seed} --verbose");
-    for (option, kinds) in [("--only", &options.only), ("--without", &options.without)] {
-        let values: Vec<_> = kinds
-            .iter()
-            .filter_map(ValueEnum::to_possible_value)
-            .collect();
-        let names: Vec<_> = values.iter().map(|value| value.get_name()).collect();
-        if !names.is_empty() {
-            command += &format!(" {option} {}", names.join(","));
-        }
-    }
+    command += &format_list_option("--only", &options.only);
+    command += &format_list_option("--without", &options.without);
+    command += &format_list_option("--traffic", &options.traffic);
     if options.no_operation_mix {
         command += " --no-operation-mix";
     }

@@ -90,6 +90,8 @@ pub enum FaultKind {
     PeerMoves,
     /// Links have 100 Mb/s, and one is offered more, with mixed timeouts
     Overload,
+    /// The firewall keeps its entries and admits no new one
+    FullFirewall,
 }
 
 impl FaultKind {

@@ -10,6 +10,7 @@ mod operations;
 mod plan;
 mod processes;
 mod program;
+mod traffic;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -23,6 +24,7 @@ pub use checker::{Promise, Violation};
 pub use kind::FaultKind;
 use plan::Plan;
 use program::{FaultProgram, Record};
+pub use traffic::TrafficKind;
 
 /// What is done with each seed.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -42,6 +44,15 @@ pub struct FaultOptions {
     /// Add no mix of operations and overload, which one seed in three has by default
     #[arg(long)]
     pub no_operation_mix: bool,
+    /// Give each schedule one of these traffic patterns, with its own faults [default: bursts near the faults]
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        value_name = "PATTERNS",
+        conflicts_with_all = ["only", "no_operation_mix"]
+    )]
+    pub traffic: Vec<TrafficKind>,
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,

@@ -9,6 +9,7 @@ use tframe_proto::Nanos;
 
 use super::kind::FaultKind;
 use super::plan::{Episode, draw_choice, draw_log_uniform};
+use super::traffic::TrafficKind;
 
 /// What an episode does to the network.
 #[derive(Clone, Debug)]
@@ -33,6 +34,7 @@ pub(super) enum Effect {
     Blocking(BlockRule),
     Normalizer(NormalizerConfig),
     PathMtu(usize),
+    FullTable,
     InOrder {
         segments: usize,
     },
@@ -115,6 +117,7 @@ impl Effect {
             FaultKind::InOrder => Self::InOrder {
                 segments: draw_choice(rng, [3, 64]),
             },
+            FaultKind::FullFirewall => Self::FullTable,
             FaultKind::FirewallFlush => Self::Instant(Change::FlushFirewall.into()),
             FaultKind::NatRebinding => Self::Instant(Change::RebindNat.into()),
             FaultKind::LoadBalancer => Self::Instant(Change::Backends(vec![host.max(1)]).into()),
@@ -144,13 +147,19 @@ impl Effect {
             Self::Normalizer(normalizer) => firewall.normalizer = normalizer,
             Self::PathMtu(mtu) => firewall.path_mtu = Some(mtu),
             Self::InOrder { segments } => firewall.in_order_queue_segments = segments,
+            Self::FullTable => firewall.max_entries = 1,
             Self::Instant(_) => {}
         }
     }
 }
 
 /// Host 0 is the load balancer's only client, and the other regular hosts are its backends.
-pub(super) fn draw_network(rng: &mut Rng, kinds: &[FaultKind], regular_count: usize) -> Network {
+pub(super) fn draw_network(
+    rng: &mut Rng,
+    kinds: &[FaultKind],
+    traffic: Option<TrafficKind>,
+    regular_count: usize,
+) -> Network {
     let mut config = NetworkConfig {
         link_gbps: draw_choice(rng, [1.0, 10.0, 25.0, 100.0]),
         link_delay_ns: draw_choice(rng, [250, 250, 250, 20_000, 500_000]),
@@ -173,6 +182,9 @@ pub(super) fn draw_network(rng: &mut Rng, kinds: &[FaultKind], regular_count: us
     }
     if kinds.contains(&FaultKind::SmallLimits) {
         config.switch.buffer_bytes = 100_000;
+    }
+    if let Some(traffic) = traffic {
+        traffic.configure_network(&mut config, rng);
     }
     Network::new(config, regular_count + 1).expect("the drawn values are in range")
 }

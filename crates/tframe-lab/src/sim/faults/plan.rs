@@ -12,6 +12,7 @@ use tframe_proto::{Limits, Nanos};
 use super::FaultOptions;
 use super::kind::{FaultKind, draw_kinds, draw_operation_mix};
 use super::network::{self, Effect};
+use super::traffic::{self, TrafficKind};
 use super::workload::{self, Operation, PlannedMessage};
 use super::{operations, processes};
 use crate::sim::endpoint::Control;
@@ -47,6 +48,7 @@ pub(super) struct EndpointPlan {
     pub max_burst_bytes: usize,
     pub limits: Limits,
     pub defers_receipts: bool,
+    pub is_fail_fast: bool,
     pub advertised_address: Option<SocketAddrV4>,
     pub fencing_token: Option<u64>,
     pub clock_offset_ns: Nanos,
@@ -63,6 +65,7 @@ pub(super) struct EndpointPlan {
 pub(super) struct Plan {
     pub seed: u64,
     pub kinds: Vec<FaultKind>,
+    pub traffic: Option<TrafficKind>,
     pub network: Network,
     /// One per host. The last is the spare, which starts late and under the name of the first.
     pub endpoints: Vec<EndpointPlan>,
@@ -102,6 +105,10 @@ impl Plan {
         if !options.only.is_empty() {
             all_kinds = options.only.iter().copied().sorted().dedup().collect();
         }
+        let traffic = Rng::with_seed(derive_seed(seed, 4)).choice(options.traffic.iter().copied());
+        if let Some(traffic) = traffic {
+            all_kinds = traffic.draw_faults(&mut rng);
+        }
         let mut kinds = all_kinds.clone();
         kinds.retain(|kind| !options.without.contains(kind));
         let regular_count = rng.usize(2..=4);
@@ -116,13 +123,16 @@ impl Plan {
             .flat_map(|&kind| draw_episodes(&mut rng, kind, regular_count, heal_time))
             .collect();
         episodes.sort_by_key(|episode| episode.interval.start);
-        heal_time += extend_outage(&mut episodes);
+        heal_time += match traffic {
+            Some(traffic) => traffic.adjust_episodes(&mut episodes, &mut rng),
+            None => extend_outage(&mut episodes),
+        };
         let boundaries: Vec<_> = (episodes.iter())
             .flat_map(|episode| [episode.interval.start, episode.interval.end])
             .collect();
         episodes.retain(|episode| kinds.contains(&episode.kind));
 
-        let network = network::draw_network(&mut rng, &kinds, regular_count);
+        let network = network::draw_network(&mut rng, &kinds, traffic, regular_count);
         let mut plan = Self {
             seed,
             endpoints: (0..=regular_count)
@@ -130,6 +140,7 @@ impl Plan {
                 .collect(),
             changes: network::list_changes(network.get_config(), &episodes),
             kinds,
+            traffic,
             network,
             episodes,
             messages: Vec::new(),
@@ -140,7 +151,12 @@ impl Plan {
         };
         processes::add_process_faults(&mut plan, rng.fork());
         plan.configure_endpoints(&mut Rng::with_seed(derive_seed(seed, 1)));
-        workload::add_messages(&mut plan, &mut rng, boundaries);
+        if let Some(kind) = traffic {
+            traffic::add_traffic(&mut plan, kind, &mut rng, boundaries);
+        } else {
+            workload::add_bursts(&mut plan, &mut rng, boundaries);
+            workload::add_probes(&mut plan, &mut rng);
+        }
         operations::add_operations(&mut plan, &mut rng);
         for endpoint in &mut plan.endpoints {
             endpoint.operations.sort_by_key(|operation| operation.0);
@@ -256,9 +272,10 @@ impl Plan {
         let config = self.network.get_config();
         let mut lines = vec![
             format!(
-                "seed {}: {:?}; faults end at {} ms",
+                "seed {}: {:?}, traffic pattern {:?}; faults end at {} ms",
                 self.seed,
                 self.kinds,
+                self.traffic,
                 self.heal_time / MILLISECOND
             ),
             format!(
@@ -311,12 +328,17 @@ fn extend_outage(episodes: &mut [Episode]) -> Nanos {
     };
     let start = outage.interval.start;
     let extension_ns = draw_choice(&mut Rng::with_seed(outage.seed), [40, 700]) * SECOND;
+    insert_time(episodes, start, extension_ns);
+    extension_ns
+}
+
+/// Delays every start and end of an episode that follows `start`.
+pub(super) fn insert_time(episodes: &mut [Episode], start: Nanos, extension_ns: Nanos) {
     for Episode { interval, .. } in episodes {
         for time in [&mut interval.start, &mut interval.end] {
             *time += if *time > start { extension_ns } else { 0 };
         }
     }
-    extension_ns
 }
 
 fn draw_episodes(
@@ -387,6 +409,7 @@ fn draw_endpoint(rng: &mut Rng, kinds: &[FaultKind], options: &FaultOptions) -> 
         } else {
             Limits::default()
         },
+        is_fail_fast: false,
         advertised_address: None,
         subflow_count: None,
         clock_offset_ns: 0,

@@ -8,6 +8,7 @@ use tframe_proto::{LEASE_NS, Nanos};
 
 use super::kind::FaultKind;
 use super::plan::{EndpointPlan, Episode, FAULT_START, Plan, draw_choice};
+use super::traffic::TrafficKind;
 use super::workload::Operation;
 use crate::sim::endpoint::Control;
 use crate::sim::{MILLISECOND, SECOND};
@@ -30,7 +31,10 @@ struct Builder<'a> {
 pub(super) fn add_process_faults(plan: &mut Plan, rng: Rng) {
     let spare = plan.get_regular_count();
     let get_name = |host: usize| {
-        let is_named = !plan.has_fault(FaultKind::DefaultNames) || host == 0 && plan.uses_spare();
+        let is_named = !plan.has_fault(FaultKind::DefaultNames)
+            || host == 0
+                && (plan.uses_spare()
+                    || plan.traffic.is_some_and(TrafficKind::has_undialable_client));
         is_named.then(|| host.to_string())
     };
     let mut builder = Builder {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rustc_hash::FxHashMap;
 use tframe_fabric::{LOAD_BALANCER_ADDRESS, SERVICE_PORT};
 use tframe_proto::{
     Config, Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, Nanos,
@@ -12,7 +13,7 @@ use tframe_proto::{
 };
 
 use super::plan::{Plan, draw_log_uniform};
-use super::workload::{NAMES, Operation, Route};
+use super::workload::{NAMES, NO_REPLY, Operation, Route};
 use crate::sim::MILLISECOND;
 use crate::sim::core::Core;
 use crate::sim::endpoint::{Control, MAX_ENGINES, Program};
@@ -53,6 +54,10 @@ pub(super) enum Observation {
     Resolved {
         id: usize,
         outcome: Outcome,
+    },
+    /// The caller of request `id` has stopped waiting.
+    Cancelled {
+        id: usize,
     },
     PeerChanged {
         name: String,
@@ -128,6 +133,10 @@ pub(super) struct FaultProgram<'a> {
     assigned: [VecDeque<Task>; MAX_ENGINES],
     /// The application reads while this is 0.
     stall_count: u32,
+    /// By engine, the events that it may dequeue although it is not reading.
+    read_allowances: [u32; MAX_ENGINES],
+    /// The delivered requests that get no reply.
+    unanswered_requests: FxHashMap<MessageId, usize>,
     unresolved_count: i64,
     pub records: Vec<Record>,
 }
@@ -145,6 +154,8 @@ impl<'a> FaultProgram<'a> {
             delayed: BTreeMap::new(),
             assigned: Default::default(),
             stall_count: 0,
+            read_allowances: [0; MAX_ENGINES],
+            unanswered_requests: FxHashMap::default(),
             unresolved_count: 0,
             records: Vec::new(),
         }
@@ -213,6 +224,8 @@ impl<'a> FaultProgram<'a> {
             tag: id as u64,
             timeout_ns: message.timeout_ns,
         };
+        core.engine
+            .set_fail_fast(self.plan.endpoints[self.index].is_fail_fast);
         let result = match (request, message.role) {
             (Some(request), _) => core
                 .engine
@@ -270,7 +283,7 @@ impl<'a> FaultProgram<'a> {
                         core.engine
                             .move_all_peers((core.index + distance) % engine_count)
                     }
-                    Operation::Send(_) | Operation::SetReading(_) => {}
+                    Operation::Send(_) | Operation::SetReading(_) | Operation::Read { .. } => {}
                 }
             }
             Task::Reply { id, request } => {
@@ -333,6 +346,8 @@ impl<'a> FaultProgram<'a> {
             };
             if reply.delay_ns == 0 {
                 self.run_task(core, task);
+            } else if reply.delay_ns == NO_REPLY {
+                self.unanswered_requests.insert(message.id, id);
             } else {
                 self.delayed.insert(
                     (core.now + reply.delay_ns, 2 * id + 1),
@@ -387,6 +402,10 @@ impl Program for FaultProgram<'_> {
                     self.record(now, Observation::Operated(*operation));
                     0..0
                 }
+                Operation::Read { event_count } => {
+                    self.read_allowances.fill(event_count);
+                    0..0
+                }
                 Operation::ForceTcp { peer: Some(_), .. } => 0..1,
                 Operation::ForceTcp { peer: None, .. }
                 | Operation::ShutDown { .. }
@@ -413,7 +432,7 @@ impl Program for FaultProgram<'_> {
             self.run_task(core, task);
         }
         let is_deferred = self.plan.endpoints[self.index].defers_receipts;
-        while self.stall_count == 0 {
+        while self.stall_count == 0 || self.read_allowances[core.index] > 0 {
             let event = match is_deferred {
                 true => core.engine.poll_event_deferred(core.read_clock()),
                 false => core.engine.poll_event(core.read_clock()),
@@ -441,10 +460,17 @@ impl Program for FaultProgram<'_> {
                         },
                     );
                 }
+                Some(Event::Cancelled(request)) => {
+                    if let Some(id) = self.unanswered_requests.remove(&request) {
+                        self.record(core.now, Observation::Cancelled { id });
+                    }
+                }
                 Some(_) => {}
                 None => break,
             }
             core.charge_message();
+            let allowance = &mut self.read_allowances[core.index];
+            *allowance = allowance.saturating_sub(1);
         }
         self.pass_start = None;
         false

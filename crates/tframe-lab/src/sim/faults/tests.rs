@@ -66,6 +66,11 @@ fn seeded_schedules_keep_every_promise() {
         assert!(result.delivered_count > 0);
         kinds.extend(result.kinds);
     }
+    let options = FaultOptions {
+        traffic: vec![TrafficKind::FullTable],
+        ..FaultOptions::default()
+    };
+    kinds.extend(Plan::generate(0, &options).kinds);
     assert_eq!(
         kinds.len(),
         <FaultKind as clap::ValueEnum>::value_variants().len()

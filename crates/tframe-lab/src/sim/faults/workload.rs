@@ -12,6 +12,8 @@ use crate::workload::{Role, get_expected_content};
 
 /// The timeout of messages that are not meant to time out.
 pub(super) const LONG_TIMEOUT_NS: Nanos = 10 * SECOND;
+/// The delay of a reply that is never sent.
+pub(super) const NO_REPLY: Nanos = Nanos::MAX;
 /// A message starts with its identifier. Each shorter length occurs once in a schedule.
 const IDENTIFIER_BYTES: usize = 4;
 /// Long messages of a schedule stop being drawn at this total.
@@ -30,6 +32,10 @@ pub(super) enum Operation {
         forced: bool,
     },
     SetReading(bool),
+    /// An application that is not reading dequeues at most this many more events of each engine.
+    Read {
+        event_count: u32,
+    },
     ShutDown {
         deadline: Nanos,
     },
@@ -54,6 +60,11 @@ pub(super) enum Expectation {
     None,
     Success,
     FramedSuccess,
+    /// Success, and delivery within a second of this time or of the send.
+    SuccessAfter(Nanos),
+    /// A server that has the request learns of its cancellation within a second of this time or of
+    /// the cancellation.
+    CancellationAfter(Nanos),
 }
 
 /// A request's reply has the next identifier.
@@ -111,7 +122,7 @@ impl Plan {
             .collect()
     }
 
-    fn add_message(&mut self, time: Nanos, message: PlannedMessage) -> usize {
+    pub fn add_message(&mut self, time: Nanos, message: PlannedMessage) -> usize {
         let id = self.messages.len();
         self.messages.push(message);
         if message.role != Role::Reply {
@@ -150,9 +161,8 @@ impl LengthSource {
     }
 }
 
-/// Adds bursts of messages, most of them close to one of the `boundaries` of the faults, and then
-/// the probes of the liveness check.
-pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<Nanos>) {
+/// Adds bursts of messages, most of them close to one of the `boundaries` of the faults.
+pub(super) fn add_bursts(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<Nanos>) {
     let regular_count = plan.get_regular_count();
     let mut lengths = LengthSource {
         tiny_count: 0,
@@ -241,7 +251,6 @@ pub(super) fn add_messages(plan: &mut Plan, rng: &mut Rng, mut boundaries: Vec<N
             episode.interval.clone(),
         );
     }
-    add_probes(plan, rng);
 }
 
 /// Offers the link of `center` up to five times its capacity in one direction, from the start of
@@ -320,7 +329,7 @@ fn add_heavy_load(plan: &mut Plan, rng: &mut Rng, end: Nanos) {
 /// Every pair of running processes retries short messages in the second after the recovery time.
 /// These may fail, because they can be the first that a sender hears of a restart. The later rounds
 /// must succeed. Some schedules idle past the firewall's timeout before the last.
-fn add_probes(plan: &mut Plan, rng: &mut Rng) {
+pub(super) fn add_probes(plan: &mut Plan, rng: &mut Rng) {
     let idle_ns = if rng.u8(..32) == 0 {
         35 * SECOND
     } else {

@@ -1,6 +1,7 @@
 //! Checks what the applications saw against the promises. It knows nothing of the protocol.
 
 mod identity;
+mod progress;
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use super::SeedResult;
 use super::kind::FaultKind;
 use super::plan::Plan;
 use super::program::{Observation, Outcome, Record};
+use super::traffic::TrafficKind;
 use super::workload::{Expectation, Operation, PlannedMessage, Route};
 use crate::sim::endpoint::Control;
 use crate::sim::{MILLISECOND, SECOND};
@@ -57,6 +59,10 @@ pub enum Promise {
     ReconnectInTime,
     /// After the faults end, every pair exchanges messages again.
     Liveness,
+    /// A message of a traffic pattern is delivered within a second of its send or of the faults' end.
+    Progress,
+    /// A server learns of a cancellation within a second of it or of the faults' end.
+    CancellationArrives,
     /// After the faults end, every session returns to framing.
     FramingResumes,
     /// An engine does not claim pending work while it has none.
@@ -94,6 +100,8 @@ struct Trail<'a> {
     /// Whether the message was stored before its outcome.
     is_stored: bool,
     outcome: Option<(Nanos, Outcome)>,
+    /// When the server learned that the caller had stopped waiting.
+    cancellation_time: Option<Nanos>,
 }
 
 struct Checker<'a> {
@@ -208,6 +216,7 @@ impl<'a> Checker<'a> {
             Observation::Stored { id } => {
                 self.trails[id].is_stored |= self.trails[id].outcome.is_none()
             }
+            Observation::Cancelled { id } => self.trails[id].cancellation_time = Some(time),
             Observation::Resolved { id, outcome } => {
                 let trail = self.trails.get_mut(id).filter(|trail| {
                     matches!(trail.sent, Some((sent, Ok(()))) if sent.incarnation == incarnation)
@@ -222,7 +231,8 @@ impl<'a> Checker<'a> {
             Observation::Ended {
                 max_idle_passes, ..
             } if max_idle_passes > MAX_IDLE_PASSES
-                && !self.plan.has_fault(FaultKind::SlowReader) =>
+                && !self.plan.has_fault(FaultKind::SlowReader)
+                && self.plan.traffic != Some(TrafficKind::PeriodicReaders) =>
             {
                 self.report_record(Promise::NoBusyLoop, record, "a past deadline without work");
             }
@@ -280,9 +290,16 @@ impl<'a> Checker<'a> {
             return;
         };
         let broken = match result {
-            Ok(()) => self.check_outcome(message, sent, &trail),
+            Ok(()) => (self.check_outcome(message, sent, &trail))
+                .or_else(|| self.check_progress(id, sent.time)),
             Err(_) if trail.delivered.is_some() => Some(Promise::FailureIsTrue),
-            Err(SendError::Unreachable) if message.route == Route::Name => None,
+            // A burst may use a name before its owner has connected.
+            Err(SendError::Unreachable)
+                if message.route == Route::Name
+                    && matches!(self.plan.traffic, None | Some(TrafficKind::LongTimeouts)) =>
+            {
+                None
+            }
             // A call whose reply was refused holds its part of a tiny budget until its timeout.
             Err(SendError::Backpressure)
                 if self.plan.has_fault(FaultKind::SmallLimits)
@@ -317,11 +334,13 @@ impl<'a> Checker<'a> {
     }
 
     fn check_failure(&self, message: &PlannedMessage) -> Option<Promise> {
-        if self.plan.kinds.iter().all(|kind| kind.is_survivable()) {
+        if self.plan.traffic.is_none() && self.plan.kinds.iter().all(|kind| kind.is_survivable()) {
             Some(Promise::NoNeedlessFailure)
         } else {
-            (message.expectation != Expectation::None
-                && !self.is_pair_fenced(message.source, message.destination))
+            (!matches!(
+                message.expectation,
+                Expectation::None | Expectation::CancellationAfter(_)
+            ) && !self.is_pair_fenced(message.source, message.destination))
             .then_some(Promise::Liveness)
         }
     }
@@ -374,7 +393,7 @@ impl<'a> Checker<'a> {
         trail: &Trail,
         end: Nanos,
     ) -> Option<Promise> {
-        let plan = self.plan;
+        let plan = Some(self.plan).filter(|plan| plan.traffic.is_none())?;
         // A sender that has no address for the receiver can learn of a restart only when it reconnects.
         let shares_nat =
             message.source.max(message.destination) < plan.network.get_inside_host_count();
