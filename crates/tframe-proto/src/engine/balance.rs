@@ -258,6 +258,8 @@ impl Engine {
                 .push_control(crate::wire::frame::Frame::Closing);
         }
         self.bulk.grants.updates.push(index);
+        // On a full link the peer may move again before it transmits, which is what arms its timer.
+        self.data.timers.arm(index, peer.session.get_expiry_time());
         self.data.subflows.insert(peer);
         self.enforce_tcp(now, index);
     }

@@ -13,6 +13,7 @@ use tframe_proto::{
 };
 
 use super::plan::{Plan, draw_log_uniform};
+use super::traffic::TrafficKind;
 use super::workload::{NAMES, NO_REPLY, Operation, Route};
 use crate::sim::MILLISECOND;
 use crate::sim::core::Core;
@@ -226,6 +227,8 @@ impl<'a> FaultProgram<'a> {
         };
         core.engine
             .set_fail_fast(self.plan.endpoints[self.index].is_fail_fast);
+        // A slow reader's queue would count as overload.
+        (core.engine).set_accepts_delay(self.plan.traffic == Some(TrafficKind::PeriodicReaders));
         let result = match (request, message.role) {
             (Some(request), _) => core
                 .engine

@@ -133,6 +133,11 @@ fn framing_resumes_after_lasting_loss_behind_half_open_entries() {
     }
 }
 
+#[test]
+fn messages_time_out_while_their_peer_keeps_moving_on_a_full_link() {
+    assert_no_violation(20_157_914);
+}
+
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
 #[test]
 fn timeout_on_another_core_is_not_reported_early() {

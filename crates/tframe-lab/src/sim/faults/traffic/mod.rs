@@ -2,6 +2,8 @@
 //! must succeed, and the probes, which would repair a stuck session, start only afterwards.
 
 mod kind;
+#[cfg(test)]
+mod tests;
 
 use fastrand::Rng;
 use tframe_fabric::BlockAction;
@@ -93,8 +95,12 @@ fn add_sparse_sends(plan: &mut Plan, rng: &mut Rng) -> Nanos {
     plan.endpoints[client].is_fail_fast = rng.u8(..3) == 0;
     let gap_ns = draw_log_uniform(rng, 1500 * MILLISECOND, 15 * SECOND);
     let timeout_ns = rng.u64(100..300) * MILLISECOND;
-    // Otherwise a later send could be the first that exceeds a path's MTU.
-    let length = draw_choice(rng, [100, SHORT_MESSAGE_BYTES]);
+    // Kernel TCP sends no full segment through an MTU black hole.
+    let may_fall_back =
+        plan.has_fault(FaultKind::Blocking) || plan.has_fault(FaultKind::Normalizer);
+    let is_full = rng.bool() && !(may_fall_back && plan.has_fault(FaultKind::PathMtu));
+    // With different lengths, a later send could be the first that exceeds the path's MTU.
+    let length = if is_full { SHORT_MESSAGE_BYTES } else { 100 };
     let end = stable_time + 6 * gap_ns;
     let spare_start = (plan.endpoints[spare].controls.first()).map_or(Nanos::MAX, |start| start.0);
     for time in (FAULT_START + rng.u64(..gap_ns)..end - timeout_ns).step_by(gap_ns as usize) {
@@ -219,12 +225,11 @@ fn add_cancellations(plan: &mut Plan, rng: &mut Rng, boundaries: &[Nanos]) -> Na
 /// during the faults, and once the time for a recovery has passed.
 fn add_reverse_sends(plan: &mut Plan, rng: &mut Rng, detection_ns: Nanos) -> Nanos {
     let recovery_time = plan.recovery_time.max(CONNECTED_TIME) + detection_ns;
-    // A new server does not know the name, and lasting refusals look like the client's exit.
+    // A new server does not know the name. Until the client notices, refusals look like its exit.
     let rules = &plan.network.get_config().firewall.rules;
     let may_fail_early = plan.has_fault(FaultKind::Restart)
         || plan.has_fault(FaultKind::Shutdown)
-        || (plan.has_fault(FaultKind::Partition) || plan.has_fault(FaultKind::Pause))
-            && rules.iter().any(|rule| rule.action == BlockAction::Reset);
+        || (detection_ns > 0 && rules.iter().any(|rule| rule.action == BlockAction::Reset));
     let end = recovery_time + 3 * RECOVERY_NS;
     for server in 1..plan.get_regular_count() {
         plan.add_message(FAULT_START, draw_message(rng, (0, server), SECOND));

@@ -13,3 +13,50 @@ fn check_seeds(kind: TrafficKind, seeds: impl IntoIterator<Item = u64>) {
         assert!(result.delivered_count > 0);
     }
 }
+
+#[test]
+fn sparse_sends_succeed_once_one_has_met_the_fault() {
+    check_seeds(TrafficKind::SparseSends, 0..400);
+}
+
+#[test]
+fn long_timeouts_outlast_outages() {
+    check_seeds(TrafficKind::LongTimeouts, 0..200);
+}
+
+#[test]
+fn periodic_readers_receive_every_message() {
+    check_seeds(TrafficKind::PeriodicReaders, 0..200);
+}
+
+/// See `journal/bug-cancellation-overtakes-request.md`.
+#[test]
+#[should_panic(expected = "CancellationArrives")]
+fn cancellations_arrive_and_block_no_other_message() {
+    check_seeds(TrafficKind::ManyCancellations, 0..60);
+}
+
+#[test]
+fn undialable_clients_are_reached_again() {
+    check_seeds(TrafficKind::NatClient, 0..200);
+    check_seeds(TrafficKind::FirewalledClient, 0..200);
+}
+
+/// See `journal/bug-one-way-firewall-no-redial.md`.
+#[test]
+#[should_panic(expected = "to 0 by Name")]
+fn firewalled_client_is_reached_within_a_second() {
+    check_seeds(TrafficKind::FirewalledClientStrict, 0..200);
+}
+
+#[test]
+fn established_flows_work_with_a_full_table() {
+    check_seeds(TrafficKind::FullTable, 0..200);
+}
+
+/// See `journal/bug-full-table-ends-established-flow.md`.
+#[test]
+#[should_panic(expected = "by Address")]
+fn responders_send_by_address_with_a_full_table() {
+    check_seeds(TrafficKind::FullTableByAddress, 0..200);
+}
