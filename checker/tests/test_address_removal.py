@@ -5,6 +5,7 @@ import pytest
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
 from tframe_checker.network import HOST_INTERFACE
+from tframe_checker.record import CONFIRMED_FRAMED
 
 MOVED_IP = "10.88.100.1"
 
@@ -30,3 +31,38 @@ def test_predecessor_whose_address_was_deleted_delivers_nothing(lab: Lab, is_pau
     for index in indices:
         cluster.wait_for_outcome(index)
     lab.check_undelivered(indices)
+
+
+def test_flow_outlives_a_deletion_of_its_address_that_is_undone(lab: Lab) -> None:
+    """No new connection is possible, as for a server whose client is behind a firewall."""
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    network.set_rules("dials", "tcp flags syn drop")
+    host = pair.server.host
+    address = f"{host.address}/24 dev {HOST_INTERFACE}"
+    pair.server.stop()
+    pair.client.stop()
+    host.namespace.run_ip(
+        f"address delete {address}", f"address add {address}", f"route add default via {host.gateway}"
+    )
+    pair.client.resume()
+    pair.server.resume()
+    assert cluster.send_and_wait(pair.server, pair.to_client) == CONFIRMED_FRAMED
+    cluster.check_promises()
+
+
+def test_framing_continues_after_the_interface_joins_a_bridge(lab: Lab) -> None:
+    pair = lab.start_pair(lab.create_network())
+    lab.connect_pair(pair)
+    host = pair.server.host
+    host.namespace.run_ip(
+        "link add upper up type bridge",
+        f"link set {HOST_INTERFACE} master upper",
+        f"address flush dev {HOST_INTERFACE}",
+        f"address add {host.address}/24 dev upper",
+        f"route add default via {host.gateway}",
+    )
+    lab.cluster.run_for(0.3)
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 20)
+    lab.cluster.check_promises()

@@ -9,10 +9,11 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import by_address, by_name
 from tframe_checker.network import PORT, Host
-from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, Outcome
+from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, PENDING, Outcome
 
 MESSAGE_BYTES = 1000
 MARK_RULE = f"tcp dport {PORT} mark set 5"
@@ -194,6 +195,7 @@ def test_too_many_marks_to_query_keep_a_connection_in_the_kernel(links: TwoLinks
 DENIALS = {
     "port_rule": f"rule add ipproto 6 dport {PORT} prohibit",
     "mark_rule": "rule add fwmark 5 prohibit",
+    "mark_local_route": "route add local default dev lo table 7\nrule add fwmark 5 table 7",
     "ipsec_default": "xfrm policy setdefault out block",
     "ipsec_deleted_exemption": "xfrm policy flush",
     "ipsec_before_translation": "xfrm policy add dst {service} dir out action block",
@@ -202,7 +204,7 @@ DENIALS = {
 
 @pytest.mark.parametrize("denial", DENIALS)
 def test_new_denial_applies_to_an_existing_flow(links: TwoLinks, denial: str) -> None:
-    if denial == "mark_rule":
+    if denial.startswith("mark"):
         links.add_output_rule("route", MARK_RULE)
     if denial == "ipsec_deleted_exemption":
         network = "0.0.0.0/0" if links.family == "ip" else "::/0"
@@ -274,3 +276,56 @@ def test_entry_that_the_tracker_picked_up_admits_no_later_connection(links: TwoL
         probe.settimeout(0.3)
         probe.bind((links.format_address(1, 1), int(port)))
         assert probe.connect_ex((links.server_ip, PORT)) != 0
+
+
+@pytest.mark.parametrize("mode", ["embedded", "attached"])
+@pytest.mark.parametrize("denial", ["port_rule", "mark_rule"])
+def test_paused_sender_applies_a_new_rule_before_it_sends(links: TwoLinks, denial: str, mode: str) -> None:
+    cluster = links.lab.cluster
+    links.add_output_rule("route", MARK_RULE)
+    daemon = Daemon(links.lab, links.hosts[0]) if mode == "attached" else None
+    pair = links.start_pair(config=f'daemon = "{daemon.socket_path}"' if daemon else "")
+    links.wait_for_path(pair, CONFIRMED_FRAMED)
+    cluster.run_for(0.1)
+    (daemon or pair.client).stop()
+    links.run_ip(DENIALS[denial])
+    indices = [cluster.send(pair.client, pair.to_server, 100, 1000) for _ in range(5)]
+    cluster.run_for(0.05)
+    (daemon or pair.client).resume()
+    links.lab.check_undelivered(indices)
+
+
+@pytest.mark.parametrize("kind", ["route", "ipsec"])
+def test_unrelated_change_ends_no_handshake(lab: Lab, kind: str) -> None:
+    """Where framing is blocked, a handshake lasts longer than the interval between the changes."""
+    network, cluster = lab.create_network(), lab.cluster
+    namespace = network.hosts[0].namespace
+    commands = {
+        "route": ["route add blackhole 192.0.2.1", "route delete 192.0.2.1"],
+        "ipsec": ["xfrm policy update dst 192.0.2.1 dir out action block"],
+    }[kind]
+    namespace.run_ip("rule add fwmark 5 table 7", *commands)
+    expected, pair = lab.select_path(network, "fallback"), lab.start_pair(network)
+    index = cluster.send(pair.client, pair.to_server, 100)
+
+    def repeat_change() -> bool:
+        namespace.run_ip(*commands)
+        return cluster.record.outcomes[index] is not PENDING
+
+    cluster.wait_until(repeat_change, 30, "outcome")
+    assert cluster.record.outcomes[index] == expected
+
+
+@expect_failure("routes-still-bypassed")
+@pytest.mark.parametrize("case", ["tos", "translated_address"])
+def test_route_that_no_rule_reveals_applies_to_a_flow(lab: Lab, case: str) -> None:
+    links = TwoLinks(lab, "ip", lab.create_network().hosts)
+    links.add_output_rule("route", f"tcp dport {PORT} ip dscp set 4")
+    pair = links.start_pair()
+    ip = links.server_ip if case == "tos" else links.use_service_address(pair)
+    links.wait_for_path(pair, CONFIRMED_FRAMED)
+    links.run_ip(f"route add prohibit {ip}" + " tos 0x10" * (case == "tos"))
+    assert not links.hosts[0].namespace.can_connect(ip, PORT)
+    lab.cluster.run_for(0.5)
+    outcome = lab.cluster.send_and_wait(pair.client, pair.to_server)
+    require_promise(outcome.event == "failed", f"{outcome} on a prohibited route")

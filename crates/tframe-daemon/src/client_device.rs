@@ -224,6 +224,13 @@ impl Device for ClientDevice {
         Vec::new()
     }
 
+    fn refresh_routes(&mut self) {
+        if let Some(device) = self.borrow_device() {
+            device.refresh_routes();
+            self.flush();
+        }
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         let worker_index = engine.and(Some(self.queue.worker_index));
         if self.ports.contains(&local_port)

@@ -401,6 +401,10 @@ impl Device for DpdkDevice {
             .collect()
     }
 
+    fn refresh_routes(&mut self) {
+        self.kernel.refresh_routes();
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         self.kernel
             .set_flow_framed(remote, local_port, engine.is_some());

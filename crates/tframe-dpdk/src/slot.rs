@@ -148,6 +148,12 @@ impl Device for SlotDevice {
         vec![self.slot.epoll.as_fd()]
     }
 
+    fn refresh_routes(&mut self) {
+        if let Some(device) = self.get_device() {
+            device.refresh_routes();
+        }
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         if let Some(device) = self.get_device() {
             device.steer_flow(remote, local_port, engine);

@@ -249,6 +249,10 @@ pub trait Device: Send {
     /// Prefer `ppoll` to `epoll`: a permanent registration costs a callback per received packet.
     fn list_descriptors(&self) -> Vec<BorrowedFd<'_>>;
 
+    /// Makes the next packets take the kernel's current routes, even if the thread that follows them
+    /// has not run since a change. This makes system calls.
+    fn refresh_routes(&mut self) {}
+
     /// Returns whether [`steer_flow`](Self::steer_flow) takes effect on this host.
     fn can_steer_flows(&self) -> bool {
         false

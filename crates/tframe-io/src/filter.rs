@@ -158,14 +158,18 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
     vec![build_return(0)]
 }
 
-/// Returns the filter of an rtnetlink socket that receives only the deletions of local routes.
-pub(crate) fn build_local_deletion_filter() -> Vec<SockFilter> {
-    // The offsets of `nlmsg_type` and `rtm_type`. A filter loads the former as big-endian.
+/// Returns the filter of an rtnetlink socket that ignores each route whose type and table are not local.
+pub(crate) fn build_local_change_filter() -> Vec<SockFilter> {
+    // The offsets of `nlmsg_type`, `rtm_table` and `rtm_type`. A filter loads the first as big-endian.
     const MESSAGE_TYPE_OFFSET: usize = 4;
+    const TABLE_OFFSET: usize = 20;
     const ROUTE_TYPE_OFFSET: usize = 23;
     Program::default()
         .load(BPF_H, MESSAGE_TYPE_OFFSET)
-        .require_equal(libc::RTM_DELROUTE.to_be())
+        .jump(BPF_JEQ, libc::RTM_NEWROUTE.to_be(), Skip(1), NEXT)
+        .jump(BPF_JEQ, libc::RTM_DELROUTE.to_be(), NEXT, Accept)
+        .load(BPF_B, TABLE_OFFSET)
+        .jump(BPF_JEQ, libc::RT_TABLE_LOCAL, Accept, NEXT)
         .load(BPF_B, ROUTE_TYPE_OFFSET)
         .require_equal(libc::RTN_LOCAL)
         .assemble()

@@ -50,7 +50,7 @@ pub struct Interface {
     pub(crate) flags: LinkFlags,
     kind: Option<InfoKind>,
     /// The bond or bridge that takes the packets that arrive here.
-    controller_index: Option<u32>,
+    pub(crate) controller_index: Option<u32>,
     /// The VRF that this interface is or belongs to, or 0.
     vrf_index: u32,
     pub(crate) is_on_pci_bus: bool,

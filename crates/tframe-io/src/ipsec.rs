@@ -2,7 +2,7 @@
 //! covers must stay in the kernel. In tunnel mode a packet socket also sees decrypted packets, so
 //! seeing a connection on the device does not show that it is unprotected.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -39,6 +39,7 @@ const HEADER_BYTES: usize = 16;
 const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
 /// An engine scans the policies for each connection. With more, every connection counts as covered.
 const MAX_POLICIES: usize = 16_384;
+const MAX_RECENT_CHANGES: usize = 64;
 
 /// Field offsets of `xfrm_userpolicy_info`. Each port is followed by its mask.
 mod offset {
@@ -127,6 +128,8 @@ struct Table {
     /// By direction, whether a packet that matches no policy is blocked.
     blocks_by_default: [bool; 2],
     generation: u64,
+    /// The generation and the remote subnet of the policies that changed last.
+    recent_changes: VecDeque<(u64, IpNet)>,
 }
 
 impl Table {
@@ -158,6 +161,7 @@ impl Table {
         let index = read_array(info, offset::INDEX)?;
         self.generation += 1;
         self.policies.remove(&index);
+        self.record_change(info);
         if !matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
             self.is_dump_due |= self.is_truncated;
         } else if self.policies.len() < MAX_POLICIES {
@@ -165,6 +169,19 @@ impl Table {
         } else {
             self.is_truncated = true;
         }
+        Some(())
+    }
+
+    fn record_change(&mut self, info: &[u8]) -> Option<()> {
+        let offsets = match *info.get(offset::DIRECTION)? {
+            OUTBOUND => offset::DESTINATION,
+            _ => offset::SOURCE,
+        };
+        if self.recent_changes.len() == MAX_RECENT_CHANGES {
+            self.recent_changes.pop_front();
+        }
+        let subnet = AddressSelector::parse(info, offsets)?.subnet;
+        self.recent_changes.push_back((self.generation, subnet));
         Some(())
     }
 
@@ -268,6 +285,15 @@ impl IpsecPolicies {
         table.is_behind = true;
         table.generation += 1;
         table.generation
+    }
+
+    /// Returns the subnets of the peers that the changes after `generation` affect, or `None` for all peers.
+    pub fn list_changed_subnets(&self, generation: u64) -> Option<Vec<IpNet>> {
+        let table = self.lock_table();
+        let changes = (table.recent_changes.iter()).filter(|change| change.0 > generation);
+        let subnets = Vec::from_iter(changes.map(|change| change.1));
+        (subnets.len() as u64 == table.generation - generation && !table.is_uncertain())
+            .then_some(subnets)
     }
 
     /// Returns whether a policy may protect or block any connection.

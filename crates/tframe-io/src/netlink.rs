@@ -98,6 +98,13 @@ pub(crate) fn is_readable(socket: &Socket) -> bool {
     ) != Ok(0)
 }
 
+/// Reads a bounded number of notifications without parsing them.
+pub(crate) fn discard_notifications(socket: &Socket) {
+    _ = (0..MAX_NOTIFICATIONS).find(|_| {
+        (socket.recv_from_full()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    });
+}
+
 /// Splits a datagram into messages. One that cannot be decoded yields `None`.
 pub(crate) fn parse_messages(
     mut datagram: &[u8],

@@ -119,7 +119,7 @@ impl Ports {
                 .context("read the routing rules")?,
             ipsec_policies,
             address_watch: can_frame
-                .then(|| AddressWatch::open(address.ip()))
+                .then(|| AddressWatch::open(address))
                 .transpose()
                 .context("follow the local routes")?,
             duplicates: OnceLock::new(),
@@ -266,10 +266,9 @@ impl Ports {
         self.policy_routes.as_ref()
     }
 
-    /// Returns a number that increases whenever the bound address may have left the host. It stays 0
-    /// if the endpoint cannot frame.
-    pub fn read_address_removals(&self) -> u64 {
-        (self.address_watch.as_ref()).map_or(0, AddressWatch::read_removal_count)
+    /// Returns whether the host has the bound address. It is always true if the endpoint cannot frame.
+    pub fn has_local_address(&self) -> bool {
+        (self.address_watch.as_ref()).is_none_or(AddressWatch::is_local)
     }
 
     /// Returns the raw sockets, if the endpoint can frame and had `CAP_NET_RAW`.

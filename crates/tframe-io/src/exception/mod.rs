@@ -146,6 +146,11 @@ impl ExceptionPath {
         }
     }
 
+    /// See [`Device::refresh_routes`](crate::Device::refresh_routes).
+    pub fn refresh_routes(&mut self) {
+        self.routes.refresh_routes();
+    }
+
     /// Records whether a flow belongs to the engines, so that the kernel gets no copies of it.
     pub fn set_flow_framed(&mut self, remote: SocketAddr, local_port: u16, is_framed: bool) {
         self.classifier

@@ -166,6 +166,10 @@ impl Device for PacketDevice {
         self.attachments.has_steering
     }
 
+    fn refresh_routes(&mut self) {
+        self.routes.refresh_routes();
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         if let Some(table) = &self.attachments.flows {
             // The engines forward the packets of a flow that is not in the table.

@@ -62,9 +62,7 @@ pub(crate) fn open_group(
     };
     let receivers = setup.open_receivers(engine_count)?;
     // The bypass would drop the packets of other programs.
-    if !setup.is_shared {
-        setup.bypass_stack();
-    }
+    let has_bypass = !setup.is_shared && setup.bypass_stack();
     let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
     let Setup {
         interface,
@@ -79,6 +77,7 @@ pub(crate) fn open_group(
         interface.clone(),
         selector.clone(),
         &receivers,
+        has_bypass,
     ));
     let devices = receivers
         .into_iter()
@@ -120,6 +119,7 @@ fn create_filter_updater(
     interface: Interface,
     mut selector: Selector,
     receivers: &[Receiver],
+    has_bypass: bool,
 ) -> InterfaceObserver {
     let sockets = Vec::from_iter(
         receivers
@@ -127,7 +127,16 @@ fn create_filter_updater(
             .map(|receiver| Arc::downgrade(&receiver.socket)),
     );
     Box::new(move |interfaces, vrf_index| {
-        let current = interface.build_interface_filter(interfaces.to_vec(), vrf_index);
+        let mut interfaces = interfaces.to_vec();
+        for other in &mut interfaces {
+            // The bypass stays on an interface that joins a bond or bridge, which then gets no framed packet.
+            if has_bypass
+                && (selector.interfaces.iter()).any(|ingress| ingress.index == other.index)
+            {
+                other.controller_index = None;
+            }
+        }
+        let current = interface.build_interface_filter(interfaces, vrf_index);
         if current == selector.interface_filter {
             return;
         }
@@ -201,7 +210,8 @@ impl Setup {
         receivers[0].set_fanout_program(&program)
     }
 
-    fn bypass_stack(&mut self) {
+    /// Returns whether the programs are attached.
+    fn bypass_stack(&mut self) -> bool {
         let attach = |interface: &Interface| {
             let ip_offset = if interface.link_layer == LinkLayer::Ip {
                 0
@@ -221,7 +231,9 @@ impl Setup {
             .filter(|other| other.index != LOOPBACK_INDEX || other.index == self.interface.index);
         let links = interfaces.map(attach).collect::<io::Result<Vec<OwnedFd>>>();
         let links = self.report_feature("tcx bypass of the IP layer", links);
+        let is_attached = links.is_some();
         self.attachments.links.extend(links.into_iter().flatten());
+        is_attached
     }
 
     fn open_xdp_paths(

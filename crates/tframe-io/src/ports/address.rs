@@ -1,76 +1,108 @@
-//! Noticing that the bound address has left the host.
+//! Noticing that the bound address has left the host, and that it has returned.
 //!
 //! The kernel then stops its own connections, but a device still receives the frames that a neighbour
-//! addresses to this host. So a predecessor would keep its flows after its address has moved.
+//! addresses to this host. So a predecessor would keep using its flows after its address has moved.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Mutex, PoisonError};
 
-use ipnet::IpNet;
-use netlink_packet_core::NetlinkPayload;
 use netlink_packet_route::RouteNetlinkMessage;
-use netlink_packet_route::route::{RouteAddress, RouteAttribute};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use socket2::SockRef;
+use tframe_proto::Nanos;
 
 use crate::filter;
-use crate::netlink::{self, MAX_NOTIFICATIONS};
+use crate::interface::get_process_vrf;
+use crate::netlink::{self, Netlink};
 
-/// Counts the deletions of local routes that contain an address. Deleting the address or its
-/// interface deletes such a route too.
+/// The kernel sends some notifications before it makes their change.
+const SETTLING_NS: Nanos = 100_000_000;
+
+/// Asks the kernel whether an address is local, after each change that can affect that.
 pub(super) struct AddressWatch {
-    ip: IpAddr,
+    query: RouteMessage,
     notifications: netlink_sys::Socket,
+    netlink: Netlink,
     /// Locked while notifications are read, so that no engine misses one that another has taken.
-    removal_count: Mutex<u64>,
+    state: Mutex<State>,
+}
+
+struct State {
+    is_local: bool,
+    /// When notifications were last read, until a query has followed them by `SETTLING_NS`.
+    notified_at: Option<Nanos>,
+}
+
+/// Returns a query whose answer is a local or broadcast route only while `address` is local.
+fn build_query(address: SocketAddr) -> io::Result<RouteMessage> {
+    let (mut query, ip) = (RouteMessage::default(), address.ip().to_canonical());
+    query.header.address_family = netlink::get_family(ip);
+    query.attributes = match address {
+        SocketAddr::V6(address) if ip.is_ipv6() => {
+            query.header.destination_prefix_length = 128;
+            let interface_index = match address.scope_id() {
+                0 => get_process_vrf()?,
+                index => index,
+            };
+            vec![
+                RouteAttribute::Destination(ip.into()),
+                RouteAttribute::Oif(interface_index),
+            ]
+        }
+        // For a limited broadcast, the kernel tests only the source, and no routing rule.
+        _ => {
+            query.header.destination_prefix_length = 32;
+            query.header.source_prefix_length = 32;
+            vec![
+                RouteAttribute::Destination(IpAddr::V4(Ipv4Addr::BROADCAST).into()),
+                RouteAttribute::Source(ip.into()),
+            ]
+        }
+    };
+    Ok(query)
 }
 
 impl AddressWatch {
-    pub(super) fn open(ip: IpAddr) -> io::Result<Self> {
-        let ip = ip.to_canonical();
-        let notifications = netlink::open_notifications(&[])?;
-        SockRef::from(&notifications).attach_filter(&filter::build_local_deletion_filter())?;
-        notifications.add_membership(match ip {
-            IpAddr::V4(_) => libc::RTNLGRP_IPV4_ROUTE,
-            IpAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
+    pub(super) fn open(address: SocketAddr) -> io::Result<Self> {
+        let notifications = netlink::open_notifications(match address.ip().to_canonical() {
+            // IPv4 routes vanish without a notification with their interface or its last address.
+            IpAddr::V4(_) => &[
+                libc::RTNLGRP_IPV4_ROUTE,
+                libc::RTNLGRP_IPV4_IFADDR,
+                libc::RTNLGRP_LINK,
+            ],
+            IpAddr::V6(_) => &[libc::RTNLGRP_IPV6_ROUTE, libc::RTNLGRP_LINK],
         })?;
+        SockRef::from(&notifications).attach_filter(&filter::build_local_change_filter())?;
+        // An overflow is a notification too, and an idle engine must not find a backlog.
+        SockRef::from(&notifications).set_recv_buffer_size(0)?;
         Ok(Self {
-            ip,
+            query: build_query(address)?,
             notifications,
-            removal_count: Mutex::new(0),
+            netlink: Netlink::open()?,
+            state: Mutex::new(State {
+                is_local: true,
+                notified_at: None,
+            }),
         })
     }
 
-    pub(super) fn read_removal_count(&self) -> u64 {
-        let mut count = (self.removal_count.lock()).unwrap_or_else(PoisonError::into_inner);
-        for _ in 0..MAX_NOTIFICATIONS {
-            if !netlink::is_readable(&self.notifications) {
-                break;
-            }
-            // An error means that notifications were lost.
-            let may_be_removed = match self.notifications.recv_from_full() {
-                Ok((datagram, _)) => netlink::parse_messages(&datagram)
-                    .any(|message| parse_prefix(message).is_none_or(|net| net.contains(&self.ip))),
-                Err(error) => error.kind() != io::ErrorKind::WouldBlock,
-            };
-            *count += u64::from(may_be_removed);
+    pub(super) fn is_local(&self) -> bool {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if netlink::is_readable(&self.notifications) {
+            netlink::discard_notifications(&self.notifications);
+            state.notified_at = Some(crate::get_time());
         }
-        *count
+        if state.notified_at.is_some() || !state.is_local {
+            (state.notified_at).take_if(|time| crate::get_time() >= *time + SETTLING_NS);
+            let query = RouteNetlinkMessage::GetRoute(self.query.clone());
+            state.is_local = matches!(
+                self.netlink.request(query, 0).as_deref(),
+                Ok([RouteNetlinkMessage::NewRoute(route)])
+                    if matches!(route.header.kind, RouteType::Local | RouteType::Broadcast)
+            );
+        }
+        state.is_local
     }
-}
-
-/// Returns the destination of a deleted route, or `None` for a default route or another message.
-fn parse_prefix(message: Option<NetlinkPayload<RouteNetlinkMessage>>) -> Option<IpNet> {
-    let NetlinkPayload::InnerMessage(RouteNetlinkMessage::DelRoute(route)) = message? else {
-        return None;
-    };
-    let ip = route
-        .attributes
-        .iter()
-        .find_map(|attribute| match *attribute {
-            RouteAttribute::Destination(RouteAddress::Inet(ip)) => Some(ip.into()),
-            RouteAttribute::Destination(RouteAddress::Inet6(ip)) => Some(ip.into()),
-            _ => None,
-        })?;
-    IpNet::new(ip, route.header.destination_prefix_length).ok()
 }

@@ -158,7 +158,7 @@ impl Ports {
         ports.raw_sockets = RawSockets::open(address);
         ports.policy_routes = Some(PolicyRoutes::open(address)?);
         ports.ipsec_policies = IpsecPolicies::open()?;
-        ports.address_watch = Some(AddressWatch::open(address.ip())?);
+        ports.address_watch = Some(AddressWatch::open(address)?);
         Ok(ports)
     }
 

@@ -192,12 +192,22 @@ impl RouteCache {
                         self.usable_next_hops.remove(key);
                     }
                 }
-                Update::Clear => {
-                    self.next_hops.clear();
-                    self.usable_next_hops.clear();
-                    self.raw_destinations.clear();
-                }
+                Update::Clear => self.clear_next_hops(),
             }
+        }
+    }
+
+    fn clear_next_hops(&mut self) {
+        self.next_hops.clear();
+        self.usable_next_hops.clear();
+        self.raw_destinations.clear();
+    }
+
+    /// See [`Device::refresh_routes`](crate::Device::refresh_routes).
+    pub(crate) fn refresh_routes(&mut self) {
+        if lock_resolver(&self.resolver.state).check_changes() {
+            self.apply_updates();
+            self.clear_next_hops();
         }
     }
 

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use std::io::{self, PipeReader, PipeWriter};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxBuildHasher;
@@ -20,7 +20,7 @@ use super::query::{Route, RouteQuery, SocketOwner};
 use super::rules::{Labels, Rules};
 use super::{Destination, RETRY_INTERVAL};
 use crate::interface::{LOOPBACK_INDEX, get_bound_interface};
-use crate::netlink::{self, MAX_NOTIFICATIONS, Netlink};
+use crate::netlink::{self, Netlink, discard_notifications};
 
 struct State {
     netlink: Netlink,
@@ -32,6 +32,10 @@ struct Shared {
     address: SocketAddr,
     state: Mutex<State>,
     rule_notifications: netlink_sys::Socket,
+    /// It has no group while no rule has a condition.
+    route_notifications: netlink_sys::Socket,
+    /// Set from before the thread reads notifications until `generation` reflects them.
+    is_updating: AtomicBool,
     generation: AtomicU64,
     /// Written after each increase of `generation`, and never read.
     change_event: OwnedFd,
@@ -53,19 +57,14 @@ impl Shared {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Runs until `stop_reader` hangs up. `route_notifications` has no group at first.
-    fn follow_changes(
-        &self,
-        dump_socket: &Netlink,
-        route_notifications: &netlink_sys::Socket,
-        stop_reader: &PipeReader,
-    ) {
+    /// Runs until `stop_reader` hangs up.
+    fn follow_changes(&self, dump_socket: &Netlink, stop_reader: &PipeReader) {
         crate::thread::apply_confinement();
         let route_group = match self.address {
             SocketAddr::V4(_) => libc::RTNLGRP_IPV4_ROUTE,
             SocketAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
         };
-        let mut is_dump_due = false;
+        let (route_notifications, mut is_dump_due) = (&self.route_notifications, false);
         loop {
             // Without conditions, the device's own resolver follows every route that matters.
             let has_conditions =
@@ -82,6 +81,7 @@ impl Shared {
                 // The counter cannot reach its maximum.
                 _ = rustix::io::write(&self.change_event, &1_u64.to_ne_bytes());
             }
+            self.is_updating.store(false, Ordering::SeqCst);
             let mut watched = [
                 stop_reader.as_fd(),
                 self.rule_notifications.as_fd(),
@@ -93,6 +93,7 @@ impl Shared {
             if !watched[0].revents().is_empty() {
                 return;
             }
+            self.is_updating.store(true, Ordering::SeqCst);
             discard_notifications(route_notifications);
             if is_dump_due || !watched[1].revents().is_empty() {
                 self.lock_state().rules = None;
@@ -105,12 +106,6 @@ impl Shared {
     }
 }
 
-fn discard_notifications(socket: &netlink_sys::Socket) {
-    _ = (0..MAX_NOTIFICATIONS).find(|_| {
-        (socket.recv_from_full()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-    });
-}
-
 impl PolicyRoutes {
     /// Reads the rules for packets from `address`, and starts the thread that follows them.
     pub(crate) fn open(address: SocketAddr) -> io::Result<Self> {
@@ -118,8 +113,7 @@ impl PolicyRoutes {
             SocketAddr::V4(_) => libc::RTNLGRP_IPV4_RULE,
             SocketAddr::V6(_) => libc::RTNLGRP_IPV6_RULE,
         }])?;
-        let (dump_socket, route_notifications) =
-            (Netlink::open()?, netlink::open_notifications(&[])?);
+        let dump_socket = Netlink::open()?;
         let shared = Arc::new(Shared {
             address,
             state: Mutex::new(State {
@@ -127,15 +121,15 @@ impl PolicyRoutes {
                 rules: Some(Rules::dump(&dump_socket, address.ip())?),
             }),
             rule_notifications,
+            route_notifications: netlink::open_notifications(&[])?,
+            is_updating: AtomicBool::new(false),
             generation: AtomicU64::new(0),
             change_event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         });
         let ((stop_reader, stop_writer), owner) = (io::pipe()?, SocketOwner::read_current()?);
         let thread_state = shared.clone();
         let thread = std::thread::Builder::new().name("tframe-rules".into());
-        thread.spawn(move || {
-            thread_state.follow_changes(&dump_socket, &route_notifications, &stop_reader)
-        })?;
+        thread.spawn(move || thread_state.follow_changes(&dump_socket, &stop_reader))?;
         Ok(Self {
             shared,
             owner,
@@ -148,6 +142,13 @@ impl PolicyRoutes {
     /// become true for a flow.
     pub fn get_generation(&self) -> u64 {
         self.shared.generation.load(Ordering::Acquire)
+    }
+
+    /// Returns whether [`get_generation`](Self::get_generation) reflects every change so far.
+    pub fn is_current(&self) -> bool {
+        !netlink::is_readable(&self.shared.rule_notifications)
+            && !netlink::is_readable(&self.shared.route_notifications)
+            && !self.shared.is_updating.load(Ordering::SeqCst)
     }
 
     /// Returns `None` if the rules have changed and the thread has not read them yet.
@@ -263,9 +264,8 @@ impl PolicyRoutes {
             match variant.find_route(netlink) {
                 route if route == flow_route => {}
                 None if labels == Labels::default() => return None,
-                None => denied_classes.push(labels),
-                // A local route leads to a transparent proxy, which the handshake detects.
-                Some(Route::Neighbour((LOOPBACK_INDEX, _))) => {}
+                // A null route or a transparent proxy would have failed the handshake too.
+                None | Some(Route::Neighbour((LOOPBACK_INDEX, _))) => denied_classes.push(labels),
                 Some(_) => return None,
             }
         }

@@ -81,6 +81,8 @@ pub(super) struct Resolver {
     /// `None` for a destination that has no route, or a route that only the kernel can use.
     routes: HashMap<Destination, Option<NeighbourKey>>,
     is_outdated: bool,
+    /// Whether the thread is applying the changes that had set `is_outdated`.
+    is_reloading: bool,
     pub(super) interface_observer: Option<InterfaceObserver>,
 }
 
@@ -113,6 +115,7 @@ pub(super) fn start_thread(
         concurrent_changes: None,
         routes: HashMap::new(),
         is_outdated: false,
+        is_reloading: false,
         interface_observer: None,
     };
     let descriptor = resolver.notifications.as_fd().try_clone_to_owned()?;
@@ -135,12 +138,14 @@ fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd, dump_socket
         let mut resolver = lock_resolver(shared);
         resolver.read_notifications();
         let is_outdated = std::mem::take(&mut resolver.is_outdated);
+        resolver.is_reloading = is_outdated;
         drop(resolver);
         let mut retry_timeout = None;
         if is_outdated && reload_tables(shared, || Tables::dump(dump_socket, source)).is_err() {
             lock_resolver(shared).is_outdated = true;
             retry_timeout = RETRY_INTERVAL.try_into().ok();
         }
+        lock_resolver(shared).is_reloading = false;
         let mut descriptors = [
             PollFd::new(&signals.wake_event, PollFlags::IN),
             PollFd::new(notifications, PollFlags::IN),
@@ -254,13 +259,19 @@ impl Resolver {
         Ok(previous)
     }
 
-    /// Publishes the next hop of `destination`, now and after each change.
-    pub(super) fn track_destination(&mut self, destination: Destination) {
-        // The kernel may just have resolved the neighbour, for the flow's handshake.
+    /// Reads the notifications, and returns whether a published next hop may be out of date.
+    pub(super) fn check_changes(&mut self) -> bool {
         self.read_notifications();
         if self.is_outdated {
             self.signals.wake_thread();
         }
+        self.is_outdated || self.is_reloading
+    }
+
+    /// Publishes the next hop of `destination`, now and after each change.
+    pub(super) fn track_destination(&mut self, destination: Destination) {
+        // The kernel may just have resolved the neighbour, for the flow's handshake.
+        self.check_changes();
         if self.routes.len() >= MAX_DESTINATIONS {
             self.routes.clear();
             self.publish(Update::Clear);

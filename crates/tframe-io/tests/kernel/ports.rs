@@ -317,18 +317,19 @@ fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
     }
 }
 
+fn run_ip(arguments: String) {
+    let status = std::process::Command::new("ip")
+        .args(arguments.split(' '))
+        .status();
+    assert!(status.unwrap().success(), "ip {arguments} failed");
+}
+
 #[test]
 fn deletion_of_the_bound_address_is_noticed() {
     if !namespace::isolate_test() {
         return;
     }
     let _peer = create_link(IPV4, 1500);
-    let run_ip = |arguments: String| {
-        let status = std::process::Command::new("ip")
-            .args(arguments.split(' '))
-            .status();
-        assert!(status.unwrap().success(), "ip {arguments} failed");
-    };
     for (object, ips, suffix) in [
         ("address", ["10.1.0.1", "10.1.0.2"], "/32 dev eth0"),
         ("address", ["fd01::1", "fd01::2"], "/128 dev eth0 nodad"),
@@ -340,9 +341,61 @@ fn deletion_of_the_bound_address_is_noticed() {
         }
         let address = SocketAddr::new(parse_address(ips[0]), 0);
         let ports = wait_until(|| Ports::reserve(address, 1).ok());
-        for (ip, expected_count) in [(ips[1], 0), (ips[0], 1)] {
-            run_ip(format!("{object} delete {kind}{ip}{suffix}"));
-            assert_eq!(ports.read_address_removals(), expected_count, "{ip}");
+        for (verb, ip, expected) in [
+            ("delete", ips[1], true),
+            ("delete", ips[0], false),
+            ("add", ips[0], true),
+        ] {
+            run_ip(format!("{object} {verb} {kind}{ip}{suffix}"));
+            // A work queue adds the local route of an IPv6 address.
+            wait_until(|| (verb == "delete" || ports.has_local_address()).then_some(()));
+            assert_eq!(ports.has_local_address(), expected, "{verb} {ip}");
         }
+    }
+    // Neither change causes the notification of a deleted route.
+    run_ip("link add spare up type veth".into());
+    for change in [
+        "route replace blackhole 10.4.0.1 table local",
+        "link delete spare",
+    ] {
+        run_ip("route replace local 10.4.0.1 dev spare".into());
+        let ports = Ports::reserve(SocketAddr::new(parse_address("10.4.0.1"), 0), 1).unwrap();
+        run_ip(change.into());
+        assert!(!ports.has_local_address(), "{change}");
+    }
+}
+
+#[test]
+fn ipsec_change_names_the_affected_peers() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let _peer = create_link(IPV4, 1500);
+    let ports = Ports::reserve(SocketAddr::new(parse_address(IPV4[0]), 0), 1).unwrap();
+    let policies = ports.get_ipsec_policies().unwrap();
+    for (change, expected) in [
+        (
+            "add src 10.0.0.0/24 dst 10.5.0.0/16 dir out action block",
+            Some("10.5.0.0/16"),
+        ),
+        (
+            "add src 10.6.0.0/16 dst 10.0.0.0/24 dir in action block",
+            Some("10.6.0.0/16"),
+        ),
+        (
+            "delete src 10.0.0.0/24 dst 10.5.0.0/16 dir out",
+            Some("10.5.0.0/16"),
+        ),
+        ("flush", None),
+    ] {
+        let generation = policies.read_changes();
+        run_ip(format!("xfrm policy {change}"));
+        policies.read_changes();
+        let expected = expected.map(|subnet| vec![subnet.parse().unwrap()]);
+        assert_eq!(
+            policies.list_changed_subnets(generation),
+            expected,
+            "{change}"
+        );
     }
 }

@@ -36,7 +36,9 @@ pub trait Platform {
     fn get_device(&mut self) -> Option<&mut dyn Device>;
 
     /// Ends the flows that the host's policy has come to deny. It precedes each transmission.
-    fn enforce_policy(&mut self, _now: Nanos, _engine: &mut Engine) {}
+    fn enforce_policy(&mut self, _now: Nanos, _engine: &mut Engine) -> PacketVerdict {
+        PacketVerdict::Send
+    }
 
     /// Passes a bounded number of the device's packets to `handle_batch`. Returns whether there were any.
     #[inline]
@@ -268,7 +270,7 @@ impl Driver {
         engine: &mut Engine,
         platform: &mut impl Platform,
     ) -> bool {
-        platform.enforce_policy(now, engine);
+        let verdict = platform.enforce_policy(now, engine);
         let packet_budget = if self.is_answering_backlog {
             BACKLOG_TRANSMIT_PACKETS
         } else {
@@ -277,13 +279,14 @@ impl Driver {
         let mut output = PlatformOutput {
             platform,
             packet_budget,
+            verdict,
             has_written: false,
         };
         self.has_engine_changed = true;
         engine.transmit(now, &mut output);
         self.is_answering_backlog = output.packet_budget == 0;
 
-        output.has_written
+        output.has_written || verdict == PacketVerdict::Hold
     }
 
     /// Returns whether the last transmission stopped at its limit.
@@ -365,23 +368,39 @@ fn run_queued_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platf
     }
 }
 
+/// What the host's policy does with the packets of one transmission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketVerdict {
+    /// They go to the device.
+    Send,
+    /// They wait in the engine, which keeps polling.
+    Hold,
+    /// They are lost.
+    Drop,
+}
+
 struct PlatformOutput<'a, P> {
     platform: &'a mut P,
     packet_budget: u64,
+    verdict: PacketVerdict,
     has_written: bool,
 }
 
 impl<P: Platform> Output for PlatformOutput<'_, P> {
     #[inline]
     fn has_capacity(&mut self) -> bool {
-        self.packet_budget > 0 && self.platform.get_device().is_none_or(Device::has_capacity)
+        self.packet_budget > 0
+            && self.verdict != PacketVerdict::Hold
+            && self.platform.get_device().is_none_or(Device::has_capacity)
     }
 
     #[inline]
     fn send_packet(&mut self, packet: Packet<'_>) {
         self.has_written = true;
         self.packet_budget = self.packet_budget.saturating_sub(1);
-        if let Some(device) = self.platform.get_device() {
+        if self.verdict != PacketVerdict::Drop
+            && let Some(device) = self.platform.get_device()
+        {
             device.send_packet(packet);
         }
     }

@@ -12,7 +12,7 @@ use tframe_proto::{Action, Engine, Nanos, StreamId};
 use super::signal::Signal;
 use super::streams::Streams;
 use crate::clock::{CachedClock, read_clock};
-use crate::driver::{Platform, ThreadTimes};
+use crate::driver::{PacketVerdict, Platform, ThreadTimes};
 use crate::memory::MemoryDevice;
 
 /// What carries framed packets.
@@ -138,9 +138,12 @@ impl Platform for Backend {
     }
 
     #[inline]
-    fn enforce_policy(&mut self, now: Nanos, engine: &mut Engine) {
-        if let Some(streams) = &mut self.streams {
-            streams.refresh_policy(now, engine);
+    fn enforce_policy(&mut self, now: Nanos, engine: &mut Engine) -> PacketVerdict {
+        match (&mut self.streams, &mut self.device) {
+            (Some(streams), PacketDevice::Real(device)) => {
+                streams.check_transmission(now, engine, &mut **device)
+            }
+            _ => PacketVerdict::Send,
         }
     }
 
@@ -157,8 +160,10 @@ impl Platform for Backend {
         };
         device.receive_batches(&mut |batch| {
             // The process may have been stopped since the pass began.
-            if let Some(streams) = &mut self.streams {
-                streams.refresh_policy(read_clock(), engine);
+            if let Some(streams) = &mut self.streams
+                && !streams.refresh_policy(read_clock(), engine)
+            {
+                return batch.for_each(drop);
             }
             handle_batch(engine, batch)
         }) > 0

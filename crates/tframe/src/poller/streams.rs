@@ -127,7 +127,7 @@ impl Streams {
 
     pub(super) fn get_next_deadline(&self) -> Nanos {
         if self.ready.is_empty() {
-            self.accept_resume_time
+            (self.accept_resume_time).min(self.policy.slice_at.unwrap_or(Nanos::MAX))
         } else {
             0
         }
@@ -145,6 +145,10 @@ impl Streams {
     /// Finds the sockets that are ready and returns how many there are.
     pub(super) fn find_ready(&mut self, now: Nanos) -> usize {
         self.read_bytes = 0;
+        if self.policy.slice_at.is_some_and(|time| now >= time) && !self.ready.contains(&ROUTES_KEY)
+        {
+            self.ready.push_back(ROUTES_KEY);
+        }
         if self.ready.len() >= READY_BATCH_LENGTH
             || (self.sockets.is_empty() && now < self.next_listener_poll)
         {

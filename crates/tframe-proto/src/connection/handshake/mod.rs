@@ -158,6 +158,13 @@ impl Handshake {
         self.state == State::Connecting
     }
 
+    /// Returns the origin of the flow that may replace the connected stream. It counts as translated
+    /// if it may be.
+    pub fn get_future_origin(&self) -> Option<crate::FlowOrigin> {
+        (self.can_frame() && !self.is_connecting())
+            .then(|| self.takeover.get_origin(self.takeover.allows_translation()))
+    }
+
     /// Returns whether the peer has been admitted, and so may send messages on the path.
     pub fn may_carry_messages(&self) -> bool {
         !self.path.is_initiator() && matches!(self.state, State::AwaitingFlow | State::AwaitingBind)

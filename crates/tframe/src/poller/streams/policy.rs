@@ -1,49 +1,112 @@
-//! Ends the flows that the host's IPsec policies or routing rules have come to cover, and those of
-//! an address that has left the host.
+//! Ends the flows that the host's IPsec policies or routing rules have come to cover, and suspends all
+//! flows while their address is absent from the host.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashSet;
+use tframe_io::Device;
 use tframe_proto::{Engine, FlowOrigin, Nanos};
 
-use super::{ROUTES_KEY, Streams};
+use super::Streams;
+use crate::driver::PacketVerdict;
 use crate::poller::signal;
+use crate::read_clock;
 
 /// No packet is read or sent later than this after a check of the bound address and the IPsec policies.
 const CHECK_INTERVAL_NS: Nanos = 1_000_000;
-/// Ending flows scans all of them, so diverted ones are ended in batches.
-const DIVERTED_BATCH_LENGTH: usize = 256;
+/// After so long without a transmission, the process may have been stopped, with the threads that follow
+/// routes and rules.
+const PAUSE_NS: Nanos = 20_000_000;
+/// How long packets then wait for those threads.
+const MAX_HOLD_NS: Nanos = 250_000_000;
+/// Routes are compared in slices of this length, or of one flow.
+const SLICE_NS: Nanos = 500_000;
+/// A slice reserves this many times its duration, of which the rest is left for messages.
+const SLICE_INTERVAL_RATIO: u64 = 4;
+
+thread_local! {
+    /// The end of the time that this thread's engines have reserved for slices. In the daemon they
+    /// belong to different users, and each controls the cost of its own.
+    static RESERVED_UNTIL: Cell<Nanos> = const { Cell::new(0) };
+}
 
 /// The versions of the host's policy that the engine's flows were checked against.
 #[derive(Default)]
 pub(super) struct PolicyChecks {
     ipsec_generation: u64,
-    address_removal_count: u64,
+    is_address_absent: bool,
     next_check_at: Nanos,
+    transmitted_at: Nanos,
+    hold_deadline: Nanos,
     route_generation: u64,
     /// The flows whose routes are still to be compared.
     unchecked_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
-    diverted_flows: FxHashSet<(u16, SocketAddr)>,
+    /// When `enforce_routes` is due.
+    pub(super) slice_at: Option<Nanos>,
+    last_slice_ns: Nanos,
+}
+
+impl PolicyChecks {
+    /// Returns the start of the engine's next slice.
+    fn reserve_slice(&mut self, now: Nanos) -> Nanos {
+        *self.slice_at.get_or_insert_with(|| {
+            let start = RESERVED_UNTIL.get().max(now);
+            RESERVED_UNTIL.set(start + SLICE_INTERVAL_RATIO * self.last_slice_ns);
+            start
+        })
+    }
 }
 
 impl Streams {
     /// Checks the bound address and the IPsec policies, unless that was done within `CHECK_INTERVAL_NS`.
+    /// Returns whether the host has the address.
     #[inline]
-    pub(in crate::poller) fn refresh_policy(&mut self, now: Nanos, engine: &mut Engine) {
+    pub(in crate::poller) fn refresh_policy(&mut self, now: Nanos, engine: &mut Engine) -> bool {
         if now >= self.policy.next_check_at {
             self.policy.next_check_at = now + CHECK_INTERVAL_NS;
-            self.enforce_address(now, engine);
+            self.policy.is_address_absent = !self.ports.has_local_address();
             self.enforce_ipsec(now, engine);
         }
+        !self.policy.is_address_absent
     }
 
-    /// Ends all flows if the bound address has left the host. If it is back, the kernel opens new ones.
-    #[inline(never)]
-    fn enforce_address(&mut self, now: Nanos, engine: &mut Engine) {
-        let count = self.ports.read_address_removals();
-        if std::mem::replace(&mut self.policy.address_removal_count, count) != count {
-            engine.revoke_flows(now, |_, _| true);
+    /// Precedes each transmission to `device`.
+    #[inline]
+    pub(in crate::poller) fn check_transmission(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        device: &mut dyn Device,
+    ) -> PacketVerdict {
+        if !self.refresh_policy(now, engine) {
+            return PacketVerdict::Drop;
         }
+        if now >= std::mem::replace(&mut self.policy.transmitted_at, now) + PAUSE_NS {
+            device.refresh_routes();
+            self.policy.hold_deadline = now + MAX_HOLD_NS;
+        }
+        if now < self.policy.hold_deadline {
+            if !self.apply_missed_rules(now, engine) {
+                return PacketVerdict::Hold;
+            }
+            self.policy.hold_deadline = 0;
+        }
+        PacketVerdict::Send
+    }
+
+    /// Returns whether the comparison with the current rules has begun, or waits only for an earlier one.
+    #[cold]
+    fn apply_missed_rules(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+        let Some(routes) = self.ports.get_policy_routes() else {
+            return true;
+        };
+        if !routes.is_current() {
+            return false;
+        }
+        let generation = routes.get_generation();
+        self.enforce_routes(now, engine);
+        self.policy.route_generation >= generation || !self.policy.unchecked_flows.is_empty()
     }
 
     /// Ends the flows that a new IPsec policy covers.
@@ -53,62 +116,100 @@ impl Streams {
             return;
         };
         let generation = policies.read_changes();
-        if std::mem::replace(&mut self.policy.ipsec_generation, generation) == generation {
+        let previous_generation = std::mem::replace(&mut self.policy.ipsec_generation, generation);
+        if previous_generation == generation {
             return;
         }
-        // A policy may cover the address before the translation, or after it in a handshake.
-        let mut translated_flows = FxHashSet::default();
-        if policies.has_any_policy() {
-            engine.revoke_takeovers(now);
-            let flows = engine.list_flows(now).into_iter();
-            translated_flows.extend(
-                flows
-                    .filter(|(.., origin)| origin.is_translated)
-                    .map(|(local_port, remote, _)| (local_port, remote)),
-            );
-        }
-        engine.revoke_flows(now, |local_port, remote| {
-            translated_flows.contains(&(local_port, remote))
-                || self.ports.has_ipsec_policy(local_port, remote)
-        });
+        let changed_subnets = policies.list_changed_subnets(previous_generation);
+        let has_any_policy = policies.has_any_policy();
+        let is_covered = |&(local_port, remote, origin): &(u16, SocketAddr, FlowOrigin)| {
+            let is_affected = (changed_subnets.as_ref())
+                .is_none_or(|subnets| subnets.iter().any(|subnet| subnet.contains(&remote.ip())));
+            // A policy may cover the address before the translation.
+            (origin.is_translated && has_any_policy)
+                || (is_affected && self.ports.has_ipsec_policy(local_port, remote))
+        };
+        let flows = engine.list_flows(now).into_iter().filter(is_covered);
+        revoke_flows(
+            now,
+            engine,
+            &flows.map(|(port, remote, _)| (port, remote)).collect(),
+        );
         // Only one engine reads each notification.
         for queue in self.transfer_queues.iter() {
             queue.signal.raise(signal::STREAM);
         }
     }
 
-    /// Compares the routes of one flow, and stays in the ready queue until all have been compared with
-    /// the current rules.
+    /// Compares the routes of some flows with the current rules, if the engine's slice has begun.
     pub(super) fn enforce_routes(&mut self, now: Nanos, engine: &mut Engine) {
         let (Some(routes), checks) = (self.ports.get_policy_routes(), &mut self.policy) else {
             return;
         };
         let generation = routes.get_generation();
-        if checks.unchecked_flows.is_empty() && checks.route_generation != generation {
+        let is_finished = |checks: &PolicyChecks| {
+            checks.unchecked_flows.is_empty() && checks.route_generation == generation
+        };
+        if is_finished(checks) || now < checks.reserve_slice(now) {
+            return;
+        }
+        // Unlike the clock, the CPU time excludes a pause of the process.
+        let (deadline, start_cpu_ns) = (read_clock() + SLICE_NS, read_cpu_time());
+        if checks.unchecked_flows.is_empty() {
             checks.route_generation = generation;
-            engine.revoke_takeovers(now);
             checks.unchecked_flows = engine.list_flows(now);
         }
-        if let Some((local_port, remote, origin)) = checks.unchecked_flows.pop()
-            && routes.may_divert_flow(local_port, remote, origin)
-        {
-            checks.diverted_flows.insert((local_port, remote));
-        }
-        let is_finished = checks.unchecked_flows.is_empty();
-        if checks.diverted_flows.len()
-            >= if is_finished {
-                1
-            } else {
-                DIVERTED_BATCH_LENGTH
+        let mut diverted_flows = FxHashSet::default();
+        while let Some((local_port, remote, origin)) = checks.unchecked_flows.pop() {
+            if routes.may_divert_flow(local_port, remote, origin) {
+                diverted_flows.insert((local_port, remote));
+                // A listed handshake may have become a flow with other addresses.
+                if origin.is_translated {
+                    checks.route_generation = 0;
+                }
             }
-        {
-            let flows = std::mem::take(&mut checks.diverted_flows);
-            engine.revoke_flows(now, |local_port, remote| {
-                flows.contains(&(local_port, remote))
-            });
+            if read_clock() >= deadline {
+                break;
+            }
         }
-        if !is_finished || checks.route_generation != generation {
-            self.ready.push_back(ROUTES_KEY);
+        revoke_flows(now, engine, &diverted_flows);
+        (checks.slice_at, checks.last_slice_ns) = (None, read_cpu_time() - start_cpu_ns);
+        if !is_finished(checks) {
+            checks.reserve_slice(read_clock());
         }
+    }
+}
+
+fn revoke_flows(now: Nanos, engine: &mut Engine, flows: &FxHashSet<(u16, SocketAddr)>) {
+    if !flows.is_empty() {
+        engine.revoke_flows(now, |local_port, remote| {
+            flows.contains(&(local_port, remote))
+        });
+    }
+}
+
+fn read_cpu_time() -> Nanos {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as Nanos * 1_000_000_000 + time.tv_nsec as Nanos
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn engines_of_one_thread_share_a_quarter_of_its_time() {
+        let mut engines = [1000, 10, 1000].map(|last_slice_ns| PolicyChecks {
+            last_slice_ns,
+            ..PolicyChecks::default()
+        });
+        for _ in 0..2 {
+            assert_eq!(
+                engines.each_mut().map(|checks| checks.reserve_slice(7)),
+                [7, 4007, 4047]
+            );
+        }
+        engines[0].slice_at = None;
+        assert_eq!(engines[0].reserve_slice(1007), 8047);
     }
 }

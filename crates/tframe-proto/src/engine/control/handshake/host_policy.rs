@@ -5,36 +5,32 @@ use std::net::SocketAddr;
 use super::table::Entry;
 use crate::connection::build_flow_tracker_close;
 use crate::engine::Engine;
-use crate::path::{Path, PathLoss};
+use crate::path::Path;
 use crate::{Action, FlowOrigin, Nanos};
 
 impl Engine {
-    /// Returns the local port, the remote address and the origin of each flow that a session uses.
+    /// Returns the local port, the remote address and the origin of each flow, and then of each
+    /// handshake that may become one.
     pub fn list_flows(&mut self, now: Nanos) -> Vec<(u16, SocketAddr, FlowOrigin)> {
         self.handle_handoffs(now);
-        let subflows = self.data.subflows.iter();
-        subflows
-            .filter_map(|subflow| subflow.session.get_path()?.get_flow())
-            .map(|flow| {
-                (
-                    flow.get_key().local_port,
-                    flow.get_key().get_remote(),
-                    flow.origin,
-                )
-            })
-            .collect()
-    }
-
-    /// Ends the handshakes that may still become flows with the [`TcpParameters`](crate::TcpParameters)
-    /// of an earlier policy. Their dials are repeated.
-    pub fn revoke_takeovers(&mut self, now: Nanos) {
-        let takeovers = self.control.handshakes.iter().filter(|(_, entry)| {
-            matches!(entry, Entry::Opening(opening)
-                if opening.handshake.can_frame() && !opening.handshake.is_connecting())
+        let describe_path = |path: &Path, future_origin: Option<FlowOrigin>| {
+            let origin = path.get_flow().map(|flow| flow.origin).or(future_origin)?;
+            Some((
+                path.get_key().local_port,
+                path.get_key().get_remote(),
+                origin,
+            ))
+        };
+        let flows = (self.data.subflows.iter())
+            .filter_map(|subflow| describe_path(subflow.session.get_path()?, None));
+        let handshakes = self.control.handshakes.iter().filter_map(|(_, entry)| {
+            let future_origin = match entry {
+                Entry::Opening(opening) => opening.handshake.get_future_origin(),
+                Entry::Closing(_) => None,
+            };
+            describe_path(entry.get_path(), future_origin)
         });
-        for index in Vec::from_iter(takeovers.map(|(index, _)| index)) {
-            self.fail_handshake(now, index, PathLoss::Revoked.into());
-        }
+        flows.chain(handshakes).collect()
     }
 
     /// Ends the entry that a flow has in the host's connection tracker if one of its packets has passed
