@@ -99,6 +99,14 @@ impl NumberSet {
         self.tree.extend(parts.filter(|(end, start)| start < end));
     }
 
+    /// Fills the gaps between `count` ranges of a large set, from the one at `first_index`.
+    pub fn join_ranges(&mut self, first_index: usize, count: usize) {
+        let mut ends = self.tree.keys().copied().skip(first_index).take(count);
+        if let (Some(start), Some(end)) = (ends.next(), ends.next_back()) {
+            self.merge_range(start..end);
+        }
+    }
+
     fn limit_array(&mut self) {
         if self.array.get_ranges().len() > MAX_ARRAY_RANGES {
             let array = std::mem::take(&mut self.array);

@@ -131,6 +131,17 @@ impl Inbox {
             && self.accepted.has_room(number..number + 1, MAX_RANGES)
     }
 
+    /// Shrinks a full set of answered numbers, and returns `has_room`. A peer of version 3 does not report
+    /// the calls that time out above an open one. The oldest and the newest requests are the most likely
+    /// to be open, so those between them lose their cancellation events.
+    #[cold]
+    pub fn make_room(&mut self, number: u64) -> bool {
+        if self.answered.get_range_count() >= MAX_OPEN_RANGES {
+            (self.answered).join_ranges(MAX_OPEN_RANGES - 2 * MAX_RANGES, MAX_RANGES);
+        }
+        self.has_room(number)
+    }
+
     #[inline(always)]
     pub fn accept_number(&mut self, number: u64, role: Role) {
         self.accepted.insert(number..number + 1);
@@ -388,6 +399,23 @@ mod tests {
             inbox.resolve_numbers(0..1 << 40);
             assert!(inbox.has_room(1 << 41));
         }
+    }
+
+    #[test]
+    fn unreported_timeouts_above_an_open_call_block_no_request() {
+        let mut inbox = Inbox::default();
+        for number in 0..3 * MAX_OPEN_RANGES as u64 {
+            assert!(inbox.make_room(number), "number {number}");
+            inbox.accept_number(number, Role::Request { deadline_us: 0 });
+            inbox.confirm_number(number, AckPolicy::Prompt, 0);
+            inbox.pop_receipt();
+            if number % 2 == 1 {
+                inbox.confirm_by_reply(number);
+            }
+        }
+        assert!(inbox.answered.get_range_count() <= MAX_OPEN_RANGES);
+        inbox.resolve_numbers(0..1);
+        assert_eq!(inbox.pop_cancellation(), Some(0));
     }
 
     #[test]

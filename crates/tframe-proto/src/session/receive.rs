@@ -23,7 +23,7 @@ impl Session {
     pub fn is_acceptable(&mut self, number: u64, counters: &mut Counters) -> bool {
         if self.inbox.is_duplicate(number) {
             counters.dropped_duplicate_message += 1;
-        } else if !self.inbox.has_room(number) {
+        } else if !self.inbox.has_room(number) && !self.inbox.make_room(number) {
             counters.dropped_queue_full += 1;
         } else {
             return true;

@@ -32,6 +32,8 @@ pub enum TrafficKind {
     FullTable,
     /// The same, and responders send by address
     FullTableByAddress,
+    /// All pairs exchange messages, some fail-fast, with a flow_budget of 1 or 2 and no fault
+    FlowChurn,
 }
 
 impl TrafficKind {
@@ -61,6 +63,7 @@ impl TrafficKind {
                 &[Restart, Shutdown, ExtraSubflows]
             }
             Self::FullTable | Self::FullTableByAddress => return vec![FullFirewall],
+            Self::FlowChurn => return Vec::new(),
         };
         let mut kinds = vec![
             Partition,

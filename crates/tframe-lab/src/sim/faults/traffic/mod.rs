@@ -42,6 +42,7 @@ pub(super) fn add_traffic(
         TrafficKind::FirewalledClient => add_reverse_sends(plan, rng, KEEPALIVE_NS),
         TrafficKind::FullTable => add_steady_sends(plan, rng, Route::Name),
         TrafficKind::FullTableByAddress => add_steady_sends(plan, rng, Route::Address),
+        TrafficKind::FlowChurn => add_flow_churn(plan, rng),
     };
     plan.recovery_time = plan.recovery_time.max(end);
     plan.heal_time = plan.heal_time.max(end);
@@ -281,4 +282,29 @@ fn add_steady_sends(plan: &mut Plan, rng: &mut Rng, responder_route: Route) -> N
         }
     }
     recovery_time + RECOVERY_NS
+}
+
+/// Nearly every message needs a flow that the budget has just closed.
+fn add_flow_churn(plan: &mut Plan, rng: &mut Rng) -> Nanos {
+    for endpoint in &mut plan.endpoints {
+        endpoint.limits.flow_budget = draw_choice(rng, [1, 1, 2, 100]);
+        endpoint.is_fail_fast = rng.bool();
+    }
+    let pairs = plan.list_final_pairs();
+    let end = CONNECTED_TIME + draw_log_uniform(rng, 100 * MILLISECOND, 10 * SECOND);
+    for _ in 0..300 {
+        let (time, pair) = (
+            rng.u64(CONNECTED_TIME..end),
+            pairs[rng.usize(..pairs.len())],
+        );
+        let message = PlannedMessage {
+            expectation: Expectation::FramedSuccess,
+            ..draw_message(rng, pair, RECOVERY_NS)
+        };
+        match rng.bool() {
+            true => add_call(plan, time, message, draw_choice(rng, [0, MILLISECOND])),
+            false => plan.add_message(time, message),
+        };
+    }
+    end + RECOVERY_NS
 }

@@ -60,3 +60,8 @@ fn established_flows_work_with_a_full_table() {
 fn responders_send_by_address_with_a_full_table() {
     check_seeds(TrafficKind::FullTableByAddress, 0..200);
 }
+
+#[test]
+fn small_flow_budget_causes_no_failure_or_fallback() {
+    check_seeds(TrafficKind::FlowChurn, 0..100);
+}
