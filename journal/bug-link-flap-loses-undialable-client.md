@@ -4,7 +4,7 @@
 
 **Cause.** The server ended its flows, and its RST could not leave. The idle client kept a dead flow, and the server could not dial it.
 
-**Fix.** The flows stay, and their packets are dropped in both directions while the address is absent, as the kernel does for its connections. That fixed the IPv6 case. On IPv4 the flow still stalled, as in [any outage of that length](bug-one-way-firewall-no-redial.md).
+**Fix.** The flows stay, and their packets are dropped in both directions while the address is absent, as the kernel does for its connections. Both cases then passed in 4 of 4 runs. In a fifth, on loaded cores, the IPv4 case failed, presumably because the flap outlasted the stall timeout of 400 ms; [any outage of that length](bug-one-way-firewall-no-redial.md) had the same result.
 
 **Cost.** None.
 

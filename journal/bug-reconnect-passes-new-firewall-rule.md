@@ -15,4 +15,4 @@ also covers routes with `encap`, and the input chain's copies without `CAP_BPF`.
 stayed ESTABLISHED when the server ended the flow.
 
 **Remains.** The admission itself did not repeat when the fix was made: on Linux 7.3, 3 of 3 runs of the original case delivered nothing without the
-fix. So only the end of the entry is shown by a test.
+fix. The `client` cases of the test pass without the fix too. So only the end of the entry is shown by a test.

@@ -8,6 +8,7 @@ import pytest
 from test_host_policy import set_firewall_rule
 
 from tframe_checker.cluster import APPLICATIONS
+from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
@@ -99,3 +100,16 @@ def test_handshake_leaves_no_established_entry(lab: Lab, zone: int) -> None:
     lab.connect_pair(lab.start_pair(network))
     entries = namespace.run_command(f"conntrack --dump --proto tcp --sport {find_dial_port(network)}")
     require_promise("ESTABLISHED" not in entries, entries)
+
+
+@expect_failure("daemon-unframed-behind-reset-rule")
+def test_attached_endpoint_frames_behind_a_rule_that_resets(lab: Lab) -> None:
+    client_host, host = lab.create_network().hosts
+    set_firewall_rule("input", f"iifname {HOST_INTERFACE} ct state invalid reject with tcp reset", host, True)
+    server, client = (
+        Daemon(lab, host).start_client("server"),
+        lab.cluster.start_process("client", client_host),
+    )
+    outcomes = {lab.cluster.send_and_wait(client, by_address(server)) for _ in range(20)}
+    assert {outcome.event for outcome in outcomes} == {"confirmed"}
+    require_promise(outcomes == {CONFIRMED_FRAMED}, str(outcomes))

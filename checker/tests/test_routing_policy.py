@@ -329,3 +329,18 @@ def test_route_that_no_rule_reveals_applies_to_a_flow(lab: Lab, case: str) -> No
     lab.cluster.run_for(0.5)
     outcome = lab.cluster.send_and_wait(pair.client, pair.to_server)
     require_promise(outcome.event == "failed", f"{outcome} on a prohibited route")
+
+
+@expect_failure("routes-still-bypassed")
+def test_rule_that_denies_incoming_packets_applies_to_a_flow(lab: Lab) -> None:
+    pair = lab.start_pair(lab.create_network())
+    lab.connect_pair(pair)
+    pair.server.host.namespace.run_ip(
+        "rule add priority 100 table local",
+        "rule delete priority 0",
+        f"rule add priority 10 from {pair.client.host.address} prohibit",
+    )
+    assert not pair.client.host.namespace.can_connect(pair.server.host.address, PORT)
+    lab.cluster.run_for(0.5)
+    outcome = lab.cluster.send_and_wait(pair.client, pair.to_server)
+    require_promise(outcome.event == "failed", f"{outcome} from a prohibited source")
