@@ -124,7 +124,6 @@ fn create_in_order_case(
         "loss" => network.faults.loss = 0.001,
         _ => network.switch.kind = SwitchKind::Priority,
     }
-    let is_stalled_by_loss = cause == "loss" && queue_length > 0;
     let duration_ns = options.choose_scale(10, 200) * MILLISECOND;
     let [short_times, long_times] =
         [2000, 2_500_000].map(|gap_ns| (0..duration_ns).step_by(gap_ns));
@@ -134,8 +133,6 @@ fn create_in_order_case(
         simulation,
         move |report| {
             let mut figures = list_latency_figures(report);
-            // Each loss stops the flow until a timeout, so backpressure may refuse sends.
-            figures[0].max.take_if(|_| is_stalled_by_loss);
             figures.extend([
                 Figure::new(
                     "long slowdown p50",
@@ -146,4 +143,39 @@ fn create_in_order_case(
             figures
         },
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_undelivered(queue_length: usize, cause: &str, flow_count: u32, seed: u64) -> u64 {
+        let mut options = ScenarioOptions {
+            seed,
+            ..ScenarioOptions::default()
+        };
+        options.sim.threads = Some(1);
+        let result = create_in_order_case(&options, queue_length, cause, flow_count)
+            .unwrap()
+            .run();
+        assert!(result.figures[0].is_met(), "{}", result.report);
+        result.report.common.measurements.undelivered_short_messages
+    }
+
+    #[test]
+    fn priority_before_a_firewall_with_a_short_queue_refuses_no_message() {
+        assert_eq!(count_undelivered(3, "priority", 1, 1), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "journal/bug-queueing-firewall-refuses-short-messages.md")]
+    fn loss_before_a_queueing_firewall_refuses_no_message() {
+        for (seed, queue_length, flow_count) in iproduct!(1..=4, [3, 64], [1, 2]) {
+            assert_eq!(
+                count_undelivered(queue_length, "loss", flow_count, seed),
+                0,
+                "journal/bug-queueing-firewall-refuses-short-messages.md"
+            );
+        }
+    }
 }

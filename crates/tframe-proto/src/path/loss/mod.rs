@@ -44,6 +44,8 @@ struct Recovery {
     has_reported_hole: bool,
     /// Whether a probe of the first segment has turned out to be needed.
     has_confirmed_loss: bool,
+    /// Whether such a probe has been acknowledged, and no data above a hole has been reported since.
+    is_ordered: bool,
 }
 
 pub struct Sender {
@@ -172,6 +174,9 @@ impl Sender {
     /// kept for control frames, and its last quarter for short messages.
     #[inline(always)]
     pub fn get_room(&self, class: Class) -> usize {
+        if self.has_ordered_repairs() {
+            return 0;
+        }
         let reserved = self.peer_window_bytes as usize / if class == Class::Long { 4 } else { 16 };
         self.get_sequence_room()
             .saturating_sub(reserved)
@@ -320,7 +325,23 @@ impl Sender {
 
     #[inline(always)]
     pub fn has_repairs(&self, class: Class) -> bool {
-        self.scoreboard.has_waiting(class) && self.find_repair(class).is_some()
+        self.has_waiting_spans() && self.find_repair(class).is_some()
+    }
+
+    #[inline(always)]
+    fn has_waiting_spans(&self) -> bool {
+        self.scoreboard.has_waiting(Class::Short) || self.scoreboard.has_waiting(Class::Long)
+    }
+
+    /// Returns whether repairs wait on a path that drops segments above a hole. They are then sent in
+    /// the order of their positions, all in the short class, and before any new message.
+    #[inline(always)]
+    fn has_ordered_repairs(&self) -> bool {
+        self.has_waiting_spans()
+            && self
+                .recovery
+                .as_ref()
+                .is_some_and(|recovery| recovery.is_ordered)
     }
 
     pub fn postpone_stall(&mut self, time: Nanos) {

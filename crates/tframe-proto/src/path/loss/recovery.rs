@@ -39,8 +39,9 @@ impl Sender {
         release_record: &mut dyn FnMut(RecordId),
     ) {
         let duplicate = find_duplicate_block(position, sack_blocks);
-        self.get_recovery().has_reported_hole |=
-            sack_blocks.iter().any(|block| block.start > position);
+        let reports_hole = sack_blocks.iter().any(|block| block.start > position);
+        self.get_recovery().has_reported_hole |= reports_hole;
+        self.get_recovery().is_ordered &= !reports_hole;
         let mut was_duplicate_acknowledged = true;
         let has_hidden_losses = self.has_hidden_losses();
         let mut sampled_span: Option<Span> = None;
@@ -49,11 +50,18 @@ impl Sender {
             let (mut last_span, mut has_repair) = (None, false);
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
                 self.release_span(now, &span, &mut *release_record);
-                let rack = &mut self.recovery.get_or_insert_default().rack;
+                let Recovery {
+                    rack, is_ordered, ..
+                } = &mut **self.recovery.get_or_insert_default();
+                let is_head_probe = span.state == SpanState::Retransmitted(RepairCause::HeadProbe);
+                *is_ordered |= is_head_probe && self.has_sack && !reports_hole;
                 rack.add_acknowledged(now, &span, has_repair, &self.rtt);
-                if span.state == SpanState::Retransmitted(RepairCause::HeadProbe)
-                    && !has_hidden_losses
-                {
+                if *is_ordered && span.state != SpanState::Sent {
+                    // Repairs are sent in one class, so this one has overtaken no long span.
+                    let class = Class::Long;
+                    rack.add_acknowledged(now, &Span { class, ..span }, true, &self.rtt);
+                }
+                if is_head_probe && !has_hidden_losses {
                     rack.suspend_detection(now + self.timer.compute_max_wait(&self.rtt));
                 }
                 if span.is_waiting() {
@@ -159,6 +167,13 @@ impl Sender {
                 .compute_loss_time(&span, &self.rtt, self.timer.compute_max_wait(&self.rtt))
                 .filter(|_| !span.is_waiting())
             {
+                // One hole loses everything behind it, so only a lost repair indicates congestion.
+                Some(lost_at) if lost_at <= now && recovery.is_ordered => {
+                    self.timer.reset_backoff();
+                    let is_congestion =
+                        span.state != SpanState::Sent || self.rtt.has_standing_queue();
+                    self.schedule_repair(now, index, RepairCause::Overtaken, is_congestion);
+                }
                 Some(lost_at) if lost_at <= now => {
                     recovery.loss_rate.add_loss(
                         span.length.into(),
@@ -251,19 +266,25 @@ impl Sender {
     /// does not apply to probes.
     #[cold]
     pub(super) fn find_repair(&self, class: Class) -> Option<usize> {
-        let has_room = self.get_window_room(class) > 0;
-        self.scoreboard.get_spans().iter().position(|span| {
-            span.class == class
-                && matches!(span.state, SpanState::Waiting(cause) if has_room || cause != RepairCause::Overtaken)
-        })
+        let is_due = |span: &Span| {
+            matches!(span.state, SpanState::Waiting(cause)
+                if cause != RepairCause::Overtaken || self.get_window_room(span.class) > 0)
+        };
+        let spans = self.scoreboard.get_spans();
+        if self.has_ordered_repairs() {
+            let index = spans.iter().position(Span::is_waiting)?;
+            return (class == Class::Short && is_due(&spans[index])).then_some(index);
+        }
+        (spans.iter()).position(|span| span.class == class && is_due(span))
     }
 
     /// Returns the span to retransmit now, cut to at most `max_bytes` or one segment.
     pub fn take_repair(&mut self, now: Nanos, class: Class, max_bytes: usize) -> Option<Span> {
-        if !self.scoreboard.has_waiting(class) {
+        if !self.has_waiting_spans() {
             return None;
         }
         let index = self.find_repair(class)?;
+        let class = self.scoreboard.get_spans()[index].class;
         let segment_count =
             (max_bytes.min(self.get_window_room(class)) / self.get_segment_size()).max(1);
         let end = self.scoreboard.get_spans()[index].position

@@ -137,6 +137,33 @@ fn a_firewall_that_drops_everything_above_a_hole_costs_one_timeout_per_loss() {
 }
 
 #[test]
+fn interleaved_classes_behind_such_a_firewall_are_repaired_in_order() {
+    let (mut pair, mut expected_sequence) = (FlowPair::new(RTT_NS, true), None);
+    for round in 0..=20 {
+        pair.unsent_counts = [2, 2];
+        let end = if round < 20 {
+            pair.now + MICROSECOND
+        } else {
+            Nanos::MAX
+        };
+        let outcome = pair.run_until(end, |_, side, segment| {
+            if side == 0 {
+                let sequence = Segment::parse(&segment.bytes, true).ok()?.header.sequence;
+                if expected_sequence != Some(sequence) {
+                    expected_sequence.get_or_insert(sequence);
+                    return None;
+                }
+                expected_sequence = Some(sequence.wrapping_add(SEGMENT_BYTES as u32));
+            }
+            Some(RTT_NS / 2)
+        });
+        assert_eq!(outcome, Ok(()));
+    }
+    assert_eq!(pair.delivered_counts, [42, 42]);
+    assert_eq!(pair.counters.retransmission_timeouts, 2);
+}
+
+#[test]
 fn an_early_probe_repairs_nothing_else() {
     let mut pair = FlowPair::new(RTT_NS, true);
     transfer_segments(

@@ -1,0 +1,31 @@
+# Short messages are refused behind a firewall that queues out-of-order segments (partly open)
+
+**Found by** `tframe scenario head-of-line`, which had lost its limit on undelivered messages for these cases in f27bdfd. The limit is back. The load is 500,000 short messages a second beside 13 Gb/s of long ones,
+so a stall of 16 ms fills the send budget, and further sends are refused.
+
+**Cause.** Such a firewall holds a few segments above a hole, and drops the rest. A trace showed three faults of the sender:
+
+- It repaired each class by itself and kept sending new data, so most repairs lay above another hole and were dropped too. Each timeout advanced the flow by a few segments.
+- No round trip could be sampled meanwhile, so the timeout doubled up to 50 ms.
+- Each dropped segment counted as a loss, so the windows collapsed.
+
+**Fix.** From the acknowledgment of a probe of the oldest segment until the peer next reports data above a hole, repairs go in the order of their positions, all in the short class, and before any new message. A loss
+in that state ends the back-off, and indicates congestion only if it is that of a repair or a queue stands.
+
+| Undelivered of 100,000, seeds 1 to 4, simulated | Before | After |
+| --- | --- | --- |
+| Queue of 3, priority switch, no loss | 77,863 to 91,769 | 0 |
+| Queue of 3, 0.1% loss, one flow | 31,917 to 91,649 | 0 to 10,781 |
+| The same, two flows | 4,599 to 34,524 | 41 to 18,261 |
+| Queue of 64, 0.1% loss, one flow | 0 to 14,429 | 0 to 2,340 |
+| The same, two flows | 259 to 32,262 | 0 to 27,626 |
+
+Entering that state only at `has_hidden_losses` gained nothing, because an unanswered tail probe blocks the repair log, and so that flag, for over 100 ms. Without the end of the back-off, the queue of 64 became worse
+(up to 91,016). Ignoring lost repairs was worse too.
+
+**Open.** Each loss still costs a timeout. Receipts and their acknowledgments share the stalled flow, which is the probable cause of the remaining refusals.
+
+**Cost.** In that state, repairs of long data are not paced and have the short class's priority. They are bounded by the loss window.
+
+**Test.** `interleaved_classes_behind_such_a_firewall_are_repaired_in_order` and `priority_before_a_firewall_with_a_short_queue_refuses_no_message`. `loss_before_a_queueing_firewall_refuses_no_message` is the
+expected failure.
