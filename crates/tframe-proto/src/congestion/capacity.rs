@@ -96,6 +96,8 @@ struct Plateau {
     /// Samples with a standing queue at that rate, and below it since the last of those.
     sample_count: u32,
     miss_count: u32,
+    /// The hosts of those samples. The first is left out, because it may include earlier traffic.
+    hosts: RemoteHosts,
 }
 
 impl Plateau {
@@ -105,6 +107,9 @@ impl Plateau {
         }
         self.rate = self.rate.max(sample.rate);
         if sample.rate * PLATEAU_TOLERANCE >= self.rate {
+            if sample.has_standing_queue && self.sample_count > 0 {
+                self.hosts = self.hosts.merge(sample.hosts);
+            }
             self.sample_count += u32::from(sample.has_standing_queue);
             self.miss_count = 0;
         } else {
@@ -124,6 +129,8 @@ pub struct CapacityEstimator {
     plateau: Plateau,
     /// The hosts behind the standing queues. The rate of a single one may be that of its own link.
     hosts: RemoteHosts,
+    /// Those with which `measured_rate` was measured.
+    measured_hosts: RemoteHosts,
     /// The time since a sample last reached the estimate or met a standing queue.
     age_ns: Nanos,
     /// Samples that reached the estimate since the last probe.
@@ -212,6 +219,13 @@ impl CapacityEstimator {
             SMALL_DECREASE_SAMPLES
         };
         if self.plateau.sample_count >= required_count {
+            // Earlier hosts do not confirm a rate that the link has far exceeded.
+            let was_exceeded = self.plateau.rate < LARGE_DECREASE_FRACTION * self.peak_rate;
+            self.measured_hosts = if was_exceeded {
+                self.plateau.hosts
+            } else {
+                self.hosts
+            };
             self.measured_rate = std::mem::take(&mut self.plateau).rate;
             (self.probe_backoff, self.age_ns) = (0, 0);
         }
@@ -220,7 +234,8 @@ impl CapacityEstimator {
     /// Drops a measurement that was made with a single host other than `host`, because it may be the rate
     /// of that host's own link. Returns whether it did.
     pub fn discard_foreign_measurement(&mut self, host: RemoteHosts) -> bool {
-        let is_foreign = self.measured_rate > 0.0 && self.hosts.merge(host) != self.hosts;
+        let is_foreign =
+            self.measured_rate > 0.0 && self.measured_hosts.merge(host) != self.measured_hosts;
         if is_foreign {
             (self.measured_rate, self.plateau) = Default::default();
         }
@@ -280,6 +295,24 @@ mod tests {
                 excess_count < 80,
                 "{excess_count} samples were paced above the capacity"
             );
+        }
+    }
+
+    #[test]
+    fn a_slow_hosts_rate_stays_foreign_after_a_burst_of_a_fast_one() {
+        let mut estimator = CapacityEstimator::default();
+        for _ in 0..3 {
+            saturate_link(&mut estimator, f64::INFINITY, 0.006, 40);
+            assert!(estimator.discard_foreign_measurement(RemoteHosts(3)));
+            for rate in [0.3, 0.5, 0.4] {
+                let sample = RateSample {
+                    rate,
+                    duration_ns: SECOND / 1000,
+                    has_standing_queue: true,
+                    hosts: RemoteHosts::SEVERAL,
+                };
+                estimator.add_sample(sample, f64::INFINITY);
+            }
         }
     }
 
