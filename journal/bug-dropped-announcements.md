@@ -6,6 +6,9 @@
 
 **Fix.** The sender has at most 4,096 announcements without a grant, and announces the oldest deferred message when one is granted or fails.
 
+A model-run review found a regression in that: a caller without receive memory grants only the reply to its oldest call, and the window could defer that very reply. 16,384 of 24,000 calls failed. The last quarter of
+the window is now for replies to earlier requests than all announced ones.
+
 **Cost.** Two set operations per announced message. Not measured. The wire format is unchanged.
 
-**Test.** `burst_of_long_messages_loses_no_announcement`, in virtual time.
+**Test.** `burst_of_long_messages_loses_no_announcement` and `reply_to_the_oldest_call_passes_a_full_announcement_window`, in virtual time.

@@ -4,7 +4,7 @@
 
 **Cause.** Each caller took half of the free reply budget, so about ten left less than one message. The next caller had no open reply, so `recv` returned its request, and `reply_when_ready` waited.
 
-**Fix.** The reserve of [the send budget](bug-dead-peers-exhaust-send-budget.md) applies to replies too. With defaults it has room for 64 further callers that each leave a 4 MiB reply unread. Beyond that the
+**Fix.** The reserve of [the send budget](bug-dead-peers-exhaust-send-budget.md) applies to replies too. With defaults it has room for about 30 callers that leave all the 4 MiB replies unread that they can get. Beyond that the
 total is full, and a long reply waits until earlier ones are read or time out.
 
 **Cost.** See that entry.

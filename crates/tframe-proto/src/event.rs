@@ -318,6 +318,13 @@ impl MessageId {
         (self.subflow, self.session, self.number)
     }
 
+    /// Returns the message's position among those that its sender has submitted on the subflow.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn get_number(&self) -> u64 {
+        self.number
+    }
+
     /// Returns a small number that the messages of one subflow share, for use as a table index.
     #[doc(hidden)]
     #[inline(always)]

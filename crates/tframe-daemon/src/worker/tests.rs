@@ -3,7 +3,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tframe::attached::{ControlListener, HostedDevice, Request, read_request};
-use tframe::{Delivery, Event, FailureReason, Poller, SendOptions};
+use tframe::{Delivery, Endpoint, Event, FailureReason, Poller, SendOptions};
 use tframe_io::{
     Device, DeviceCounters, DeviceInfo, DeviceKind, PacketBatch, PacketHead, PortSet, Ports,
 };
@@ -52,6 +52,21 @@ fn attach_poller(
     shared: &Arc<SharedDevice>,
     must_panic: Arc<AtomicBool>,
 ) -> Poller {
+    let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
+    let device = ClientDevice::open(shared.clone(), Vec::new(), packets.clone()).unwrap();
+    let device = HostedDevice {
+        device: Box::new(TestDevice(Some((device, must_panic)))),
+        info: shared.info.clone(),
+    };
+    attach_client(worker, &Config::default(), packets, Some(device))
+}
+
+fn attach_client(
+    worker: &mut Worker,
+    daemon_config: &Config,
+    packets: Arc<PacketQueue>,
+    device: Option<HostedDevice>,
+) -> Poller {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("socket");
     let listener = ControlListener::bind(&path).unwrap();
@@ -65,14 +80,8 @@ fn attach_poller(
     let (Request::Attach(settings), sockets) = read_request(&socket).unwrap() else {
         panic!("expected an attach request");
     };
-    let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
-    let device = ClientDevice::open(shared.clone(), Vec::new(), packets.clone()).unwrap();
-    let device = HostedDevice {
-        device: Box::new(TestDevice(Some((device, must_panic)))),
-        info: shared.info.clone(),
-    };
     let ports = Ports::adopt(sockets, false).unwrap();
-    let endpoint = HostedEndpoint::start(socket, settings, &Config::default(), ports, Some(device));
+    let endpoint = HostedEndpoint::start(socket, settings, daemon_config, ports, device);
     worker.add_client(Box::new(Client {
         endpoint: endpoint.unwrap(),
         packets,
@@ -140,4 +149,109 @@ fn panic_during_a_transmission_fails_only_that_clients_sends() {
         ),
         "{event:?}"
     );
+}
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns a worker that runs only in `run_during`, its client, which may have two open sends to a peer,
+/// and an embedded peer.
+fn attach_with_small_budget() -> (Worker, Endpoint, Endpoint) {
+    let mut config = Config {
+        tcp_only: true,
+        ..Config::default()
+    };
+    let peer = Endpoint::bind("127.0.0.1:0", &config).unwrap();
+    config.limits.short_messages_per_peer = 2;
+    let mut worker = Worker::new(0, mpsc::channel().1, &config).unwrap();
+    let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
+    let client = Endpoint::start(vec![attach_client(&mut worker, &config, packets, None)]).unwrap();
+    (
+        worker,
+        client.with_timeout(TIMEOUT),
+        peer.with_timeout(TIMEOUT),
+    )
+}
+
+fn run_during<T: Send>(worker: &mut Worker, function: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(function);
+        while !thread.is_finished() {
+            worker.socket_poll_at = 0;
+            worker.run_round();
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        thread.join().unwrap()
+    })
+}
+
+#[test]
+fn sends_that_expired_during_a_pause_refuse_no_waiting_send() {
+    let (mut worker, client, peer) = attach_with_small_budget();
+    let (address, expiring) = (
+        peer.get_info().address,
+        client.with_timeout(Duration::from_millis(10)),
+    );
+    let expire_send = |address| {
+        expiring
+            .send(address, b"expired")
+            .unwrap()
+            .wait()
+            .unwrap_err()
+    };
+    for _ in 0..2 {
+        assert_eq!(expire_send(address).reason, FailureReason::Timeout);
+    }
+    let receipt = tframe::block_on(client.send_when_ready(address, b"waiting")).unwrap();
+    // This outcome shows that the client has handled the previous send during the pause.
+    expire_send(client.get_info().address);
+    run_during(&mut worker, || {
+        assert_eq!(peer.recv_timeout(TIMEOUT).unwrap().data, "waiting");
+        receipt.wait().unwrap();
+    });
+}
+
+#[test]
+fn reply_that_the_client_refuses_during_a_pause_fails_its_call() {
+    let (mut worker, client, peer) = attach_with_small_budget();
+    let calls = [(); 5].map(|()| peer.call(client.get_info().address, b"").unwrap());
+    let requests = run_during(&mut worker, || {
+        [(); 5].map(|()| client.recv_timeout(TIMEOUT).unwrap())
+    });
+    let expiring = client.with_timeout(Duration::from_millis(10));
+    let failures =
+        requests.map(|request| expiring.reply(&request, b"").unwrap().wait().unwrap_err());
+    assert_eq!(failures[4].reason, FailureReason::Backpressure);
+    run_during(&mut worker, || {
+        for call in calls {
+            assert_eq!(call.wait().unwrap_err().reason, FailureReason::ReplyFailed);
+        }
+    });
+}
+
+#[test]
+fn replies_that_await_a_lease_renewal_take_no_send_capacity() {
+    let (mut worker, client, peer) = attach_with_small_budget();
+    let (_calls, peer_id) = run_during(&mut worker, || {
+        peer.send(client.get_info().address, b"").map(drop).unwrap();
+        let peer_id = client.recv_timeout(TIMEOUT).unwrap().get_peer();
+        // The last two calls have capacity once the first two replies have arrived.
+        let calls = [(); 4].map(|()| {
+            let call = tframe::block_on(client.call_when_ready(peer_id, b"")).unwrap();
+            (
+                call,
+                peer.reply(&peer.recv_timeout(TIMEOUT).unwrap(), b"")
+                    .unwrap(),
+            )
+        });
+        std::thread::sleep(Duration::from_millis(100));
+        let receipt = tframe::block_on(client.send_when_ready(peer_id, b"")).unwrap();
+        peer.recv_timeout(TIMEOUT).unwrap();
+        receipt.wait().unwrap();
+        (calls, peer_id)
+    });
+    // The leases end, and the client gives the replies back to the paused daemon.
+    std::thread::sleep(Duration::from_millis(700));
+    let expiring = client.with_timeout(Duration::from_millis(10));
+    let failure = expiring.send(peer_id, b"").unwrap().wait().unwrap_err();
+    assert_eq!(failure.reason, FailureReason::Timeout);
 }

@@ -1,4 +1,4 @@
-//! Whole hosts on links whose capacity differs from the stated rate.
+//! Whole hosts near the capacity of their links or their firewall.
 
 use super::{SimOptions, Simulation};
 use crate::report::RunOptions;
@@ -36,4 +36,56 @@ fn a_wrong_link_rate_costs_little_latency_and_throughput() {
             "stated_gbps {stated_gbps:?}: p99 {p99} µs against {expected_p99}, utilization {utilization} against {expected_utilization}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "journal/bug-long-messages-fail-on-busy-slow-link.md")]
+fn no_message_fails_at_80_percent_of_100_mbps() {
+    let run = RunOptions {
+        hosts: 4,
+        link_gbps: Some(0.1),
+        duration_ms: Some(10_000.0),
+        seed: 1,
+        ..RunOptions::default()
+    };
+    let options = SimOptions {
+        stated_gbps: Some(0.0),
+        engines: Some(1),
+        threads: Some(1),
+        ..SimOptions::default()
+    };
+    let report = Simulation::new(&run, &options).unwrap().run(&|_| {});
+    let messages = report.common.measurements.messages;
+    assert!(messages.delivered > messages.offered - 100, "{report}");
+    assert_eq!(
+        messages.delivered, messages.offered,
+        "journal/bug-long-messages-fail-on-busy-slow-link.md"
+    );
+}
+
+#[test]
+#[should_panic(expected = "journal/bug-proof-burst-takes-firewall-entries.md")]
+fn proofs_of_400_pairs_within_10_ms_take_one_further_firewall_entry() {
+    let run = RunOptions {
+        hosts: 40,
+        duration_ms: Some(1.0),
+        ..RunOptions::default()
+    };
+    let options = SimOptions {
+        threads: Some(1),
+        ..SimOptions::default()
+    };
+    let mut simulation = Simulation::new(&run, &options).unwrap();
+    simulation.has_proof_burst = true;
+    let report = simulation.run(&|_| {});
+    let (messages, peak_entries) = (
+        report.common.measurements.messages,
+        report.common.firewall.peak_entries,
+    );
+    assert_eq!(messages.delivered, messages.offered);
+    assert_eq!(report.network.firewall_entries, 400);
+    assert!(
+        peak_entries <= 401,
+        "{peak_entries} entries: journal/bug-proof-burst-takes-firewall-entries.md"
+    );
 }

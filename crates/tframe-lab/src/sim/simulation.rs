@@ -109,6 +109,8 @@ pub struct Simulation {
     pub(super) is_cold: bool,
     /// Whether time 0 waits for flows that are slow to open.
     pub(super) extends_setup: bool,
+    /// Whether all address proofs follow the last connection, within a quarter of the connections' time.
+    pub(super) has_proof_burst: bool,
     pub(super) limits: Limits,
     pub(super) tuning: Tuning,
     pub(super) timeout_ns: Nanos,
@@ -159,6 +161,7 @@ impl Simulation {
             window,
             is_cold: run.cold,
             extends_setup: true,
+            has_proof_burst: false,
             limits: Limits::default(),
             tuning,
             timeout_ns: SendOptions::default().timeout_ns,
@@ -275,6 +278,9 @@ impl Simulation {
                 let peer = (index + offset) % endpoint_count;
                 let delay_ns = match (index < peer) == (index + peer).is_multiple_of(2) {
                     true => u64::from(offset) * step_ns,
+                    false if self.has_proof_burst => {
+                        u64::from(4 * endpoint_count + offset) * step_ns / 4
+                    }
                     false => {
                         u64::from(endpoint_count - offset) * step_ns
                             + (origin - SETUP_START_NS) / 60

@@ -149,6 +149,7 @@ impl SendBudget {
         }
     }
 
+    /// See [`SendUsage::has_room_for_earliest_reply`] for `is_earliest_reply`.
     #[inline(always)]
     pub fn reserve(
         &mut self,
@@ -156,6 +157,7 @@ impl SendBudget {
         tag: u64,
         length: usize,
         is_reply: bool,
+        is_earliest_reply: impl FnOnce() -> bool,
     ) -> Option<Charge> {
         let (peer_index, generation) = (subflow.index, NonZeroU32::MIN | subflow.generation << 1);
         if self.by_peer.len() <= peer_index as usize {
@@ -169,19 +171,22 @@ impl SendBudget {
             *entry = (generation, SendUsage::default());
         }
         let peer = &mut entry.1;
-        peer.has_room(&self.total, &self.limits, length, is_reply)
-            .then(|| {
-                peer.add_message(length, is_reply);
-                self.total.add_message(length, is_reply);
-                Charge {
-                    peer_key: 2 * peer_index + u32::from(is_reply),
-                    generation,
-                    key_or_length: match &mut self.open_sends {
-                        Some(sends) => sends.insert(tag, length),
-                        None => length as u32,
-                    },
-                }
-            })
+        let has_room = peer.has_room(&self.total, &self.limits, length, is_reply)
+            || (is_reply
+                && peer.has_room_for_earliest_reply(&self.total, &self.limits, length)
+                && is_earliest_reply());
+        has_room.then(|| {
+            peer.add_message(length, is_reply);
+            self.total.add_message(length, is_reply);
+            Charge {
+                peer_key: 2 * peer_index + u32::from(is_reply),
+                generation,
+                key_or_length: match &mut self.open_sends {
+                    Some(sends) => sends.insert(tag, length),
+                    None => length as u32,
+                },
+            }
+        })
     }
 
     #[inline(always)]
@@ -395,10 +400,18 @@ mod tests {
             },
             false,
         );
-        let old_charge = budget.reserve(create_id(0, 0), 0, 1, false);
-        assert!(budget.reserve(create_id(0, 1), 0, 1, false).is_some());
+        let old_charge = budget.reserve(create_id(0, 0), 0, 1, false, || false);
+        assert!(
+            budget
+                .reserve(create_id(0, 1), 0, 1, false, || false)
+                .is_some()
+        );
         budget.release(old_charge);
-        assert!(budget.reserve(create_id(0, 1), 0, 1, false).is_none());
+        assert!(
+            budget
+                .reserve(create_id(0, 1), 0, 1, false, || false)
+                .is_none()
+        );
         assert_eq!(budget.get_usage().short_messages, 1);
     }
 
@@ -412,11 +425,13 @@ mod tests {
             false,
         );
         let counts = [0, 1, 2].map(|peer| {
-            std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 0, 1, false)).count()
+            std::iter::from_fn(|| budget.reserve(create_id(peer, 0), 0, 1, false, || false)).count()
         });
-        assert_eq!(counts, [8, 4, 1]);
+        assert_eq!(counts, [8, 4, 2]);
         assert!(
-            budget.reserve(create_id(0, 0), 0, 1, true).is_some(),
+            budget
+                .reserve(create_id(0, 0), 0, 1, true, || false)
+                .is_some(),
             "a reply has twice the limit"
         );
     }

@@ -119,9 +119,14 @@ impl Outbox {
     }
 
     /// Spaces packets until the round trip of `flow` shows that there is no need.
-    pub fn start_send_gap(&mut self, flow: &Flow) {
+    pub fn start_send_gap(&mut self, now: Nanos, flow: &Flow) {
         self.send_gap
-            .get_or_insert_with(|| Box::new(SendGap::new(flow)));
+            .get_or_insert_with(|| Box::new(SendGap::new(now, flow)));
+    }
+
+    /// See [`SendGap::is_pausing`].
+    pub fn is_pausing(&self, now: Nanos) -> bool {
+        (self.send_gap.as_ref()).is_some_and(|gap| gap.is_pausing(now))
     }
 
     pub fn extend_throttle(&mut self, now: Nanos, duration: Nanos) {

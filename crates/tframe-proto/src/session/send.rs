@@ -48,6 +48,12 @@ impl Session {
         }
     }
 
+    /// Returns whether a reply to the request with `number`, or to an earlier one, has no outcome.
+    #[cold]
+    pub fn has_reply_up_to(&self, number: u64) -> bool {
+        self.outbox.iter().any(|(_, message)| matches!(message.submission.role, Role::Reply { request, .. } if request <= number))
+    }
+
     /// Returns whether a queue on the way to the peer's application is too long for new short messages.
     #[inline(always)]
     pub fn is_throttled(&self, now: Nanos) -> bool {
@@ -108,7 +114,12 @@ impl Session {
                 .min(STREAM_UNSCHEDULED_FACTOR * self.settings.unscheduled_bytes)
                 .min(MAX_UNSCHEDULED_BYTES),
         };
-        if message.get_data().len() > unscheduled_bytes && !self.announcements.admit_message(number)
+        let request = match submission.role {
+            Role::Reply { request, .. } => Some(request),
+            _ => None,
+        };
+        if message.get_data().len() > unscheduled_bytes
+            && !self.announcements.admit_message(number, request)
         {
             return;
         }
@@ -421,7 +432,10 @@ impl Session {
         // The reason for a message that never left.
         let unsent_reason = match &self.path {
             None => FailureReason::Unreachable,
-            Some(path) if now < path.get_receive_time() + MAX_QUERY_INTERVAL_NS => {
+            Some(path)
+                if now < path.get_receive_time() + MAX_QUERY_INTERVAL_NS
+                    || self.outbox.is_pausing(now) =>
+            {
                 FailureReason::Backpressure
             }
             Some(_) => FailureReason::Timeout,
@@ -435,7 +449,7 @@ impl Session {
             && flow.has_short_bytes_below(u64::MAX)
             && self.outbox.iter().any(has_expired_in_network)
         {
-            self.outbox.start_send_gap(flow);
+            self.outbox.start_send_gap(now, flow);
         }
         let failures = self.fail_outgoing(records, |message, records| {
             (message.submission.deadline <= now).then(|| {

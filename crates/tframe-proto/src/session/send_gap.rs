@@ -1,7 +1,8 @@
 //! A window of less than one packet for short messages.
 //!
 //! With enough senders, one packet of each fills a slow link's queue for longer than their timeouts.
-//! Each then keeps one packet in flight, and adapts the interval between packets to the round trip.
+//! Each then keeps one packet in flight, and pauses after its round trip. The queue is shorter by exactly
+//! that pause, so the pause takes over the excess of the round trip.
 
 use crate::Nanos;
 use crate::path::Flow;
@@ -9,10 +10,11 @@ use crate::timeouts::{MAX_SEND_GAP_NS, MIN_DRAIN_TIME_NS};
 
 /// The queue should take one part in this many of a message's time.
 const TARGET_DIVISOR: u64 = 4;
-/// The gap changes by this share of the round trip's relative distance from the target.
-const GAIN: f64 = 0.25;
-const MAX_RTT_RATIO: f64 = 3.0;
-/// A message that has waited is sent only while it has time for this many round trips.
+/// Below one part in this many of that, it counts as gone.
+const EMPTY_QUEUE_DIVISOR: u64 = 16;
+/// The gap changes by this share of the queue's distance from the target.
+const GAIN: f64 = 0.5;
+/// A message that has waited is sent only while it has time for this many round trips and gaps.
 const MIN_REMAINING_ROUND_TRIPS: u64 = TARGET_DIVISOR - 1;
 
 /// Exists from the timeout of a message in the network until the queue is gone.
@@ -21,7 +23,9 @@ pub struct SendGap {
     gap_ns: Nanos,
     /// When the last packet was sent, or 0 before the first.
     sent_at: Nanos,
-    /// When a packet last met a queue.
+    /// When the next packet may be sent.
+    resume_at: Nanos,
+    /// When a packet last met a queue that needs a gap. Other traffic may keep a shorter one for ever.
     queued_at: Nanos,
     /// The flow's position and retransmitted bytes at that time, until the packet is acknowledged.
     pending: Option<(u64, u64)>,
@@ -37,11 +41,17 @@ pub enum GapVerdict {
 }
 
 impl SendGap {
-    pub fn new(flow: &Flow) -> Self {
+    pub fn new(now: Nanos, flow: &Flow) -> Self {
         Self {
+            queued_at: now,
             pending: Some((flow.get_send_position(), 0)),
             ..Self::default()
         }
+    }
+
+    /// Returns whether packets wait for the gap, and not for the peer.
+    pub fn is_pausing(&self, now: Nanos) -> bool {
+        self.gap_ns > 0 && now < self.resume_at + MAX_SEND_GAP_NS
     }
 
     /// Decides on a packet whose messages may wait for `max_wait_ns` in all, until `refuse_at`.
@@ -54,8 +64,7 @@ impl SendGap {
         flow: &Flow,
     ) -> GapVerdict {
         let rtt = flow.get_rtt();
-        let target_ns =
-            (max_wait_ns / TARGET_DIVISOR).max(MIN_DRAIN_TIME_NS) + 2 * rtt.get_minimum();
+        let target_ns = (max_wait_ns / TARGET_DIVISOR).max(MIN_DRAIN_TIME_NS) + rtt.get_minimum();
         if let Some((position, retransmitted_bytes)) = self.pending {
             if flow.has_short_bytes_below(position) {
                 return GapVerdict::Wait(Nanos::MAX);
@@ -64,7 +73,7 @@ impl SendGap {
             // A retransmitted packet gives no sample.
             let is_retransmitted = flow.get_retransmitted_bytes() > retransmitted_bytes;
             let rtt_ns = if is_retransmitted {
-                (now - self.sent_at).min(2 * target_ns)
+                (now - self.sent_at).min(3 * target_ns)
             } else {
                 rtt.get_latest()
             };
@@ -72,23 +81,25 @@ impl SendGap {
             if self.sent_at > 0
                 && (std::mem::replace(&mut self.last_rtt_ns, rtt_ns) > 0 || !is_retransmitted)
             {
-                let floor_ns = if rtt_ns > target_ns { rtt_ns } else { 0 };
-                let error = (rtt_ns as f64 / target_ns as f64).min(MAX_RTT_RATIO) - 1.0;
-                let gap_ns = self.gap_ns.max(floor_ns) as f64 * (1.0 + GAIN * error);
+                let queue_ns = rtt_ns.saturating_sub(rtt.get_minimum());
+                let gap_ns = self.gap_ns as f64 + GAIN * (queue_ns as f64 - target_ns as f64);
                 self.gap_ns = (gap_ns as Nanos).min(MAX_SEND_GAP_NS);
-                if rtt_ns > rtt.get_minimum() + target_ns / 4 {
+                self.resume_at = self.sent_at + rtt_ns + self.gap_ns;
+                if self.gap_ns > 0 && queue_ns > target_ns / 4 {
                     self.queued_at = self.sent_at;
                 }
-                if self.gap_ns < target_ns || self.sent_at > self.queued_at + MAX_SEND_GAP_NS {
+                if (self.gap_ns == 0 && queue_ns <= target_ns / EMPTY_QUEUE_DIVISOR)
+                    || self.sent_at > self.queued_at + MAX_SEND_GAP_NS
+                {
                     return GapVerdict::End;
                 }
             }
         }
-        if now < self.sent_at + self.gap_ns {
-            return GapVerdict::Wait(self.sent_at + self.gap_ns);
+        if now < self.resume_at {
+            return GapVerdict::Wait(self.resume_at);
         }
         // A message that has waited for too long to pass the queue leaves the turn to the next.
-        let needed_ns = (MIN_REMAINING_ROUND_TRIPS * self.last_rtt_ns)
+        let needed_ns = (MIN_REMAINING_ROUND_TRIPS * (self.last_rtt_ns + self.gap_ns))
             .min(max_wait_ns - max_wait_ns / TARGET_DIVISOR);
         if self.gap_ns > 0 && refuse_at.saturating_sub(now) < needed_ns {
             return GapVerdict::Wait(Nanos::MAX);

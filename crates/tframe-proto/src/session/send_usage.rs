@@ -3,10 +3,12 @@
 
 use crate::limits::{Limits, SHORT_MESSAGE_BYTES};
 
-/// One part in this many of each total is for peers that have little outstanding.
-const RESERVE_DIVISOR: usize = 4;
-/// The reserve is enough for this many peers, or for as many as it has room for one message.
-const RESERVE_PEER_COUNT: usize = 1024;
+/// The last part in this many of each total is given out in shrinking shares. Long messages need more,
+/// because a share is at least one message.
+const SHORT_RESERVE_DIVISOR: usize = 12;
+const LONG_RESERVE_DIVISOR: usize = 4;
+/// Replies that their caller may be waiting for have this multiple of the peer's limit.
+const EARLIEST_REPLY_FACTOR: usize = 2;
 
 /// The open sends to one peer, or to all. Short messages are counted, and long ones measured in bytes.
 ///
@@ -46,10 +48,33 @@ impl SendUsage {
 
     /// Returns whether a peer with this usage may get another message of `length` bytes.
     ///
-    /// A peer may use no more than is still free. Each dead peer halves that, so the last part of the total
-    /// is given out in small shares.
+    /// A peer may use no more than is still free. Each dead peer halves that, so within the reserve
+    /// the share falls with the fifth power of what is free, down to one message.
     #[inline(always)]
     pub fn has_room(&self, total: &Self, limits: &Limits, length: usize, is_reply: bool) -> bool {
+        self.is_within_limits(total, limits, length, is_reply, 1)
+    }
+
+    /// Like [`has_room`](Self::has_room), for a reply whose request precedes those of all open replies
+    /// to the peer. A caller that awaits its calls in order reads none of those before this one.
+    pub fn has_room_for_earliest_reply(
+        &self,
+        total: &Self,
+        limits: &Limits,
+        length: usize,
+    ) -> bool {
+        self.is_within_limits(total, limits, length, true, EARLIEST_REPLY_FACTOR)
+    }
+
+    #[inline(always)]
+    fn is_within_limits(
+        &self,
+        total: &Self,
+        limits: &Limits,
+        length: usize,
+        is_reply: bool,
+        peer_factor: usize,
+    ) -> bool {
         let (is_long, amount) = measure_message(length);
         let [peer_limit, total_limit] = match is_long {
             false => [limits.short_messages_per_peer, limits.short_messages],
@@ -57,12 +82,17 @@ impl SendUsage {
         }
         .map(|limit| limit.saturating_mul(1 + usize::from(is_reply)));
         let free = total_limit.saturating_sub(total.get_amount(is_long, is_reply));
-        let reserve = total_limit / RESERVE_DIVISOR;
-        let share = if free >= reserve + amount {
+        let reserve = match is_long {
+            false => total_limit / SHORT_RESERVE_DIVISOR,
+            true => total_limit / LONG_RESERVE_DIVISOR,
+        };
+        let share = if free >= reserve {
             free
         } else {
-            free.min(amount.max(reserve / RESERVE_PEER_COUNT))
+            let factor = (free as f64 / reserve as f64).powi(4);
+            free.min(amount.max((free as f64 * factor) as usize))
         };
-        self.get_amount(is_long, is_reply) + amount <= peer_limit.min(share)
+        self.get_amount(is_long, is_reply) + amount
+            <= peer_limit.saturating_mul(peer_factor).min(share)
     }
 }

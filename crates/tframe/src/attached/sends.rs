@@ -61,6 +61,10 @@ struct TagIndex {
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
     scan_at: Nanos,
+    /// How many sends are `Expired`.
+    expired_count: usize,
+    /// Whether sends are `Unsent` until the daemon has released those.
+    has_deferred: bool,
     /// A cancellation builds it, so that other applications do not pay for it.
     tag_index: Option<TagIndex>,
 }
@@ -70,6 +74,8 @@ impl OpenSends {
         Self {
             table: SendTable::new(limits),
             scan_at: Nanos::MAX,
+            expired_count: 0,
+            has_deferred: false,
             tag_index: None,
         }
     }
@@ -138,8 +144,27 @@ impl OpenSends {
     /// Removes a send at the daemon's outcome. Returns the application's tag unless it has an outcome already.
     #[inline(always)]
     pub(super) fn resolve_send(&mut self, tag: u64) -> Option<u64> {
-        let send = self.table.remove(tag)?;
+        let send = self.remove_send(tag)?;
         (!matches!(send.state, SendState::Expired)).then_some(send.application_tag)
+    }
+
+    #[inline(always)]
+    fn remove_send(&mut self, tag: u64) -> Option<OpenSend> {
+        let send = self.table.remove(tag)?;
+        self.expired_count -= usize::from(matches!(send.state, SendState::Expired));
+        Some(send)
+    }
+
+    /// Returns whether a send that has no capacity may wait for that of the expired sends.
+    pub(super) fn defer_behind_expired(&mut self) -> bool {
+        self.has_deferred |= self.expired_count > 0;
+        self.has_deferred
+    }
+
+    /// Returns true once when the deferred sends can be submitted.
+    #[inline]
+    pub(super) fn end_deferral(&mut self) -> bool {
+        self.expired_count == 0 && std::mem::take(&mut self.has_deferred)
     }
 
     /// Removes the selected sends, which no daemon may have, and returns their failures.
@@ -149,7 +174,7 @@ impl OpenSends {
         is_selected: impl Fn(&SendEntry<OpenSend>) -> bool,
     ) -> Vec<Event> {
         let tags = self.table.list_tags(is_selected).into_iter();
-        tags.filter_map(|tag| self.table.remove(tag)?.build_failure(reason))
+        tags.filter_map(|tag| self.remove_send(tag)?.build_failure(reason))
             .collect()
     }
 
@@ -175,8 +200,9 @@ impl OpenSends {
             let expiry_time = send.deadline.saturating_add(OUTCOME_GRACE_NS);
             if now < expiry_time {
                 next_expiry_time = next_expiry_time.min(expiry_time);
-            } else {
-                failures.extend(send.build_failure(FailureReason::Timeout));
+            } else if let Some(failure) = send.build_failure(FailureReason::Timeout) {
+                failures.push(failure);
+                self.expired_count += 1;
                 send.state = SendState::Expired;
             }
         }
@@ -218,10 +244,7 @@ mod tests {
 
     fn insert_send(sends: &mut OpenSends, application_tag: u64) -> u64 {
         let target = Target::Address(([192, 0, 2, 1], 7000).into());
-        let charge = Charge {
-            length: 1,
-            is_reply: false,
-        };
+        let charge = Charge::new(Operation::Send, 1);
         let send = OpenSend {
             application_tag,
             deadline: Nanos::MAX,

@@ -5,13 +5,35 @@ use std::collections::hash_map::Entry;
 use rustc_hash::FxHashMap;
 use tframe_proto::{Limits, SendError, SendUsage};
 
-use crate::interface::Target;
+use crate::interface::{Operation, Target};
 
 /// What one send takes from the budget.
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
+    /// The low bits of the number of a reply's request.
+    request_number: u32,
+}
+
+impl Charge {
+    #[inline(always)]
+    pub(crate) fn new(operation: Operation, length: usize) -> Self {
+        let (is_reply, request_number) = match operation {
+            Operation::Reply(request) => (true, request.get_number() as u32),
+            _ => (false, 0),
+        };
+        Self {
+            length,
+            is_reply,
+            request_number,
+        }
+    }
+
+    /// Returns whether this is a reply to the request of `reply`, or to an earlier one.
+    fn is_reply_up_to(self, reply: Self) -> bool {
+        self.is_reply && reply.request_number.wrapping_sub(self.request_number) as i32 >= 0
+    }
 }
 
 /// Counts the messages without an outcome, per target and in total.
@@ -39,7 +61,7 @@ impl Budget {
         &mut self,
         target: &Target,
         charge: Charge,
-        list_charges: impl FnOnce() -> Charges,
+        list_charges: impl Fn() -> Charges,
     ) -> Result<(), SendError> {
         let (length, limit) = (charge.length, self.limits.max_message_bytes);
         if length > limit {
@@ -48,8 +70,15 @@ impl Budget {
         if self.has_capacity(self.total, charge) {
             return Ok(());
         }
-        let usage = self.get_usage(target, list_charges);
-        self.has_capacity(usage, charge)
+        let usage = self.get_usage(target, &list_charges);
+        let is_earliest_reply = || {
+            charge.is_reply
+                && usage.has_room_for_earliest_reply(&self.total, &self.limits, length)
+                && !list_charges().any(|(other_target, other)| {
+                    other.is_reply_up_to(charge) && other_target == target
+                })
+        };
+        (self.has_capacity(usage, charge) || is_earliest_reply())
             .then_some(())
             .ok_or(SendError::Backpressure)
     }
@@ -94,7 +123,13 @@ impl Budget {
     }
 
     #[inline(always)]
-    fn has_capacity(&self, usage: SendUsage, Charge { length, is_reply }: Charge) -> bool {
+    fn has_capacity(
+        &self,
+        usage: SendUsage,
+        Charge {
+            length, is_reply, ..
+        }: Charge,
+    ) -> bool {
         usage.has_room(&self.total, &self.limits, length, is_reply)
     }
 

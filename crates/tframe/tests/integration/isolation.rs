@@ -318,3 +318,70 @@ fn many_callers_with_unread_replies_do_not_block_a_server() {
     server.reply(&request.unwrap(), &reply).unwrap();
     assert!(call.wait().unwrap() == reply);
 }
+
+/// Returns endpoints whose server has room for four replies of 10,000 bytes.
+fn connect_with_small_reply_budget() -> Pair {
+    let mut config = Config {
+        max_engines: Some(1),
+        ..Config::default()
+    };
+    (
+        config.limits.max_message_bytes,
+        config.limits.long_bytes_per_peer,
+    ) = (10_000, 20_000);
+    connect_in_memory(&MemoryNetwork::new(), &config)
+}
+
+#[test]
+fn reply_to_the_first_call_passes_a_budget_that_later_replies_fill() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_with_small_reply_budget();
+    let calls = start_calls(&client, address, 6);
+    let requests = [(); 6].map(|()| server.recv_timeout(TIMEOUT).unwrap());
+    let reply = create_payload(0, 10_000);
+    let are_accepted =
+        [1, 2, 3, 4, 5, 0].map(|index| server.reply(&requests[index], &reply).is_ok());
+    assert_eq!(are_accepted, [true, true, true, true, false, true]);
+    for call in calls.into_iter().take(5) {
+        assert!(call.wait().unwrap() == reply);
+    }
+}
+
+#[test]
+fn three_callers_with_unread_replies_leave_another_several_open_replies() {
+    let mut config = Config {
+        max_engines: Some(1),
+        ..Config::default()
+    };
+    let limits = &mut config.limits;
+    (
+        limits.max_message_bytes,
+        limits.long_bytes_per_peer,
+        limits.long_bytes,
+    ) = (10_000, 100_000, 400_000);
+    let network = MemoryNetwork::new();
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&network, &config);
+    let callers = [(); 3].map(|()| bind_in_memory(&network, "192.0.2.3:0", &config));
+    let mut unread_calls = Vec::new();
+    for (caller, count, length) in callers
+        .iter()
+        .map(|caller| (caller, 20, 10_000))
+        .chain([(&client, 10, 2000)])
+    {
+        unread_calls.extend(start_calls(caller, address, count));
+        for _ in 0..count {
+            let request = server.recv_timeout(TIMEOUT).unwrap();
+            server.reply(&request, &create_payload(0, length)).unwrap();
+        }
+    }
+    for call in unread_calls {
+        call.wait().unwrap();
+    }
+}

@@ -333,3 +333,28 @@ fn blocking_shutdown_works_in_a_thread_local_destructor() {
     thread.join().unwrap();
     assert!(!block_on(endpoint.wait_until_ready()));
 }
+
+#[test]
+#[should_panic(expected = "journal/bug-drop-abandons-replies.md")]
+fn dropping_the_last_handle_delivers_a_reply_that_its_caller_reads_late() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let call = client
+        .with_timeout(Duration::from_secs(3))
+        .call(address, b"ping")
+        .unwrap();
+    drop(
+        server
+            .reply(&server.recv_timeout(TIMEOUT).unwrap(), b"pong")
+            .unwrap(),
+    );
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || drop((server, sender)));
+    _ = receiver.recv_timeout(Duration::from_secs(2));
+    // The reply's lease ends meanwhile.
+    std::thread::sleep(Duration::from_millis(400));
+    call.wait().expect("journal/bug-drop-abandons-replies.md");
+}

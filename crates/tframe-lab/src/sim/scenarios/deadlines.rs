@@ -210,26 +210,44 @@ mod tests {
         check_many_short_senders(true);
     }
 
-    fn check_many_short_senders(extends_setup: bool) {
+    #[test]
+    #[should_panic(expected = "journal/bug-link-overload-misses-targets.md")]
+    fn senders_that_outnumber_the_packets_of_a_timeout_meet_the_targets_of_other_overloads() {
+        let figures = run_overload(Overload {
+            link_mbps: 5,
+            sender_count: 90,
+            max_load: 1.0,
+            ..MANY_SHORT_SENDERS
+        });
+        assert!(figures[0].is_met(), "{figures:?}");
+        assert!(
+            figures.iter().all(Figure::is_met),
+            "journal/bug-link-overload-misses-targets.md: {figures:?}"
+        );
+    }
+
+    fn run_overload(overload: Overload) -> Vec<Figure> {
         let mut options = ScenarioOptions {
             seed: 1,
             ..ScenarioOptions::default()
         };
         (options.sim.engines, options.sim.threads) = (Some(1), Some(1));
+        overload.create_case(&options).unwrap().run().figures
+    }
+
+    fn check_many_short_senders(extends_setup: bool) {
         let overload = Overload {
             link_mbps: 5,
             sender_count: 90,
             extends_setup,
             ..MANY_SHORT_SENDERS
         };
-        let figures = overload.create_case(&options).unwrap().run().figures;
+        let figures = run_overload(overload);
         let [wrong_deliveries, goodput, _, recovery] = &figures[..] else {
             panic!("{figures:?}")
         };
         assert!(
-            wrong_deliveries.is_met()
-                && goodput.value > 0.8 * overload.max_load
-                && recovery.is_met(),
+            wrong_deliveries.is_met() && goodput.is_met() && recovery.is_met(),
             "{figures:?}"
         );
     }

@@ -191,10 +191,17 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
-        let charge = self
-            .delivery
-            .send_budget
-            .reserve(primary, options.tag, length, is_reply);
+        let is_earliest_reply = || {
+            (subflow.as_ref().zip(request))
+                .is_some_and(|(subflow, request)| !subflow.session.has_reply_up_to(request.number))
+        };
+        let charge = self.delivery.send_budget.reserve(
+            primary,
+            options.tag,
+            length,
+            is_reply,
+            is_earliest_reply,
+        );
         if charge.is_none() {
             self.counters.messages_refused += 1;
             return Err(SendError::Backpressure);

@@ -165,6 +165,19 @@ fn pauses_closed_loops_and_waiting_senders_are_not_refused() {
     );
 }
 
+/// The sender never has more than 2,000 open messages, which the reader takes in 0.2 s.
+#[test]
+#[should_panic(expected = "journal/bug-closed-loop-refused-by-slow-reader.md")]
+fn closed_loop_that_reaches_its_limit_slowly_is_not_refused() {
+    let (refused_count, _) = run_slow_reader(false, 0..0, |step, open_count| {
+        (step / 3).min(2000).saturating_sub(open_count).min(2)
+    });
+    assert_eq!(
+        refused_count, 0,
+        "journal/bug-closed-loop-refused-by-slow-reader.md"
+    );
+}
+
 #[test]
 fn backlog_of_an_outage_refuses_no_send() {
     for (outage_ms, expected) in [(1, Err(crate::SendError::Backpressure)), (200, Ok(()))] {
@@ -217,7 +230,7 @@ fn queued_cancellation_passes_a_later_pause() {
 
 #[test]
 fn dead_peers_leave_room_for_a_live_one_within_the_total_limit() {
-    for (length, dead_count) in [(10, 1000), (20_000, 1000), (4 << 20, 32)] {
+    for (length, dead_count) in [(10, 1000), (20_000, 1000), (4 << 20, 20)] {
         let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; length]));
         for port in 1..=dead_count {
             let address = SocketAddr::from(([192, 0, 2, 9], port));
@@ -239,6 +252,43 @@ fn dead_peers_leave_room_for_a_live_one_within_the_total_limit() {
         assert!(status.queued_short_messages <= limits.short_messages);
         assert!(status.queued_long_bytes <= limits.long_bytes);
     }
+}
+
+#[test]
+fn a_few_dead_peers_leave_room_for_a_burst() {
+    for (length, dead_count, burst_count) in [(10, 6, 8192), (10, 10, 256), (100_000, 3, 300)] {
+        let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; length]));
+        for port in 1..=dead_count {
+            let address = SocketAddr::from(([192, 0, 2, 9], port));
+            while submit_message(&mut pair, address, &data, SECOND).is_ok() {}
+        }
+        for _ in 0..burst_count {
+            submit_message(&mut pair, get_address(1), &data, SECOND).unwrap();
+        }
+    }
+}
+
+#[test]
+fn twenty_peers_can_use_nine_tenths_of_the_total_limit() {
+    let mut pair = Pair::new();
+    for index in 0..60_000 {
+        let address = SocketAddr::from(([192, 0, 2, 9], 1 + index / 3000));
+        submit_message(&mut pair, address, &Bytes::new(), SECOND).unwrap();
+    }
+}
+
+#[test]
+fn replies_to_ever_earlier_requests_have_twice_the_peers_limit() {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[1].config).clone();
+    config.limits.short_messages_per_peer = 10;
+    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
+    start_calls(&mut pair, 0..100, 10);
+    pair.run(10 * MILLISECOND);
+    let accepted = list_requests(&pair).into_iter().rev().filter(|&request| {
+        (pair.engines[1].reply(pair.now, request, b"".into(), SendOptions::default())).is_ok()
+    });
+    assert_eq!(accepted.count(), 40);
 }
 
 #[test]
@@ -315,6 +365,34 @@ fn burst_of_long_messages_loses_no_announcement() {
     pair.run(2 * SECOND);
     assert_eq!(pair.list_confirmed_tags().len(), 1 + MESSAGE_COUNT);
     assert_eq!(pair.engines[1].get_counters().dropped_queue_full, 0);
+}
+
+#[test]
+fn reply_to_the_oldest_call_passes_a_full_announcement_window() {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[0].config).clone();
+    (
+        config.limits.max_message_bytes,
+        config.limits.receive_long_bytes,
+    ) = (40_000, 400_000);
+    pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
+    start_calls(&mut pair, 0..5000, 10);
+    pair.run(50 * MILLISECOND);
+    // Unconfirmed replies keep their receive memory.
+    pair.defers_receipts = true;
+    let (requests, data) = (list_requests(&pair), Bytes::from(vec![0; 40_000]));
+    for batch in [&requests[1..], &requests[..1]] {
+        for &request in batch {
+            (pair.engines[1].reply(pair.now, request, (&data).into(), SendOptions::default()))
+                .unwrap();
+        }
+        pair.run(50 * MILLISECOND);
+    }
+    assert!(pair.list_payloads(0).len() < 20);
+    let first_reply = crate::MessageKind::Reply { tag: 0 };
+    assert!(pair.events[0].iter().any(
+        |event| matches!(event, crate::Event::Message(message) if message.kind == first_reply)
+    ));
 }
 
 /// Side 0 is its own greedy sender, and each dequeue frees too little memory for side 1's message.

@@ -42,16 +42,21 @@ impl AttachedPoller {
         payload: Payload<'_>,
         options: SendOptions,
     ) -> Result<(), SendError> {
-        let charge = Charge {
-            length: payload.as_slice().len(),
-            is_reply: matches!(operation, Operation::Reply(_)),
-        };
+        let charge = Charge::new(operation, payload.as_slice().len());
         if self.shutdown_deadline.is_some_and(|deadline| {
             now >= deadline || !charge.is_reply || self.connection.is_none()
         }) {
             return Err(SendError::Closed);
         }
-        if let Err(error) = self.sends.table.check_capacity(&target, charge) {
+        let admission = self.sends.table.check_capacity(&target, charge);
+        // A handle has admitted this send, and does not count the expired ones that the daemon still has.
+        let is_deferred = admission == Err(SendError::Backpressure)
+            && matches!(
+                operation,
+                Operation::SendWhenReady | Operation::CallWhenReady
+            )
+            && self.sends.defer_behind_expired();
+        if let (Err(error), false) = (admission, is_deferred) {
             self.counters.messages_refused += u64::from(error == SendError::Backpressure);
             if let (SendError::TooLarge { .. }, Operation::Reply(request)) = (error, operation) {
                 self.push_command(Command::ReportOversizedReply(request));
@@ -63,7 +68,7 @@ impl AttachedPoller {
         let connection = self
             .connection
             .as_mut()
-            .filter(|connection| !connection.is_draining || charge.is_reply);
+            .filter(|connection| !is_deferred && (!connection.is_draining || charge.is_reply));
         let state = match connection {
             Some(_) => SendState::Submitted,
             None => SendState::Unsent(Box::new((operation, is_fail_fast, payload.to_bytes()))),
@@ -128,6 +133,9 @@ impl AttachedPoller {
                         timeout_ns: deadline.saturating_sub(now),
                     },
                 ) {
+                    if let Some(request) = operation.find_unanswered_request(error) {
+                        self.push_command(Command::ReportFailedReply(request));
+                    }
                     self.queue_failures(vec![Event::Failed {
                         tag,
                         reason: error.get_reason(),
@@ -300,19 +308,17 @@ impl AttachedPoller {
             return;
         };
         if let MessageKind::Reply { tag } = &mut message.kind {
-            let charge = Charge {
-                length: 0,
-                is_reply: false,
-            };
             *tag = self.sends.insert(
                 Target::Peer(id.get_peer()),
-                charge,
+                Charge::new(Operation::Call, 0),
                 OpenSend {
                     application_tag: *tag,
                     deadline: id.get_call_deadline(),
                     state: SendState::Requeued,
                 },
             );
+            // The other layers have released the call's charge when its reply arrived.
+            self.sends.table.release_charge(*tag);
         }
         self.requeued_count += 1;
         connection.requeue(message);

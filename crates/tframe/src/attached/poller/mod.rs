@@ -143,6 +143,13 @@ fn wait_for_daemon(
     }
 }
 
+#[cold]
+fn submit_unsent(sends: &mut OpenSends, connection: &mut Connection) {
+    for (command, payload) in sends.take_unsent() {
+        (connection.commands).push_with_payload(command, Payload::Shared(&payload));
+    }
+}
+
 impl AttachedPoller {
     pub(crate) fn attach(
         address: SocketAddr,
@@ -243,6 +250,9 @@ impl AttachedPoller {
             };
             let result = connection.read_completions(&mut self.sends, &mut self.events, limit);
             is_busy |= result == Ok(true);
+            if self.sends.end_deferral() && !connection.is_draining {
+                submit_unsent(&mut self.sends, connection);
+            }
             if !is_open || result.is_err() || now >= self.get_shutdown_limit() {
                 self.detach();
                 is_busy = true;
@@ -328,11 +338,7 @@ impl AttachedPoller {
                 is_behind_nat,
             });
         }
-        for (command, payload) in self.sends.take_unsent() {
-            connection
-                .commands
-                .push_with_payload(command, Payload::Shared(&payload));
-        }
+        submit_unsent(&mut self.sends, &mut connection);
         connection.flush();
         let EndpointInfo {
             address,

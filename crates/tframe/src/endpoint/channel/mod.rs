@@ -620,10 +620,7 @@ impl State {
         target: &Target,
         length: usize,
     ) -> Result<Charge, SendError> {
-        let charge = Charge {
-            length,
-            is_reply: matches!(operation, Operation::Reply(_)),
-        };
+        let charge = Charge::new(operation, length);
         match self.phase {
             Phase::Open => {}
             Phase::Draining { .. } if charge.is_reply => {}
