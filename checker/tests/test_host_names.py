@@ -75,3 +75,12 @@ def test_later_sends_avoid_an_address_that_does_not_answer(lab: Lab) -> None:
         cluster.send_and_wait(client, destination, timeout_ms=1000)
         lab.check_delivery(client, destination, server)
     cluster.check_promises(allow_failures=True)
+
+
+def test_forced_tcp_applies_to_every_address_of_a_name(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    servers = cluster.start_processes(network.hosts[1:])
+    cluster.run_pipe_command(client, command="force_tcp", enabled=True, to=f"server.example:{PORT}")
+    assert [cluster.send_and_wait(client, by_address(server)).detail for server in servers] == ["tcp", "tcp"]

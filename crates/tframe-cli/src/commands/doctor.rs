@@ -344,7 +344,7 @@ impl Diagnosis {
                 }
                 self.pass(
                     CHECK,
-                    format!("{peer} answers as {name}, so fallback works"),
+                    format!("{peer} answers as {name}, so fallback works towards it"),
                 );
                 return true;
             }
@@ -437,7 +437,7 @@ impl Diagnosis {
             (true, None) => self.pass("long messages", "full-size tagged segments pass"),
             (true, Some(cause)) => self.warn(
                 "long messages",
-                format!("segments are reduced: {cause}"),
+                format!("segments are reduced: {cause}; fallback from the peer may fail, so run this check there too"),
                 "set the interface's MTU to the path's, or clamp the MSS at the smaller link",
             ),
             (false, cause) => self.warn(

@@ -317,6 +317,11 @@ pub fn is_same_id(first: &RawValue, second: &RawValue) -> bool {
     decode_id(first) == decode_id(second)
 }
 
+/// Returns a hash that agrees with [`is_same_id`].
+pub fn hash_id(id: &RawValue) -> u64 {
+    std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, decode_id(id))
+}
+
 fn is_valid_id(id: &RawValue) -> bool {
     decode_id(id).map_or_else(str::len, |text| text.len()) <= MAX_FIELD_BYTES
         && matches!(id.get().as_bytes(), [b'"' | b'-' | b'0'..=b'9', ..])

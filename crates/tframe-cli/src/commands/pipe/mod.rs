@@ -19,7 +19,6 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustc_hash::FxHashMap;
 use rustix::stdio::{stderr, stdout};
 use serde_json::value::RawValue;
 use tframe::{
@@ -27,7 +26,7 @@ use tframe::{
 };
 
 use self::input::{Batches, Line, Request, Target, is_same_id};
-use self::open_send::OpenSend;
+use self::open_send::{OpenSend, OpenSends};
 use self::output::{Output, Report};
 use self::resolver::Resolver;
 use self::waiting::WaitingSends;
@@ -112,7 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         resolver: Resolver::new(info.address, poller.get_waker()),
         waiting_sends: WaitingSends::default(),
         poller,
-        unresolved: FxHashMap::default(),
+        unresolved: OpenSends::default(),
         wait_for_capacity: args.wait_for_capacity,
         input_error: None,
         invalid_line_count: 0,
@@ -157,7 +156,7 @@ struct Pipe {
     resolver: Resolver,
     waiting_sends: WaitingSends,
     /// Accepted sends by tag, which is their line number.
-    unresolved: FxHashMap<u64, OpenSend>,
+    unresolved: OpenSends,
     wait_for_capacity: bool,
     /// The first invalid line or read error, reported at exit.
     input_error: Option<String>,
@@ -257,7 +256,7 @@ impl Pipe {
         match event {
             Event::Message(message) => self.output.push_message(message),
             Event::Confirmed { tag, path } => {
-                let id = self.unresolved.remove(&tag).expect(ONE_OUTCOME).id;
+                let id = self.unresolved.remove(tag).expect(ONE_OUTCOME).id;
                 self.output.push_report(&Report::Confirmed {
                     id: &id,
                     path: path.as_str(),
@@ -268,7 +267,7 @@ impl Pipe {
                 reason,
                 delivery,
             } => {
-                let mut send = self.unresolved.remove(&tag).expect(ONE_OUTCOME);
+                let mut send = self.unresolved.remove(tag).expect(ONE_OUTCOME);
                 if (reason, delivery) == (FailureReason::Unreachable, Delivery::No)
                     && send.try_next_address(&mut self.poller, &mut self.resolver, tag)
                 {
@@ -436,19 +435,21 @@ impl Pipe {
                 {
                     self.fail_waiting_send(&line, FailureReason::Cancelled);
                 }
-                for (&tag, send) in &mut self.unresolved {
-                    if is_same_id(&send.id, &id) {
-                        send.cancel(&mut self.poller, tag);
-                    }
-                }
+                self.unresolved.cancel_sends(&mut self.poller, &id);
                 self.output.push_report(&Report::Done {
                     command: "cancel",
                     line: number,
                 });
             }
             Request::ForceTcp { to, enabled } => {
-                self.poller
-                    .set_forced_tcp(to.as_ref().map(get_destination), enabled);
+                if let Some(Target::Resolved { addresses, .. }) = &to {
+                    for &address in addresses {
+                        self.poller.set_forced_tcp(Some(address.into()), enabled);
+                    }
+                } else {
+                    self.poller
+                        .set_forced_tcp(to.as_ref().map(get_destination), enabled);
+                }
                 self.output.push_report(&Report::Done {
                     command: "force_tcp",
                     line: number,

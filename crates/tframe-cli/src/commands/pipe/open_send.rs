@@ -1,11 +1,13 @@
-//! An accepted send, which moves on to its host name's next address if one is unreachable.
+//! Accepted sends. Each moves on to its host name's next address if one is unreachable.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use tframe::{Bytes, Poller, SendOptions};
 
 use super::get_destination;
-use super::input::{Id, Target};
+use super::input::{Id, Target, hash_id, is_same_id};
 use super::resolver::Resolver;
 
 /// What a further attempt needs.
@@ -36,7 +38,7 @@ impl OpenSend {
         Self { id, to, payload }
     }
 
-    pub fn cancel(&mut self, poller: &mut Poller, tag: u64) {
+    fn cancel(&mut self, poller: &mut Poller, tag: u64) {
         self.payload = None;
         poller.cancel(get_destination(&self.to), tag);
     }
@@ -64,5 +66,43 @@ impl OpenSend {
         };
         poller.set_fail_fast(payload.is_fail_fast);
         poller.send(addresses[0], &payload.data, options).is_ok()
+    }
+}
+
+/// The sends without an outcome, by tag.
+#[derive(Default)]
+pub struct OpenSends {
+    sends: FxHashMap<u64, OpenSend>,
+    /// The hash of each one's identifier, with its tag.
+    id_index: BTreeSet<(u64, u64)>,
+}
+
+impl OpenSends {
+    pub fn is_empty(&self) -> bool {
+        self.sends.is_empty()
+    }
+
+    pub fn insert(&mut self, tag: u64, send: OpenSend) {
+        self.id_index.insert((hash_id(&send.id), tag));
+        self.sends.insert(tag, send);
+    }
+
+    pub fn remove(&mut self, tag: u64) -> Option<OpenSend> {
+        let send = self.sends.remove(&tag)?;
+        self.id_index.remove(&(hash_id(&send.id), tag));
+        Some(send)
+    }
+
+    pub fn cancel_sends(&mut self, poller: &mut Poller, id: &Id) {
+        let hash = hash_id(id);
+        for (_, tag) in self.id_index.range((hash, 0)..=(hash, u64::MAX)) {
+            if let Some(send) = self
+                .sends
+                .get_mut(tag)
+                .filter(|send| is_same_id(&send.id, id))
+            {
+                send.cancel(poller, *tag);
+            }
+        }
     }
 }

@@ -13,6 +13,8 @@ use rustix::net::{SendFlags, send};
 
 /// `PIPE_BUF`: a writable pipe takes this much without blocking.
 const ATOMIC_WRITE_BYTES: usize = 4096;
+/// A writable terminal has at least this much room, which is the unit of the kernel's buffers.
+const TERMINAL_WRITE_BYTES: usize = 256;
 /// Makes `pwritev2` use the file's own position.
 const CURRENT_OFFSET: u64 = u64::MAX;
 
@@ -67,10 +69,17 @@ fn write_shared(descriptor: impl AsFd, bytes: &[u8]) -> rustix::io::Result<usize
         Err(Errno::OPNOTSUPP) => {}
         result => return result,
     }
+    let length = if descriptor.as_fd().is_terminal() {
+        // A terminal checks its room again at a line feed, so that is written alone.
+        let text = bytes.iter().take_while(|&&byte| byte != b'\n');
+        text.take(TERMINAL_WRITE_BYTES).count().max(1)
+    } else {
+        ATOMIC_WRITE_BYTES
+    };
     let watched = &mut [PollFd::new(&descriptor, PollFlags::OUT)];
     match poll(watched, Some(&Timespec::default()))? {
         0 => Err(Errno::AGAIN),
-        _ => write(&descriptor, &bytes[..bytes.len().min(ATOMIC_WRITE_BYTES)]),
+        _ => write(&descriptor, &bytes[..bytes.len().min(length)]),
     }
 }
 
@@ -90,6 +99,33 @@ mod tests {
     use rustix::fs::{CWD, fcntl_getfl, mknodat};
 
     use super::*;
+
+    #[test]
+    fn shared_terminal_fills_without_blocking() {
+        use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            for length in [100, 255, 675, 15_000] {
+                let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY;
+                let controller = openpt(flags).unwrap();
+                unlockpt(&controller).unwrap();
+                let terminal = ioctl_tiocgptpeer(&controller, flags).unwrap();
+                let text = ("x".repeat(length) + "\n").repeat(1_000_000 / length);
+                let mut offset = 0;
+                let error = loop {
+                    match write_shared(&terminal, &text.as_bytes()[offset..]) {
+                        Ok(count) => offset += count,
+                        Err(error) => break error,
+                    }
+                };
+                assert!(offset > 0 && error == Errno::AGAIN, "{error} at {offset}");
+            }
+            sender.send(()).unwrap();
+        });
+        receiver
+            .recv_timeout(std::time::Duration::from_secs(30))
+            .unwrap();
+    }
 
     #[test]
     fn every_method_fills_a_blocking_descriptor_without_blocking() {
