@@ -234,10 +234,14 @@ impl Engine {
 
     /// Returns a snapshot of the engine. The cost grows with the number of peers.
     pub fn get_status(&self) -> Status {
-        let count_sessions = |kind| {
+        let list_peers = || {
             self.data
                 .subflows
                 .iter()
+                .filter(|subflow| subflow.extra.is_none())
+        };
+        let count_sessions = |kind| {
+            list_peers()
                 .filter(|subflow| {
                     subflow
                         .session
@@ -251,7 +255,7 @@ impl Engine {
             short_latency: self.latencies.short.clone(),
             long_latency: self.latencies.long.clone(),
             reply_latency: self.latencies.reply.clone(),
-            peer_count: self.data.subflows.iter().count(),
+            peer_count: list_peers().count(),
             framed_sessions: count_sessions(PathKind::Framed),
             fallback_sessions: count_sessions(PathKind::Tcp),
             queued_short_messages: self.delivery.send_budget.get_usage().short_messages,

@@ -76,10 +76,6 @@ impl<T> FairQueue<T> {
             .map_or(0, |peer| peer.entries.get_length() as usize)
     }
 
-    pub fn has_messages_of(&self, peer_index: u32) -> bool {
-        self.count_messages_of(peer_index) > 0
-    }
-
     #[inline(always)]
     pub fn has_paused_peers(&self) -> bool {
         !self.paused.is_empty()

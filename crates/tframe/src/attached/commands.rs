@@ -77,6 +77,7 @@ impl ClientQueues {
             Sender::new(Producer::new(completions)),
         );
         adapter.reporter.announces_repliers = true;
+        adapter.reporter.expect_copies();
         Self {
             adapter,
             long_commands: BulkReceiver::new(long_commands),

@@ -34,10 +34,15 @@ fn check_short_message_after(long_lengths: &[usize]) {
             streams.serve_engine(now, &mut engine, address);
             reporter.report_events(now, &mut engine);
         }
+        // The window has room for two long messages.
+        let queued_count = count.min(long_lengths.len()).saturating_sub(2);
         assert_eq!(
-            reporter.get_reported_count(),
-            count,
-            "the message of {length} bytes waits"
+            (
+                reporter.get_reported_count() as usize,
+                engine.count_queued_messages()
+            ),
+            (count - queued_count, queued_count),
+            "after the message of {length} bytes"
         );
     }
 }
@@ -48,7 +53,7 @@ fn short_message_passes_the_copy_of_one_that_exceeds_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "the message of 10 bytes waits")]
 fn short_message_passes_the_copies_of_several_long_ones() {
     check_short_message_after(&[4 << 20; 2]);
+    check_short_message_after(&[4 << 20; 5]);
 }

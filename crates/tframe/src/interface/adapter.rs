@@ -26,6 +26,8 @@ struct SenderState {
     announced_session: Option<u64>,
     /// The sender's messages in the window.
     message_count: usize,
+    /// Those that do not count against its limit: see [`Window::copies_long_messages`].
+    copied_count: usize,
     /// Whether the application has asked for none of its messages.
     is_blocked: bool,
     /// Whether it has been blocked, and resumes in order once the application has none of its messages.
@@ -103,6 +105,11 @@ impl Reporter {
     /// Returns whether the engine has messages that did not fit the window.
     pub(crate) fn has_backlog(&self) -> bool {
         self.has_backlog
+    }
+
+    /// See [`Window::copies_long_messages`].
+    pub(crate) fn expect_copies(&mut self) {
+        self.window.copies_long_messages = true;
     }
 
     /// See [`Window::pass_ns`].
@@ -405,6 +412,9 @@ impl Reporter {
             self.reply_count = self.reply_count.saturating_sub(1);
         } else if let Some(sender) = self.senders.get_mut(id.get_sender_index() as usize) {
             sender.message_count = sender.message_count.saturating_sub(1);
+            sender.copied_count = sender
+                .copied_count
+                .saturating_sub(self.window.is_copied(length).into());
             self.window.remove_message(length);
             self.has_dequeues = true;
         }
@@ -419,12 +429,13 @@ impl Reporter {
 
     fn resume_delivery(&mut self, now: Nanos, engine: &mut Engine) {
         engine.set_delivery_paused(self.window.is_full());
+        engine.set_long_delivery_paused(self.window.is_full_of_copies());
         self.paused_senders.retain(|&index| {
             let sender = &mut self.senders[index as usize];
             let limit = if sender.is_returning {
                 1
             } else {
-                self.window.get_sender_limit()
+                self.window.get_sender_limit() + sender.copied_count
             };
             sender.is_paused = sender.is_blocked || sender.message_count >= limit;
             if !sender.is_paused && std::mem::take(&mut sender.is_returning) {
@@ -442,14 +453,18 @@ impl Reporter {
         self.announce_sender(message.get_id(), || Arc::new(message.get_sender().clone()));
         let sender = &mut self.senders[index as usize];
         sender.message_count += 1;
+        sender.copied_count += usize::from(self.window.is_copied(message.data.len()));
         let message_count = sender.message_count;
         self.reported_count += 1;
         self.window.add_message(message.data.len());
-        if message_count >= self.window.get_sender_limit() {
+        if message_count >= self.window.get_sender_limit() + sender.copied_count {
             self.pause_sender(message.get_engine(), index);
         }
         if self.window.is_full() {
             message.get_engine().set_delivery_paused(true);
+        }
+        if self.window.is_full_of_copies() {
+            message.get_engine().set_long_delivery_paused(true);
         }
         message_count == 1
     }

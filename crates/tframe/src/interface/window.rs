@@ -3,7 +3,7 @@
 //! The engine serves peers in rotation and refuses what cannot finish in time, which works only on
 //! the messages that it still has. So the application gets just enough to stay busy.
 
-use tframe_proto::Nanos;
+use tframe_proto::{Nanos, SHORT_MESSAGE_BYTES};
 
 /// One sender's messages in the window take the application about this long.
 const TARGET_NS: Nanos = 250_000;
@@ -11,15 +11,17 @@ const MEASUREMENT_NS: Nanos = 8 * TARGET_NS;
 const MIN_SENDER_LIMIT: usize = 2;
 const MAX_SENDER_LIMIT: usize = 2048;
 const MAX_BYTES: usize = 16 << 20;
-/// One message counts as at most this much. If it filled the window, short ones would wait for its copy
-/// to another process.
-const MAX_COUNTED_BYTES: usize = MAX_BYTES / 2;
 
 pub(super) struct Window {
     /// The most messages of one sender. All senders together get twice as many.
     sender_limit: usize,
     message_count: usize,
     byte_count: usize,
+    /// Whether long payloads are copied to another process. They then have limits of their own, so that
+    /// no short message waits for a copy.
+    pub(super) copies_long_messages: bool,
+    /// The part of `message_count` that is copied.
+    copied_count: usize,
     /// Since when the application has had messages without interruption.
     measured_since: Option<Nanos>,
     dequeue_count: usize,
@@ -33,6 +35,8 @@ impl Window {
             sender_limit: MIN_SENDER_LIMIT,
             message_count: 0,
             byte_count: 0,
+            copies_long_messages: false,
+            copied_count: 0,
             measured_since: None,
             dequeue_count: 0,
             pass_ns: 0,
@@ -49,21 +53,35 @@ impl Window {
 
     #[inline]
     pub(super) fn is_full(&self) -> bool {
-        self.message_count >= 2 * self.sender_limit || self.byte_count >= MAX_BYTES
+        self.message_count.saturating_sub(self.copied_count) >= 2 * self.sender_limit
+            || (self.byte_count >= MAX_BYTES && !self.copies_long_messages)
+    }
+
+    #[inline]
+    pub(super) fn is_full_of_copies(&self) -> bool {
+        self.copied_count >= self.sender_limit
+            || (self.byte_count >= MAX_BYTES && self.copies_long_messages)
+    }
+
+    #[inline]
+    pub(super) fn is_copied(&self, length: usize) -> bool {
+        self.copies_long_messages && length > SHORT_MESSAGE_BYTES
     }
 
     #[inline]
     pub(super) fn add_message(&mut self, length: usize) {
         self.message_count += 1;
-        self.byte_count += length.min(MAX_COUNTED_BYTES);
+        self.copied_count += usize::from(self.is_copied(length));
+        self.byte_count += length;
     }
 
     #[inline]
     pub(super) fn remove_message(&mut self, length: usize) {
         self.message_count = self.message_count.saturating_sub(1);
-        self.byte_count = self
-            .byte_count
-            .saturating_sub(length.min(MAX_COUNTED_BYTES));
+        self.copied_count = self
+            .copied_count
+            .saturating_sub(self.is_copied(length).into());
+        self.byte_count = self.byte_count.saturating_sub(length);
         self.dequeue_count += 1;
     }
 

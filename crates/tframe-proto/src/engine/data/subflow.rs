@@ -250,13 +250,13 @@ impl Subflow {
             .filter(|_| self.extra.is_none() || event == PeerEvent::Superseded)
         {
             self.trace_event(&identity, event, &events.span);
-            events.push_outcome(
+            events.push_peer_event(
                 Event::Peer {
                     peer: self.peer,
                     identity,
                     event,
                 },
-                None,
+                event != PeerEvent::Superseded,
             );
         }
     }

@@ -163,7 +163,7 @@ impl Engine {
             );
             self.bulk.grants.updates.extend(indices);
         }
-        if now < self.delivery.events.get_inbound().get_deadline() {
+        if now < self.delivery.events.get_refusal_time() {
             return;
         }
         for event in self
@@ -186,7 +186,7 @@ impl Engine {
                 .events
                 .evict_inbound(now, index, &mut self.delivery.receive_budget)
         else {
-            return !self.delivery.events.get_inbound().has_messages_of(index)
+            return self.delivery.events.count_messages_of(index) == 0
                 && self
                     .data
                     .subflows
@@ -295,6 +295,11 @@ impl Engine {
             .set_delivery_paused(is_paused, &mut self.delivery.receive_budget);
     }
 
+    /// Like `set_delivery_paused`, for long messages only. Short ones pass them.
+    pub fn set_long_delivery_paused(&mut self, is_paused: bool) {
+        self.delivery.events.is_long_delivery_paused = is_paused;
+    }
+
     /// Like `set_delivery_paused`, for the messages with one [sender index](MessageId::get_sender_index).
     pub fn set_sender_paused(&mut self, sender_index: u32, is_paused: bool) {
         self.delivery.events.set_sender_paused(
@@ -313,15 +318,12 @@ impl Engine {
     /// Returns how many one-way messages and requests are queued, paused or not.
     #[inline]
     pub fn count_queued_messages(&self) -> usize {
-        self.delivery.events.get_inbound().get_length()
+        self.delivery.events.count_messages()
     }
 
     /// Returns how many of them have `sender_index`.
     pub fn count_sender_messages(&self, sender_index: u32) -> usize {
-        self.delivery
-            .events
-            .get_inbound()
-            .count_messages_of(sender_index)
+        self.delivery.events.count_messages_of(sender_index)
     }
 
     /// Offers a newly accepted message. A reply has its call's `ticket`.

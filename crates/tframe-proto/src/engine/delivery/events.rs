@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Nanos;
 use crate::event::{Event, FailureReason, PathKind};
+use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
 use crate::timeouts::MAX_LENDING_NS;
@@ -19,6 +20,9 @@ const PLACEHOLDER: Event = Event::Confirmed {
 /// Beyond this many queued outcomes, cancellations count against the receive budget like messages.
 const MAX_OUTCOMES_BEFORE_CANCELLATION: usize = 1 << 16;
 
+/// Further peer events are dropped, so that an application that dequeues nothing takes bounded memory.
+const MAX_PEER_EVENTS: usize = 1 << 18;
+
 pub struct EventQueues {
     engine_index: u32,
     /// Outcomes, replies and peer events.
@@ -27,7 +31,12 @@ pub struct EventQueues {
     remote_outcomes: Vec<(Ticket, Event)>,
     /// One-way messages, requests and cancellations.
     inbound: FairQueue<Event>,
+    /// Long messages whose turn came while `is_long_delivery_paused`. They precede `inbound`.
+    postponed: FairQueue<Event>,
     is_delivery_paused: bool,
+    pub is_long_delivery_paused: bool,
+    /// An upper bound of the peer events in `outcomes`.
+    peer_event_count: usize,
     /// The peers that may have cancellations in `inbound`.
     cancelling_peers: FxHashSet<u32>,
     /// The span in which the endpoint was created, and so the parent of its peer events.
@@ -49,7 +58,10 @@ impl EventQueues {
             outcomes: VecDeque::new(),
             remote_outcomes: Vec::new(),
             inbound: FairQueue::default(),
+            postponed: FairQueue::default(),
             is_delivery_paused: false,
+            is_long_delivery_paused: false,
+            peer_event_count: 0,
             cancelling_peers: FxHashSet::default(),
             span: tracing::Span::current(),
         }
@@ -70,6 +82,7 @@ impl EventQueues {
         budget: &mut ReceiveBudget,
     ) {
         self.inbound.set_paused(peer_index, is_paused);
+        self.postponed.set_paused(peer_index, is_paused);
         if is_paused && !self.cancelling_peers.is_empty() {
             self.promote_cancellations(budget);
         }
@@ -92,15 +105,17 @@ impl EventQueues {
     }
 
     pub fn order_inbound(&mut self, now: Nanos, peer_index: u32) {
-        self.inbound
-            .order_peer(now, peer_index, |event| match event {
+        for queue in [&mut self.inbound, &mut self.postponed] {
+            queue.order_peer(now, peer_index, |event| match event {
                 Event::Message(message) => message.id.number,
                 _ => u64::MAX,
             });
+        }
     }
 
     pub fn reset_sender(&mut self, peer_index: u32) {
         self.inbound.reset_peer(peer_index);
+        self.postponed.reset_peer(peer_index);
     }
 
     /// Returns whether this engine accepted the send of `ticket`.
@@ -112,7 +127,13 @@ impl EventQueues {
     #[inline(always)]
     pub fn has_events(&self) -> bool {
         !self.outcomes.is_empty()
-            || (!self.is_delivery_paused && self.inbound.has_unpaused_messages())
+            || (!self.is_delivery_paused
+                && (self.inbound.has_unpaused_messages() || self.is_postponed_message_due()))
+    }
+
+    #[inline(always)]
+    fn is_postponed_message_due(&self) -> bool {
+        self.postponed.has_unpaused_messages() && !self.is_long_delivery_paused
     }
 
     /// Returns whether an event may go straight to a handler, without overtaking a queued one.
@@ -121,6 +142,7 @@ impl EventQueues {
         self.outcomes.is_empty()
             && self.inbound.is_empty()
             && !self.is_delivery_paused
+            && !self.is_long_delivery_paused
             && !self.inbound.has_paused_peers()
     }
 
@@ -130,6 +152,15 @@ impl EventQueues {
         // copied with wide loads, which defeats store forwarding. The assignment writes in place.
         let entry = self.outcomes.push_back_mut(const { (PLACEHOLDER, None) });
         std::mem::forget(std::mem::replace(entry, (event, charge)));
+    }
+
+    #[cold]
+    pub fn push_peer_event(&mut self, event: Event, may_drop: bool) {
+        self.peer_event_count = self.peer_event_count.min(self.outcomes.len());
+        if self.peer_event_count < MAX_PEER_EVENTS || !may_drop {
+            self.peer_event_count += 1;
+            self.push_outcome(event, None);
+        }
     }
 
     /// Queues an outcome for the engine that accepted the send.
@@ -207,6 +238,42 @@ impl EventQueues {
         &self.inbound
     }
 
+    #[inline(always)]
+    pub fn count_messages(&self) -> usize {
+        self.inbound.get_length() + self.postponed.get_length()
+    }
+
+    pub fn count_messages_of(&self, peer_index: u32) -> usize {
+        self.inbound.count_messages_of(peer_index) + self.postponed.count_messages_of(peer_index)
+    }
+
+    /// Returns when `remove_late_inbound` is due.
+    #[inline]
+    pub fn get_refusal_time(&self) -> Nanos {
+        self.inbound
+            .get_deadline()
+            .min(self.postponed.get_deadline())
+    }
+
+    #[inline(always)]
+    fn pop_inbound(&mut self, now: Nanos) -> Option<(QueueTimes, Event)> {
+        if self.is_postponed_message_due() {
+            return self.postponed.pop(now);
+        }
+        loop {
+            let (times, event) = self.inbound.pop(now)?;
+            match &event {
+                Event::Message(message)
+                    if self.is_long_delivery_paused && message.data.len() > SHORT_MESSAGE_BYTES =>
+                {
+                    self.postponed
+                        .push(message.id.get_sender_index(), times, event)
+                }
+                _ => return Some((times, event)),
+            }
+        }
+    }
+
     /// Returns the next event, the charge to release with it, and from when it must be refused instead.
     #[inline(always)]
     pub fn pop_event(
@@ -220,7 +287,7 @@ impl EventQueues {
                 .pop_front()
                 .map(|(event, charge)| (event, charge, Nanos::MAX));
         }
-        let (times, event) = self.inbound.pop(now)?;
+        let (times, event) = self.pop_inbound(now)?;
         budget.remove_message(get_event_length(&event));
         Some((event, None, times.refuse_at))
     }
@@ -237,13 +304,19 @@ impl EventQueues {
         peer_index: u32,
         budget: &mut ReceiveBudget,
     ) -> Option<Event> {
-        self.inbound
+        self.postponed
             .evict_oldest(now, peer_index)
+            .or_else(|| self.inbound.evict_oldest(now, peer_index))
             .inspect(|event| budget.remove_message(get_event_length(event)))
     }
 
     pub fn remove_late_inbound(&mut self, now: Nanos, budget: &mut ReceiveBudget) -> Vec<Event> {
-        let events = self.inbound.remove_late(now);
+        let mut events = Vec::new();
+        for queue in [&mut self.inbound, &mut self.postponed] {
+            if now >= queue.get_deadline() {
+                events.extend(queue.remove_late(now));
+            }
+        }
         events
             .iter()
             .for_each(|event| budget.remove_message(get_event_length(event)));

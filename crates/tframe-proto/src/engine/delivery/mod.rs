@@ -35,6 +35,6 @@ impl DeliveryQueue {
         if self.events.has_events() || self.events.has_remote_outcomes() {
             return 0;
         }
-        self.events.get_inbound().get_deadline()
+        self.events.get_refusal_time()
     }
 }

@@ -187,3 +187,62 @@ fn dial_that_reaches_a_forced_peer_continues_on_kernel_tcp() {
     });
     assert_eq!(pair.list_payloads(0), [b"by address"]);
 }
+
+fn create_pair_with_extra_subflow() -> Pair {
+    let mut pair = Pair::new();
+    std::sync::Arc::make_mut(&mut pair.engines[0].config).min_parallel_subflows = 2;
+    pair.send_to(1, 0, 10);
+    pair.run(crate::MILLISECOND);
+    open_extra_subflow(&mut pair);
+    assert_eq!(pair.engines[0].list_peers().len(), 2);
+    pair
+}
+
+fn open_extra_subflow(pair: &mut Pair) {
+    pair.send_to(1, 0, 10);
+    let id = pair.engines[0].data.subflows.iter().next().unwrap().id;
+    pair.engines[0].open_configured_extra(pair.now, id);
+    pair.run(100 * crate::MILLISECOND);
+}
+
+#[test]
+fn extra_subflow_is_not_counted_as_a_peer() {
+    for engine in &create_pair_with_extra_subflow().engines {
+        let status = engine.get_status();
+        assert_eq!((status.peer_count, status.framed_sessions), (1, 1));
+    }
+}
+
+#[test]
+fn reconnects_leave_no_extra_subflows_behind() {
+    let mut pair = create_pair_with_extra_subflow();
+    for _ in 0..200 {
+        pair.engines[0].reconnect_all(pair.now);
+        pair.run(crate::SECOND);
+        open_extra_subflow(&mut pair);
+    }
+    let count_subflows = |pair: &Pair| {
+        pair.engines
+            .each_ref()
+            .map(|engine| engine.list_peers().len())
+    };
+    assert!(count_subflows(&pair).iter().all(|&count| count < 10));
+    pair.run(2 * crate::timeouts::FORGET_NS);
+    assert_eq!(count_subflows(&pair), [1, 1]);
+}
+
+#[test]
+fn peer_events_are_bounded_while_none_is_dequeued() {
+    let mut pair = create_pair_with_extra_subflow();
+    let engine = &mut pair.engines[0];
+    for (count, expected_count) in [(300_000, 1 << 18), (10, 10)] {
+        let subflow = engine.data.subflows.iter().next().unwrap();
+        for _ in 0..count {
+            subflow.report_event(crate::PeerEvent::Closing, &mut engine.delivery.events);
+        }
+        assert_eq!(
+            std::iter::from_fn(|| engine.poll_event(pair.now)).count(),
+            expected_count
+        );
+    }
+}
