@@ -10,4 +10,18 @@ Found by CI, and by model-run repetitions of the suites under CPU load. In each 
 | `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
 | Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
 
+These were found by reading, and not seen to fail:
+
+| Test | Weakness | Change |
+| --- | --- | --- |
+| 14 checker tests of recovery, addresses, fallback, redial counts, a killed application and the fleet | Limits of one second, or exact counts, beside other tests' load | Niceness -20, with the same limits and load |
+| `keeps_promises_across_kill_and_pause` | A machine that started late was killed before it had a file | It waits for the files. The call counts of `runs_lanmark_in_alternating_rounds` still need a start within 3 s |
+| `blocked_runtime_loses_no_flow_and_no_call` | An engine without a core stalls its flow | A stall repeats the attempt only if the kernel counted over 360 ms of waiting for cores. Passing still takes an attempt without a stall |
+| `pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet` | The lease could end before the pause | The set-up is repeated if it took 225 ms and did not reach the pause |
+| `arrival_time_excludes_the_time_in_the_ring` | A fixed tolerance of 50 ms for a preemption | The measured duration of the call. The order of the two readings cannot lower the result |
+| `padded_records_share_a_burst_on_an_idle_link_of_known_rate` | An earlier change made it ignore errors and arrival | It checks both again, and the bytes |
+| `test_short_messages_pass_a_hole` | CI had no timeout case | It has. More holes would weaken the median of the first |
+
+That a pause excuses late outcomes from its signal stays: SIGSTOP stops the engine at once, whatever delays `waitid`.
+
 Subtracting the measured scheduling delay from the hole's latencies was rejected: it does not cover the middlebox process, and would excuse real waiting.

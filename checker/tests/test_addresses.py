@@ -40,6 +40,7 @@ def test_clones_with_default_names_are_distinct_peers(lab: Lab, dialer: str, app
 @PATHS
 @APPLICATION_NAMES
 @pytest.mark.parametrize("first_dial", ["direct", "virtual"])
+@pytest.mark.usefixtures("raise_priority")
 def test_translated_address_moves_to_another_server(
     lab: Lab, path: str, first_dial: str, application: str
 ) -> None:
@@ -103,6 +104,7 @@ def test_process_that_moves_gets_no_message_for_its_old_address(
 
 
 @PATHS
+@pytest.mark.usefixtures("raise_priority")
 def test_floating_address_moves_to_another_host(lab: Lab, path: str) -> None:
     """Two live servers are bound to one IP address, and the router's route decides which has it."""
     network, cluster, address = lab.create_network(3), lab.cluster, "10.88.100.1"
@@ -146,6 +148,7 @@ def test_advertising_another_port_attracts_none_of_its_messages(lab: Lab, path: 
 
 @PATHS
 @pytest.mark.parametrize("is_behind_nat", [False, True], ids=["routed", "nat"])
+@pytest.mark.usefixtures("raise_priority")
 def test_live_client_keeps_its_name_at_the_flow_budget(lab: Lab, path: str, is_behind_nat: bool) -> None:
     """Other peers exceed the budget while the client is idle. Its name is free only once it has died."""
     network, cluster = lab.create_network(4), lab.cluster
@@ -235,6 +238,7 @@ def test_backend_reaches_itself_through_its_load_balancer_until_it_is_replaced(l
 
 @PATHS
 @pytest.mark.parametrize("ending", ["kill", "terminate"])
+@pytest.mark.usefixtures("raise_priority")
 def test_new_backend_is_reached_although_the_translation_of_the_old_one_remains(
     lab: Lab, path: str, ending: str
 ) -> None:

@@ -141,6 +141,7 @@ def test_sends_get_outcomes_while_the_daemon_is_paused_or_dead(lab: Lab, applica
 
 @pytest.mark.benchmark
 @pytest.mark.parametrize("role", ["initiator", "responder"])
+@pytest.mark.usefixtures("raise_priority")
 def test_killed_application_is_reported_to_peers_and_freed(lab: Lab, role: str) -> None:
     cluster = lab.cluster
     daemon, pair = start_attached_pair(lab, lab.create_network())

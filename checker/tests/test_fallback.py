@@ -264,6 +264,7 @@ def test_operator_forces_tcp_and_releases_it(lab: Lab) -> None:
 @pytest.mark.benchmark
 @pytest.mark.parametrize("delay_ms", [0, 5, 15])
 @pytest.mark.parametrize("length", [1000, 300_000], ids=["short", "long"])
+@pytest.mark.usefixtures("raise_priority")
 def test_first_message_through_a_remote_proxy(lab: Lab, length: int, delay_ms: int) -> None:
     """Each endpoint's device sees its socket's own bytes, but no framed segment reaches the peer."""
     network = lab.create_network(3)
@@ -283,6 +284,7 @@ def test_first_message_through_a_remote_proxy(lab: Lab, length: int, delay_ms: i
 
 
 @pytest.mark.benchmark
+@pytest.mark.usefixtures("raise_priority")
 def test_first_message_from_behind_pasta_on_one_core(lab: Lab) -> None:
     """pasta terminates TCP in user space, and loses a SYN that follows the RST of its 4-tuple at once."""
     network, cluster = lab.create_network(), lab.cluster
@@ -317,6 +319,7 @@ def test_first_message_from_behind_pasta_on_one_core(lab: Lab) -> None:
     ids=["after_firewall", "before_firewall"],
 )
 @pytest.mark.parametrize("path", ["framed", "fallback", "proxy"])
+@pytest.mark.usefixtures("raise_priority")
 def test_first_message_with_any_one_packet_lost(lab: Lab, path: str, hook: str) -> None:
     """Connects a new pair for each index, and drops the packet with that index on the client's link."""
     network, cluster = lab.create_network(3), lab.cluster

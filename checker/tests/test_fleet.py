@@ -46,6 +46,7 @@ def test_fleet_records_keep_the_promises(lab: Lab, binary: Path) -> None:
     assert check.counts["failed"] > 0
 
 
+@pytest.mark.usefixtures("raise_priority")
 def test_acceptance_test_fails_if_the_baseline_port_is_blocked(lab: Lab, binary: Path) -> None:
     network, directory = lab.create_network(), str(lab.output_directory / "records")
     network.set_rules("baseline", "tcp dport 7001 reject with tcp reset")

@@ -15,6 +15,7 @@ DURATION_S = 6
 
 
 @pytest.mark.parametrize("options", ["", "--emulator"], ids=["direct", "emulator"])
+@pytest.mark.usefixtures("raise_priority")
 def test_fleet_survives_kill_pause_and_partition(lab: Lab, options: str) -> None:
     network = lab.create_network(4)
     start = int(time.time()) + 3

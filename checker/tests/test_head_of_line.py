@@ -1,8 +1,6 @@
 """Short messages do not wait for a long message that has a hole on the same flow."""
 
-import os
 import time
-from collections.abc import Iterator
 
 import pytest
 
@@ -17,14 +15,7 @@ from tframe_checker.payload import MAX_BYTES
 # Shorter than the stall timer, so the flow is not replaced.
 HOLE_S = 0.15
 
-
-@pytest.fixture(autouse=True)
-def raise_priority() -> Iterator[None]:
-    """Keeps other tests' CPU load out of a sample of HOLE_S / 2. The test's processes inherit it."""
-    niceness = os.getpriority(os.PRIO_PROCESS, 0)
-    os.setpriority(os.PRIO_PROCESS, 0, -20)
-    yield
-    os.setpriority(os.PRIO_PROCESS, 0, niceness)
+pytestmark = pytest.mark.usefixtures("raise_priority")
 
 
 def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second_flow: bool = True) -> float:
@@ -72,7 +63,7 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second
 
 @pytest.mark.parametrize(
     "ending",
-    ["framed", pytest.param("timeout", marks=pytest.mark.full), "cancelled"],
+    ["framed", "timeout", "cancelled"],
     ids=["repaired", "timeout", "cancelled"],
 )
 def test_short_messages_pass_a_hole(lab: Lab, ending: str) -> None:

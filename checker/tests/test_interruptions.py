@@ -28,6 +28,7 @@ def test_repeated_pauses_cause_no_fallback(lab: Lab, paused: str, pause_s: float
     "fault",
     ["pause", "partition", "partition_and_flush", "flush_without_pings", "flush_without_pings_or_first_peer"],
 )
+@pytest.mark.usefixtures("raise_priority")
 def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str) -> None:
     """Of six flows that stall together, one per second is always replaced."""
     network, cluster = lab.create_network(), lab.cluster

@@ -79,6 +79,7 @@ def measure_outages(lab: Lab, network: Network, pair: Pair, rule: str, durations
 @pytest.mark.benchmark
 @pytest.mark.parametrize("is_behind_nat", [False, True], ids=["routed", "nat"])
 @pytest.mark.parametrize("outage", OUTAGES)
+@pytest.mark.usefixtures("raise_priority")
 def test_recovery_after_an_outage(lab: Lab, outage: str, is_behind_nat: bool) -> None:
     network = lab.create_network()
     if is_behind_nat:
@@ -88,6 +89,7 @@ def test_recovery_after_an_outage(lab: Lab, outage: str, is_behind_nat: bool) ->
 
 
 @pytest.mark.parametrize("fault", ["draining_restart", pytest.param("long_outage", marks=pytest.mark.full)])
+@pytest.mark.usefixtures("raise_priority")
 def test_receiver_behind_nat_returns_without_a_message_to_send(lab: Lab, fault: str) -> None:
     network, cluster = lab.create_network(), lab.cluster
     network.enable_masquerading(network.hosts[0])
@@ -107,6 +109,7 @@ def test_receiver_behind_nat_returns_without_a_message_to_send(lab: Lab, fault: 
 
 @pytest.mark.benchmark
 @pytest.mark.parametrize("firewall", ["model", pytest.param("suricata", marks=pytest.mark.full)])
+@pytest.mark.usefixtures("raise_priority")
 def test_recovery_behind_a_firewall_that_keeps_half_open_entries(lab: Lab, firewall: str) -> None:
     """The server is cut off beyond the firewall, which therefore sees the client's unanswered SYNs."""
     network = lab.create_network()
@@ -119,6 +122,7 @@ def test_recovery_behind_a_firewall_that_keeps_half_open_entries(lab: Lab, firew
 
 
 @pytest.mark.parametrize("cause", ["eviction", pytest.param("expiry", marks=pytest.mark.full)])
+@pytest.mark.usefixtures("raise_priority")
 def test_recovery_after_one_side_forgets_the_other(lab: Lab, cause: str) -> None:
     """The side that forgets has been dialling its peer's address without success since before they met."""
     network, cluster = lab.create_network(3), lab.cluster

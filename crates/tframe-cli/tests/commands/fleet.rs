@@ -100,6 +100,14 @@ fn keeps_promises_across_kill_and_pause() {
     let fleet = Fleet::new("--no-baseline --duration-s 4 --rate 100 --max-long-bytes 200000");
     let mut machines = [0, 1, 2].map(|index| fleet.start_machine(index));
     fleet.sleep_until(1000);
+    // An endpoint that has no record file yet would count no pause and no restart.
+    for index in ["1", "2"] {
+        let path = fleet.directory.path().join(index);
+        while path.read_dir().map_or(0, Iterator::count) < 2 {
+            assert!(get_unix_time() < fleet.start + Duration::from_secs(4));
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
     send_signal(&machines[1], Signal::STOP);
     fleet.sleep_until(1200);
     machines[2].kill().unwrap();

@@ -474,12 +474,12 @@ fn arrival_time_excludes_the_time_in_the_ring() {
         wait_until(|| (!receiver.device.prepare_sleep()).then_some(()));
         let seen_at = tframe_io::get_time();
         std::thread::sleep(std::time::Duration::from_millis(200));
-        let mut arrived_at = None;
+        let (mut arrived_at, start) = (None, tframe_io::get_time());
         receiver
             .device
             .receive_batches(&mut |batch| arrived_at = batch.next().unwrap().arrived_at);
-        // A preemption between the readings of the two clocks shifts the result.
-        const TOLERANCE_NS: u64 = 50_000_000;
-        assert!((sent_at..seen_at + TOLERANCE_NS).contains(&arrived_at.unwrap()));
+        // The result is too late by the time between the readings of the two clocks.
+        let tolerance_ns = tframe_io::get_time() - start;
+        assert!((sent_at..seen_at + tolerance_ns).contains(&arrived_at.unwrap()));
     }
 }

@@ -187,7 +187,7 @@ fn blocked_runtime_loses_no_flow_and_no_call() {
         address,
     } = hosts.bind_pair(&Config::default()).connect();
     spawn_echo_server(&server);
-    let block_repeatedly = async {
+    let block_repeatedly = async || {
         for duration_ms in [10, 1500] {
             wait_until_borrowed(&client, address).await;
             let call = client.call(address, b"ping").unwrap();
@@ -195,10 +195,36 @@ fn blocked_runtime_loses_no_flow_and_no_call() {
             assert_eq!(call.await.unwrap(), "ping");
         }
     };
-    hosts.run(0, || create_runtime().block_on(block_repeatedly));
-    for endpoint in [client, server] {
-        assert_eq!(endpoint.get_status().sum_counter("flows_stalled"), 0);
-    }
+    let count_stalls =
+        || [&client, &server].map(|endpoint| endpoint.get_status().sum_counter("flows_stalled"));
+    wait_until("the engines get their cores", || {
+        let (initial_counts, initial_wait) = (count_stalls(), read_run_queue_wait());
+        hosts.run(0, || create_runtime().block_on(block_repeatedly()));
+        let has_stalled = count_stalls() != initial_counts;
+        // A flow stalls after 400 ms, of which the hand-over to the engine's thread takes 40.
+        let wait = read_run_queue_wait().saturating_sub(initial_wait);
+        assert!(
+            !has_stalled || wait > Duration::from_millis(360),
+            "{wait:?}"
+        );
+        !has_stalled
+    });
+}
+
+/// Returns the time for which the threads of this process have waited for a core.
+fn read_run_queue_wait() -> Duration {
+    let read_wait = |task: std::io::Result<std::fs::DirEntry>| {
+        let text = std::fs::read_to_string(task.ok()?.path().join("schedstat")).ok()?;
+        text.split(' ')
+            .nth(1)?
+            .parse()
+            .ok()
+            .map(Duration::from_nanos)
+    };
+    std::fs::read_dir("/proc/self/task")
+        .unwrap()
+        .filter_map(read_wait)
+        .sum()
 }
 
 #[test]
@@ -216,21 +242,34 @@ fn padded_records_share_a_burst_on_an_idle_link_of_known_rate() {
         .run(0, || tframe::Poller::bind((hosts.addresses[0], 0), &config))
         .unwrap()
         .remove(0);
-    wait_until("16 messages leave in at most 4 packets", || {
+    let address = server.get_info().address;
+    let mut send_burst = || {
         hosts.run(0, || {
             while client.poll() {
                 while client.poll_event().is_some() {}
             }
         });
         let start = client.get_counters().clone();
-        for _ in 0..16 {
-            // A probe that is refused while the pair connects spoils only this attempt.
-            _ = client.probe(server.get_info().address, &[0; 800], SendOptions::default());
+        for index in 0..16 {
+            client
+                .send(address, &[index; 800], SendOptions::default())
+                .unwrap();
         }
         hosts.run(0, || client.flush());
-        let end = client.get_counters();
+        let end = client.get_counters().clone();
+        let mut payloads = Vec::new();
+        wait_until("the messages have arrived", || {
+            hosts.run(0, || client.poll());
+            payloads.extend(std::iter::from_fn(|| {
+                Some(server.try_recv()?.data.to_vec())
+            }));
+            payloads.len() >= 16
+        });
+        payloads.sort();
+        assert!(payloads == Vec::from_iter((0..16).map(|index| [index; 800])));
         end.bytes_sent - start.bytes_sent >= 16 * 800 && end.packets_sent - start.packets_sent <= 4
-    });
+    };
+    wait_until("16 messages leave in at most 4 packets", &mut send_burst);
 }
 
 #[test]
