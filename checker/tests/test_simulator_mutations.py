@@ -105,7 +105,7 @@ MUTATIONS = {
     "predecessor_is_revoked": Mutation(
         [
             (SUCCESSION, "!self.lease.revoke(now)", "!MUTANT && $0"),
-            (VERDICT, "self.revoke_subflow(id, candidate.id, notices);", "if !MUTANT { $0 }"),
+            (VERDICT, "self.revoke_subflow(id, is_superseded, notices);", "if !MUTANT { $0 }"),
         ],
         "failover",
         "Incarnation",
