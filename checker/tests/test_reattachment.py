@@ -67,3 +67,23 @@ def test_timeouts_are_on_time_while_the_daemon_is_paused(lab: Lab) -> None:
         assert cluster.wait_for_outcome(cluster.send(client, by_address(server), 100, 50)).event == "failed"
         durations_s.append(time.monotonic() - start)
     assert 0.05 <= min(durations_s) < 0.07
+
+
+@pytest.mark.parametrize("is_named", [False, True], ids=["address", "name"])
+def test_forced_peer_stays_on_kernel_tcp_after_the_daemon_restarts(lab: Lab, is_named: bool) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    client, (forced, released) = daemon.start_client("client"), cluster.start_processes(network.hosts[1:])
+    for server in (forced, released):
+        lab.check_delivery(client, by_address(server), server)
+        to = server.name if is_named else server.address
+        cluster.run_pipe_command(client, command="force_tcp", enabled=True, to=to)
+    cluster.run_pipe_command(client, command="force_tcp", enabled=False, to=released.address)
+    daemon.kill()
+    daemon.start()
+    for server, path in ((forced, "tcp"), (released, "framed")):
+        lab.wait_for_confirmation(client, by_address(server))
+        cluster.run_for(1)
+        assert cluster.send_and_wait(client, by_address(server)).detail == path
+    cluster.check_promises(allow_failures=True)

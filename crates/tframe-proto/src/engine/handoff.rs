@@ -110,13 +110,31 @@ impl Engine {
                 tag,
                 engine,
                 includes_replies,
+                requested_at,
+                is_repeated,
             } => {
                 let failures =
                     peer.session
                         .cancel_messages(now, tag, &mut self.data.records, |submission| {
                             submission.ticket.engine == engine
                                 && (includes_replies || !submission.is_reply())
+                                && (!is_repeated || submission.accepted_at < requested_at)
                         });
+                if !is_repeated {
+                    for former in (0..self.group.get_engine_count()).filter(|&other| {
+                        other != engine as usize && peer.former_engines >> other & 1 == 1
+                    }) {
+                        let command = Command::Cancel {
+                            tag,
+                            engine,
+                            includes_replies,
+                            requested_at,
+                            is_repeated: true,
+                        };
+                        self.group
+                            .post_handoff(former, Handoff::Command(Target::Subflow(id), command));
+                    }
+                }
                 self.delivery
                     .events
                     .report_failures(failures, &mut self.counters);

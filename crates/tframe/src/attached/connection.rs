@@ -15,16 +15,19 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe_io::Ports;
 use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{
-    Arena, Event, FencedPeer, Message, MessageId, MessageKind, Nanos, Payload, PeerIdentity,
-    SHORT_MESSAGE_BYTES,
+    Arena, Event, FencedPeer, Message, MessageId, MessageKind, Nanos, Payload, PeerId,
+    PeerIdentity, SHORT_MESSAGE_BYTES,
 };
 
 use super::bulk::{BulkReceiver, BulkSender, FULL_QUEUE_RETRY_NS};
 use super::control::{ClientMessage, ControlSocket, DaemonMessage, ScopedAddress};
+use super::forced_peers::ForcedPeers;
 use super::handshake::{Acceptance, Settings, request_engine};
 use super::outage::Watchdog;
 use super::sends::OpenSends;
-use crate::interface::{Command, Completion, Content, MessageHeader, Notice, Sender, read_record};
+use crate::interface::{
+    Command, Completion, Content, MessageHeader, Notice, Sender, Target, read_record,
+};
 use crate::poller::signal::Signal;
 
 /// The default of `max_peers`.
@@ -67,7 +70,7 @@ pub(super) struct Connection {
     /// By sender index.
     senders: FxHashMap<u32, Arc<PeerIdentity>>,
     /// By peer index.
-    peers: FxHashMap<u32, Arc<PeerIdentity>>,
+    peers: FxHashMap<u32, (PeerId, Arc<PeerIdentity>)>,
     has_backlog: bool,
     /// Whether the daemon has announced its exit, so that the engine accepts only replies.
     pub(super) is_draining: bool,
@@ -76,6 +79,7 @@ pub(super) struct Connection {
     pub(super) fences: Vec<FencedPeer>,
     /// The addresses that the next engine must redial, each with whether this endpoint is behind NAT.
     pub(super) dialled_peers: BTreeMap<SocketAddr, bool>,
+    pub(super) forced_peers: ForcedPeers,
 }
 
 impl Connection {
@@ -105,6 +109,7 @@ impl Connection {
             arena: Arena::default(),
             fences: Vec::new(),
             dialled_peers: BTreeMap::new(),
+            forced_peers: ForcedPeers::default(),
         })
     }
 
@@ -114,7 +119,19 @@ impl Connection {
     }
 
     pub(super) fn has_peer(&self, name: &str) -> bool {
-        self.peers.values().any(|peer| peer.name == name)
+        self.peers.values().any(|(_, peer)| peer.name == name)
+    }
+
+    /// Returns a target that a later engine can resolve, unless this one ignores `target`.
+    pub(super) fn find_lasting_target(&self, target: &Target) -> Option<Target> {
+        match target {
+            Target::Peer(id) => {
+                let (peer, identity) = self.peers.get(&id.get_index())?;
+                (peer == id).then(|| Target::Name(identity.name.as_str().into()))
+            }
+            Target::Name(name) if !self.has_peer(name) => None,
+            _ => Some(target.clone()),
+        }
     }
 
     /// Publishes the commands, and returns whether long payloads have advanced.
@@ -262,7 +279,10 @@ impl Connection {
             }
             Notice::Cancelled(request) => return Some(Event::Cancelled(request)),
             Notice::Peer(peer, identity, event) => {
-                self.peers.insert(peer.get_index(), identity.clone());
+                self.peers
+                    .insert(peer.get_index(), (peer, identity.clone()));
+                self.forced_peers
+                    .handle_peer(&identity.name, &mut self.commands);
                 return Some(Event::Peer {
                     peer,
                     identity,

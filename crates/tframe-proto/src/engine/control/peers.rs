@@ -215,6 +215,7 @@ impl Engine {
     /// Removes a peer from this engine's table and schedules.
     pub(crate) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
         let mut subflow = self.data.subflows.remove(index)?;
+        subflow.former_engines |= 1 << self.index;
         self.control
             .moved_subflows
             .insert(index, (self.polled_at, subflow.get_status(self.polled_at)));

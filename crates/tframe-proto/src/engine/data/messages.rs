@@ -269,6 +269,8 @@ impl Engine {
             tag,
             engine,
             includes_replies,
+            requested_at: now,
+            is_repeated: false,
         };
         let Ok(target) = self.convert_destination(destination) else {
             return;

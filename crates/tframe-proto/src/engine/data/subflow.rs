@@ -36,6 +36,8 @@ pub struct Subflow {
     pub is_sending: bool,
     /// When long data was last sent.
     pub served_at: Nanos,
+    /// A bit for each engine that the subflow has left.
+    pub former_engines: u64,
     pub session: Session,
     pub held: HeldMessages,
     /// Long replies that the application has not dequeued, by number.
@@ -67,6 +69,7 @@ impl Subflow {
             is_ready: false,
             is_sending: false,
             served_at: 0,
+            former_engines: 0,
             session,
             held: HeldMessages::default(),
             unread_replies: BTreeMap::new(),

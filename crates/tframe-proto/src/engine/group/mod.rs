@@ -47,6 +47,9 @@ pub enum Command {
         tag: u64,
         engine: u32,
         includes_replies: bool,
+        requested_at: Nanos,
+        /// Whether this copy follows the submissions that were handed to a former owner.
+        is_repeated: bool,
     },
     Confirm(MessageId),
     Refuse(MessageId, Refusal),

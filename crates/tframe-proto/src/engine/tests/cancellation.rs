@@ -221,3 +221,48 @@ fn cancellation_examines_only_the_messages_with_its_tag() {
     }
     assert_eq!(examined_count.get(), 1000);
 }
+
+#[test]
+fn cancellation_reaches_a_send_that_a_move_of_its_peer_has_delayed() {
+    let mut pair = Pair::new();
+    let config = crate::Config {
+        engine_count: 2,
+        ..(*pair.engines[0].config).clone()
+    };
+    let mut engines = crate::Engine::create_group(config, 0);
+    let mut other = engines.remove(1);
+    pair.engines[0] = engines.remove(0);
+    // The two engines take turns as side 0.
+    let run_both = |pair: &mut Pair, other: &mut crate::Engine| {
+        for _ in 0..20 {
+            pair.run(MILLISECOND);
+            std::mem::swap(&mut pair.engines[0], other);
+        }
+    };
+    pair.send_to(1, 9, 10);
+    run_both(&mut pair, &mut other);
+    pair.engines[0].move_all_peers(1);
+    run_both(&mut pair, &mut other);
+    assert_eq!(other.list_peers().len(), 1);
+
+    start_calls(&mut pair, 0..1, 10);
+    other.move_all_peers(0);
+    pair.run(MILLISECOND);
+    assert_eq!(pair.engines[0].list_peers().len(), 1);
+    cancel_calls(&mut pair, 0..1);
+    // A later send with the same tag is not affected.
+    pair.send_to(1, 0, 10);
+    run_both(&mut pair, &mut other);
+    assert_eq!(pair.list_confirmed_tags(), [9, 0]);
+    let is_cancelled = |event: &Event| {
+        matches!(
+            event,
+            Event::Failed {
+                tag: 0,
+                reason: FailureReason::Cancelled,
+                ..
+            }
+        )
+    };
+    assert!(pair.events[0].iter().any(is_cancelled));
+}

@@ -158,7 +158,9 @@ impl AttachedPoller {
                 valid_until,
             }),
             Command::Cancel(target, tag) => self.cancel_sends(target, tag, true),
-            Command::SetForcedTcp(None, forced) => self.set_forced_tcp(None, forced),
+            Command::SetForcedTcp(target, forced) => {
+                self.set_forced_tcp(target.as_ref().map(Target::as_destination), forced)
+            }
             Command::ShutDown { deadline } => self.begin_shutdown(deadline),
             command => self.push_command(command),
         }
@@ -360,10 +362,22 @@ impl AttachedPoller {
     }
 
     pub(crate) fn set_forced_tcp(&mut self, destination: Option<Destination<'_>>, forced: bool) {
-        if destination.is_none() {
-            self.is_forced_tcp = forced;
+        let target = destination.map(Target::from);
+        match (&target, &mut self.connection) {
+            (None, _) => self.is_forced_tcp = forced,
+            (Some(Target::Peer(_)), None) => {}
+            (Some(target), None) => self.forced_peers.record_setting(target.clone(), forced),
+            // The name may have been forced at an earlier engine.
+            (Some(name @ Target::Name(_)), Some(connection)) if !forced => {
+                connection.forced_peers.record_setting(name.clone(), false)
+            }
+            (Some(target), Some(connection)) => {
+                if let Some(target) = connection.find_lasting_target(target) {
+                    connection.forced_peers.record_setting(target, forced);
+                }
+            }
         }
-        self.push_command(Command::SetForcedTcp(destination.map(Target::from), forced));
+        self.push_command(Command::SetForcedTcp(target, forced));
     }
 
     pub(crate) fn reconnect_all(&mut self) {

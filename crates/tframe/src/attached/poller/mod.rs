@@ -16,6 +16,7 @@ use tframe_io::Ports;
 use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Limits, Nanos, Payload};
 
 use super::connection::{Connection, EventQueue, wait_for_input};
+use super::forced_peers::ForcedPeers;
 use super::handshake::{Acceptance, HANDSHAKE_TIMEOUT_NS, Settings, connect_to_daemon};
 use super::outage::run_during_outage;
 use super::sends::OpenSends;
@@ -64,6 +65,8 @@ pub(crate) struct AttachedPoller {
     is_fail_fast: bool,
     /// The setting for all peers, which a new engine gets too.
     is_forced_tcp: bool,
+    /// Those of the last connection, until there is another.
+    forced_peers: ForcedPeers,
     ready_time: Nanos,
     shutdown_deadline: Option<Nanos>,
     /// No send expires before then, because the engine has just resumed.
@@ -213,6 +216,7 @@ impl AttachedPoller {
             counters: Counters::default(),
             is_fail_fast: false,
             is_forced_tcp: false,
+            forced_peers: ForcedPeers::default(),
             ready_time: connection.acceptance.ready_time,
             shutdown_deadline: None,
             expiry_resume_time: 0,
@@ -298,6 +302,7 @@ impl AttachedPoller {
             {}
             self.history.attach_count += 1;
             self.dialled_peers = connection.dialled_peers;
+            self.forced_peers = connection.forced_peers;
             self.fences.extend(connection.fences);
             self.fences
                 .drain(..self.fences.len().saturating_sub(MAX_FENCES));
@@ -326,6 +331,10 @@ impl AttachedPoller {
         connection
             .commands
             .push(Command::SetForcedTcp(None, self.is_forced_tcp));
+        connection.forced_peers = std::mem::take(&mut self.forced_peers);
+        connection
+            .forced_peers
+            .configure_engine(&mut connection.commands);
         for peer in &self.fences {
             connection
                 .commands
