@@ -5,7 +5,7 @@ stronger statement unless that cannot be kept.
 
 | Stronger statement | Other statement | Decision |
 | --- | --- | --- |
-| A send to a draining endpoint waits | It fails as `unreachable` | Each described one case: a send that must dial waits, and a connected peer's fails with delivery `no`. Neither is stronger, because waiting delays a failover, and programs rely on both. Both documents now name their case |
+| A send to a draining endpoint waits | It fails as `unreachable` | Each described one case: a send fails with delivery `no` while the pair's path drains, and waits once that path has closed. A first wording said that every connected peer's send fails at once; a model-run test showed that an idle path closes within milliseconds. Neither is stronger, because waiting delays a failover, and programs rely on both. Both documents now name their case |
 | A bind returns at once | It waits 1 s for the port, 10 s for a link, or 3 to 5 s for the daemon | It returns at once whenever it can succeed at once. A bind reports whether it has the port, so without the waits a restart after SIGKILL, or beside a restarting daemon, would fail instead |
 | Capabilities are needed only to open the devices | They are needed in a VRF, on link-local addresses and for in-window RSTs | Linux checks the capability on each new socket, and each handshake needs a new socket. Only a privileged process could keep the stronger statement, which is the daemon |
 | DPDK 22.11 or later | 23.11 and later | 22.11 or later. CI tests with 22.11 and links with a current version |
