@@ -4,11 +4,16 @@
 
 **Cause.** A reply holds its server's budget until the caller dequeues it. The replies to later calls filled that budget, so the first reply waited for capacity while the caller waited for it.
 
-**Fix.** A reply whose request precedes those of all open replies to its peer has twice the peer's limit, within the same total. All three layers apply that rule.
+**Fix.** A reply whose request precedes those of all open replies to its peer has twice the peer's limit, within the same total. All three layers apply that rule. The handles first compared the numbers of
+different subflows, which refused the first of 20,000 short replies.
 
 **Open.** If the first *request* arrives late, as a long one among short ones does, `recv` withholds it while the budget is full, and the calls still wait for their timeout. The engine would have to tell the handle
 that a paused sender has an earlier request. That was not attempted. Replies in descending order can also fill the doubled limit.
 
+A related case also remains: 24,000 calls with 40 KB replies to four servers, of which one pauses for 3.5 s while the caller's receive memory is full. Its dropped replies then return one at a time, and half
+or more of the calls miss their timeout. With two engines they stopped after 248 calls, for a reason that was not traced. 10,000 calls pass. That case has no test.
+
 **Cost.** A refused reply searches the open sends up to the first earlier reply.
 
-**Test.** `reply_to_the_first_call_passes_a_budget_that_later_replies_fill` and `replies_to_ever_earlier_requests_have_twice_the_peers_limit`.
+**Test.** `reply_to_the_first_call_passes_a_budget_that_later_replies_fill` and `replies_to_ever_earlier_requests_have_twice_the_peers_limit`, and
+`only_a_reply_on_the_same_subflow_counts_as_earlier`. `long_first_request_is_received_although_later_replies_fill_the_budget` is the expected failure.

@@ -1,4 +1,4 @@
-"""Many pairs connect at once."""
+"""Many pairs connect at once, or a full load starts at once."""
 
 import json
 import resource
@@ -9,12 +9,14 @@ from pathlib import Path
 
 import pytest
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.process import build_affinity_wrapper, split_cores
 
 
 @pytest.mark.full
 @pytest.mark.benchmark
+@expect_failure("cold-start-fails-calls", is_race=True)
 @pytest.mark.parametrize("rate", [20, 30])
 def test_cold_start_of_200_endpoints_on_three_cores(lab: Lab, binary: Path, rate: int) -> None:
     network, directory = lab.create_network(10), lab.output_directory / "records"
@@ -38,4 +40,18 @@ def test_cold_start_of_200_endpoints_on_three_cores(lab: Lab, binary: Path, rate
     result = subprocess.run(merge, capture_output=True, text=True, check=False)
     row = next(line for line in result.stdout.splitlines() if line.startswith("framed_short")).split()
     lab.figures.update(calls=int(row[1]), failed=int(row[2]), replied_p99_ms=int(row[-1]) / 1000)
+    report = json.loads(subprocess.check_output([str(binary), "fleet", "merge", "--json", str(directory)]))
+    assert not any(violation["count"] for violation in report["violations"].values()), report["violations"]
+    require_promise(int(row[2]) == 0, f"{row[2]} of {row[1]} calls failed")
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.full
+@pytest.mark.benchmark
+@expect_failure("load-start-refuses-sends", is_race=True)
+def test_start_of_a_load_at_15_gbps_refuses_no_send(lab: Lab, binary: Path) -> None:
+    """The hosts and the emulator need about 20 idle cores."""
+    arguments = "bench --hosts 4 --attach vhost --cores 3 --link-gbps 15 --duration-ms 400 --warmup-ms 0"
+    reports = [json.loads(subprocess.check_output([binary, *arguments.split(), "--json"])) for _ in range(3)]
+    lab.figures["refused"] = refused_count = sum(report["messages"]["refused"] for report in reports)
+    require_promise(refused_count == 0, f"{refused_count} sends were refused")

@@ -12,27 +12,35 @@ use crate::interface::{Operation, Target};
 pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
-    /// The low bits of the number of a reply's request.
+    /// The low bits of the subflow index and the number of a reply's request.
+    sender_index: u16,
     request_number: u32,
 }
 
 impl Charge {
     #[inline(always)]
     pub(crate) fn new(operation: Operation, length: usize) -> Self {
-        let (is_reply, request_number) = match operation {
-            Operation::Reply(request) => (true, request.get_number() as u32),
-            _ => (false, 0),
+        let (is_reply, sender_index, request_number) = match operation {
+            Operation::Reply(request) => (
+                true,
+                request.get_sender_index() as u16,
+                request.get_number() as u32,
+            ),
+            _ => (false, 0, 0),
         };
         Self {
             length,
             is_reply,
+            sender_index,
             request_number,
         }
     }
 
-    /// Returns whether this is a reply to the request of `reply`, or to an earlier one.
+    /// Returns whether this is a reply to the request of `reply`, or to an earlier one of its subflow.
     fn is_reply_up_to(self, reply: Self) -> bool {
-        self.is_reply && reply.request_number.wrapping_sub(self.request_number) as i32 >= 0
+        self.is_reply
+            && self.sender_index == reply.sender_index
+            && reply.request_number.wrapping_sub(self.request_number) as i32 >= 0
     }
 }
 
@@ -165,4 +173,33 @@ fn add_target_charge(targets: &mut FxHashMap<Target, SendUsage>, target: &Target
         .entry(target.clone())
         .or_default()
         .add_message(charge.length, charge.is_reply);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_reply_on_the_same_subflow_counts_as_earlier() {
+        let target = Target::Address(([192, 0, 2, 1], 7000).into());
+        let create_reply = |sender_index, request_number| Charge {
+            length: 0,
+            is_reply: true,
+            sender_index,
+            request_number,
+        };
+        let mut budget = Budget::new(&Limits {
+            short_messages_per_peer: 1,
+            ..Limits::default()
+        });
+        let open_replies = [create_reply(0, 6), create_reply(1, 0)];
+        open_replies
+            .iter()
+            .for_each(|&charge| budget.add_charge(&target, charge));
+        let are_accepted = [create_reply(0, 5), create_reply(0, 7)].map(|reply| {
+            let list_charges = || open_replies.iter().map(|&charge| (&target, charge));
+            budget.check_capacity(&target, reply, list_charges).is_ok()
+        });
+        assert_eq!(are_accepted, [true, false]);
+    }
 }

@@ -385,3 +385,43 @@ fn three_callers_with_unread_replies_leave_another_several_open_replies() {
         call.wait().unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "journal/bug-out-of-order-reply-deadlocks-caller.md")]
+fn long_first_request_is_received_although_later_replies_fill_the_budget() {
+    let (network, mut config) = (MemoryNetwork::new(), Config::default());
+    let limits = &mut config.limits;
+    (
+        config.max_engines,
+        limits.max_message_bytes,
+        limits.long_bytes_per_peer,
+    ) = (Some(1), 1_000_000, 2_000_000);
+    let server = bind_in_memory(&network, "192.0.2.1:7000", &config);
+    let address = "192.0.2.2:0".parse::<SocketAddr>().unwrap();
+    let mut client = network.bind(address, &config).unwrap().remove(0);
+    let data = create_payload(0, 1_000_000);
+    for length in [data.len(), 1, 1, 1, 1] {
+        client
+            .call(
+                server.get_info().address,
+                &data.slice(..length),
+                SendOptions::default(),
+            )
+            .unwrap();
+    }
+    // The client dequeues no reply before that of its first call.
+    let (start, mut request_count) = (std::time::Instant::now(), 0);
+    while request_count < 5 && start.elapsed() < Duration::from_secs(3) {
+        client.poll();
+        client.flush();
+        if let Some(request) = server.recv_timeout(Duration::from_micros(200)) {
+            server.reply(&request, &data).unwrap();
+            request_count += 1;
+        }
+    }
+    assert!(request_count >= 4, "only {request_count} requests arrived");
+    assert_eq!(
+        request_count, 5,
+        "journal/bug-out-of-order-reply-deadlocks-caller.md"
+    );
+}

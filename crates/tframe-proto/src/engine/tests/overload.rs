@@ -179,6 +179,16 @@ fn closed_loop_that_reaches_its_limit_slowly_is_not_refused() {
 }
 
 #[test]
+#[should_panic(expected = "journal/bug-overload-queue-delay.md")]
+fn messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms() {
+    let delays = [2, 10].map(|factor| run_slow_reader(false, 0..0, |_, _| factor).1);
+    assert!(
+        delays.iter().all(|&delay| delay < 200 * MILLISECOND),
+        "{delays:?} ns: journal/bug-overload-queue-delay.md"
+    );
+}
+
+#[test]
 fn backlog_of_an_outage_refuses_no_send() {
     for (outage_ms, expected) in [(1, Err(crate::SendError::Backpressure)), (200, Ok(()))] {
         let mut pair = create_connected_pair([4096; 2]);
