@@ -148,12 +148,8 @@ fn ambiguous_traces_are_errors() {
             "line 3: a quoted field",
         ),
         (
-            format!("{header},note\n0,0,1,1,500,300,\n"),
+            format!("{header},note\n0,0,1,1,500,300,\n0,0,1,5,0,\n"),
             "line 2: the row has 7 fields",
-        ),
-        (
-            format!("{header},note\n0,0,1,5,0\n0,0,1,1,500,300\n"),
-            "line 3: the row has 6 fields",
         ),
         (
             format!("{header},source\n0,0,1,5,0,1\n"),
@@ -222,5 +218,24 @@ fn undelivered_tiny_messages_do_not_change_the_latency_of_others() {
             (100_000.0..101_000.0).contains(&median_us),
             "{request_bytes} bytes: {median_us}"
         );
+    }
+}
+
+#[test]
+fn further_columns_may_be_numeric_and_omitted() {
+    let create_trace = |[names, first, second]: [&str; 3]| {
+        let header = HEADER.trim_end();
+        Trace::parse_csv(
+            &format!("{header}{names}\n0,0,1,200,64{first}\n\"# a, b\",c,,,\n9,1,0,5,0{second}"),
+            2,
+        )
+        .unwrap()
+    };
+    for ends in [
+        [",id", ",1,", ",2,"],
+        [",id,note", ",1,a", ",2"],
+        [",id", ",1", ""],
+    ] {
+        assert_eq!(create_trace(ends), create_trace([""; 3]));
     }
 }

@@ -124,7 +124,7 @@ impl Trace {
         };
         let surplus_index = indexes.into_iter().fold(0, usize::max) + 1;
         // Unquoted digit grouping adds a field, and moves a number past the last of `COLUMNS`.
-        let (mut min_field_count, mut widest_numeric_row) = (header.len(), (0, 0));
+        let (mut min_field_count, mut widest_numeric_row) = (usize::MAX, (0, 0));
         while reader.read_record(&mut record)? {
             // A record's position precedes the line terminators that the reader skipped.
             let start = record.position().map_or(0, |position| position.byte()) as usize;
@@ -138,8 +138,8 @@ impl Trace {
             if record.iter().all(str::is_empty) || record == header {
                 continue;
             }
-            let is_quoted_cell =
-                text[offset..].starts_with('"') && !record.iter().skip(1).all(str::is_empty);
+            let row = parse_row(&record, header.len(), indexes, host_count);
+            let is_quoted_cell = text[offset..].starts_with('"') && row.is_ok();
             if is_comment(&record) && !is_quoted_cell {
                 ensure!(
                     !is_comment(&header)
@@ -149,7 +149,6 @@ impl Trace {
                 );
                 continue;
             }
-            let row = parse_row(&record, header.len(), indexes, host_count);
             rows.push(row.with_context(describe_line)?);
             min_field_count = min_field_count.min(record.len());
             if record.get(surplus_index).and_then(parse_integer).is_some() {
@@ -158,7 +157,7 @@ impl Trace {
         }
         let (field_count, offset) = widest_numeric_row;
         ensure!(
-            delimiter != b',' || field_count <= min_field_count,
+            delimiter != b',' || field_count <= min_field_count.max(header.len()),
             "line {}: the row has {field_count} fields and another {min_field_count}; write numbers without separators, and give every row the same fields",
             get_line_number(offset)
         );
