@@ -1,10 +1,10 @@
 # A rarely polled `Poller` never gets a long message
 
-Open.
-
 - **Found by** a model-run test of the library, from an earlier lead.
 - **Symptom.** An embedded `Poller` that is polled every 700 or 1,000 ms never gets a message of 4 MB. With `tcp_only`, it gets no message at 700 ms. At 500 ms both work.
 - **Cause, from reading.** The sender takes 400 to 500 ms of silence for a dead path and replaces it, and each new path restarts a long message from its first byte. A TCP-only handshake is abandoned after 500 ms.
 - **Reproduced** with two engines in virtual time: 4 MB arrives at intervals of 20 to 500 ms, and not at 700, 1,000 or 2,000 ms. 100 bytes arrive at all of them.
-- **No fix was tried.** Longer timeouts would break the promised fallback and recovery within one second. Resuming a long message on a new path changes the wire format.
-- **Test.** `rarely_polled_receiver_gets_a_long_message` in `crates/tframe-proto/src/engine/tests/lease.rs` is the expected failure.
+- **Rejected.** Longer timeouts would break the promised fallback and recovery within one second. Resuming a long message on a new path changes the wire format.
+- **Fix.** After 300 ms without a poll, the existing wait of at most 50 ms for a lease renewal also covers incoming handshakes and long messages.
+- **Remains.** A message that takes the link more than those 50 ms, such as 4 MB below about 0.7 Gb/s, can still restart at each poll until it times out.
+- **Tests.** `poller_that_sleeps_past_a_stall_connects_and_gets_a_long_message`, and in virtual time `rarely_polled_receiver_gets_a_long_message`. `rarely_polled_receiver_gets_a_long_message_on_a_slow_link` is the expected failure.

@@ -114,6 +114,7 @@ test_back_ends!(
     reply_is_not_delivered_after_the_timeout_of_its_call,
     futures_complete_if_polled_later_than_a_lease_after_each_wake_up,
     periodic_poller_gets_long_messages_and_replies,
+    poller_that_sleeps_past_a_stall_connects_and_gets_a_long_message,
     long_message_waits_for_the_lease_of_a_paused_sender,
     cancel_spares_a_reply_with_the_same_tag,
     cancelled_reply_ends_its_call,
@@ -494,4 +495,29 @@ fn reply_timeout_excludes_the_work_of_its_handler(back_end: &BackEnd) {
         delay.is_none_or(|delay| delay > REPLY_TIMEOUT / 2),
         "{delay:?}"
     );
+}
+
+fn poller_that_sleeps_past_a_stall_connects_and_gets_a_long_message(back_end: &BackEnd) {
+    let (sender, mut receiver) = (back_end.bind_endpoint(), back_end.bind_poller());
+    for length in [10, 4_000_000] {
+        let payload = vec![7_u8; length];
+        let _receipt = sender
+            .send(receiver.get_info().address, &payload[..])
+            .unwrap();
+        let mut messages = Vec::new();
+        for _ in 0..20 {
+            sleep(Duration::from_millis(900));
+            receiver.poll();
+            while let Some(event) = receiver.poll_event() {
+                if let Event::Message(message) = event {
+                    messages.push(message.data);
+                }
+            }
+            receiver.flush();
+            if !messages.is_empty() {
+                break;
+            }
+        }
+        assert!(messages == [payload], "length = {length}");
+    }
 }

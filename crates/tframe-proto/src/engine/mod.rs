@@ -264,6 +264,18 @@ impl Engine {
         }
     }
 
+    /// Returns whether a peer's handshake or long message is incomplete. The peer starts either again if this
+    /// engine pauses for long. It searches all peers.
+    pub fn has_partial_input(&self) -> bool {
+        let mut reassemblies = self
+            .data
+            .subflows
+            .iter()
+            .filter_map(|subflow| subflow.session.get_reassembly());
+        self.control.handshakes.has_incoming()
+            || reassemblies.any(|reassembly| !reassembly.is_empty())
+    }
+
     /// Returns a snapshot of each peer that this engine owns.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         self.data

@@ -137,6 +137,7 @@ impl Poller {
     /// receive: a short message is lent from its packet, with no copy and no queue.
     ///
     /// After 50 ms without a poll, it can block for up to 50 ms while senders renew their leases.
+    /// After 300 ms, it also waits that long for their handshakes and long messages.
     #[inline]
     pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
         dispatch!(&mut self.0, poll_with(handler))
@@ -172,7 +173,8 @@ impl Poller {
     /// Returns the next event. Returning a message confirms it.
     ///
     /// If the application has not polled for 50 ms and messages have outlived their senders'
-    /// leases, it waits for the round trip that renews them, at most 50 ms.
+    /// leases, it waits for the round trip that renews them, at most 50 ms. After 300 ms, it also
+    /// waits that long for incoming handshakes and long messages.
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
         dispatch!(&mut self.0, poll_event())

@@ -50,6 +50,10 @@ pub(crate) struct EmbeddedPoller {
     index: usize,
     /// Until then, `poll_event` waits for messages that are held for a lease renewal.
     renewal_deadline: Nanos,
+    /// Whether it also waits for partial input, which another such interval between polls would lose.
+    awaits_partial_input: bool,
+    /// That wait then lasts to its end, because a message is repeated only a round trip after a handshake.
+    has_seen_partial_input: bool,
     /// The value of `messages_delivered` once the messages of the application's last poll are dequeued.
     batch_end: u64,
     /// Whether a pass has run since that poll.
@@ -80,6 +84,8 @@ impl EmbeddedPoller {
             resources,
             index,
             renewal_deadline: 0,
+            awaits_partial_input: false,
+            has_seen_partial_input: false,
             batch_end: 0,
             has_extra_pass: false,
             extra_pass_at: 0,
@@ -112,7 +118,9 @@ impl EmbeddedPoller {
     }
 
     fn dispatch_events(&mut self, handler: &mut impl Handler) {
-        while (self.engine.has_events() || self.engine.has_held_messages())
+        while (self.engine.has_events()
+            || self.engine.has_held_messages()
+            || self.awaits_partial_input)
             && self
                 .dequeue_event(|engine, now| engine.dispatch_event(now, handler).then_some(()))
                 .is_some()
@@ -137,6 +145,7 @@ impl EmbeddedPoller {
         let is_rare = now - previous_time > RARE_POLL_NS;
         if is_rare {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
+            self.awaits_partial_input = now - previous_time > LEASE_NS;
         }
         if now >= self.trim_at {
             self.trim_at = self.engine.trim_buffers(now);
@@ -314,7 +323,12 @@ impl EmbeddedPoller {
                 self.driver.record_activity(now);
                 break event;
             }
-            if now >= self.renewal_deadline || !self.engine.has_held_messages() {
+            self.awaits_partial_input &= now < self.renewal_deadline;
+            self.has_seen_partial_input = self.awaits_partial_input
+                && (self.has_seen_partial_input || self.engine.has_partial_input());
+            if now >= self.renewal_deadline
+                || !(self.engine.has_held_messages() || self.has_seen_partial_input)
+            {
                 break None;
             }
             let deadline = self.renewal_deadline;

@@ -94,10 +94,13 @@ fn named_sender_needs_a_round_trip_after_a_silence() {
 }
 
 /// Returns whether side 1 gets a message of `length` bytes within 25 s if it runs for one pass in every
-/// `interval`, and like a `Poller` up to 50 ms more for a lease renewal.
+/// `interval`, and like a `Poller` up to 50 ms more for a lease renewal or partial input.
 /// Its packets wait for it, and its kernel accepts connections meanwhile.
 fn send_to_periodic_receiver(length: usize, interval: Nanos) -> bool {
-    let mut pair = create_silent_pair(SECOND);
+    run_periodic_receiver(create_silent_pair(SECOND), length, interval)
+}
+
+fn run_periodic_receiver(mut pair: Pair, length: usize, interval: Nanos) -> bool {
     let options = crate::SendOptions {
         tag: 1,
         timeout_ns: 25 * SECOND,
@@ -128,7 +131,10 @@ fn send_to_periodic_receiver(length: usize, interval: Nanos) -> bool {
                 }
             }
             receiver.transmit(pair.now, &mut output);
-            if receiver.has_held_messages() && pair.now < turn_at + 50 * MILLISECOND {
+            let awaits_input = interval > crate::timeouts::LEASE_NS && receiver.has_partial_input();
+            if (receiver.has_held_messages() || awaits_input)
+                && pair.now < turn_at + 50 * MILLISECOND
+            {
                 poll_at = pair.now + MILLISECOND / 10;
             } else {
                 turn_at += interval;
@@ -151,11 +157,30 @@ fn rarely_polled_receiver_gets_a_short_message() {
 }
 
 #[test]
-#[should_panic(expected = "every path ended before the message")]
 fn rarely_polled_receiver_gets_a_long_message() {
     assert!(send_to_periodic_receiver(4_000_000, 200 * MILLISECOND));
     assert!(
         send_to_periodic_receiver(4_000_000, SECOND),
+        "every path ended before the message"
+    );
+}
+
+#[test]
+#[should_panic(expected = "every path ended before the message")]
+fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let link = crate::Link::new(Some(100_000_000));
+        let config = crate::Config {
+            link,
+            ..(*engine.config).clone()
+        };
+        *engine = crate::Engine::create_group(config, 0).remove(0);
+    }
+    pair.send_to(1, 0, 10);
+    pair.run(SECOND);
+    assert!(
+        run_periodic_receiver(pair, 4_000_000, SECOND),
         "every path ended before the message"
     );
 }

@@ -149,6 +149,11 @@ impl HandshakeTable {
             .filter_map(|(index, slot)| Some((index, &*slot.as_ref()?.entry)))
     }
 
+    pub fn has_incoming(&self) -> bool {
+        self.iter()
+            .any(|(_, entry)| matches!(entry, Entry::Opening(opening) if opening.dial.is_none()))
+    }
+
     /// Returns whether a path may still carry messages or has a close to finish.
     pub fn has_unfinished(&self) -> bool {
         self.iter().any(|(_, entry)| match entry {
