@@ -94,6 +94,11 @@ impl Inbox {
         self.accepted.contains(number)
     }
 
+    /// Returns whether the application has a message, or its sender an outcome.
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        self.confirmed.contains(number)
+    }
+
     pub fn is_open_request(&self, number: u64) -> bool {
         self.accepted.contains(number) && !self.answered.contains(number)
     }

@@ -149,6 +149,11 @@ impl Session {
         self.inbox.is_duplicate(number)
     }
 
+    /// Returns whether the sender of an undelivered message has an outcome for it.
+    pub fn is_resolved_by_peer(&self, number: u64) -> bool {
+        self.inbox.is_confirmed(number)
+    }
+
     /// Makes the sender repeat an accepted message that was not delivered. Returns whether it will.
     pub fn forget_message(&mut self, number: u64) -> bool {
         self.inbox.forget_number(number)

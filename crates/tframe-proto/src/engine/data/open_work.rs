@@ -1,9 +1,10 @@
 //! What counts as a subflow's open work. Draining, eviction, forgetting and dialling all depend on it.
 
 use super::subflow::Subflow;
-use crate::Nanos;
 use crate::path::PathLoss;
 use crate::timeouts::{FORGET_NS, MAX_STALL_NS};
+use crate::wire::record::AckPolicy;
+use crate::{MessageId, Nanos};
 
 impl Subflow {
     /// Returns whether either side may still wait for the outcome of a message or a call.
@@ -35,6 +36,14 @@ impl Subflow {
     /// then forgets it, because the peer's timeouts are unknown.
     pub fn may_resume(&self, now: Nanos) -> bool {
         self.is_interrupted || self.needs_path(now, false)
+    }
+
+    /// Returns whether an undelivered message is a request whose caller has stopped waiting. It is dropped,
+    /// because the application may already have dequeued its cancellation.
+    pub fn is_cancelled(&self, id: MessageId) -> bool {
+        id.receipt_policy == AckPolicy::Prompt
+            && id.session == self.session.get_serial()
+            && self.session.is_resolved_by_peer(id.number)
     }
 
     pub fn record_path_end(&mut self, loss: PathLoss) {

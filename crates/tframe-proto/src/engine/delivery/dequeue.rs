@@ -78,6 +78,9 @@ impl Engine {
                     self.refuse_late_message(now, message.id);
                     continue;
                 }
+                if self.delivery.may_have_cancelled_requests && self.is_cancelled(message.id) {
+                    continue;
+                }
                 if now >= message.valid_until && !self.extend_validity(now, message) {
                     if let Event::Message(message) = event {
                         self.hold_message(now, message, charge);
@@ -85,10 +88,19 @@ impl Engine {
                     continue;
                 }
                 self.counters.messages_delivered += 1;
+            } else if let Event::Cancelled(_) = event {
+                self.delivery.may_have_cancelled_requests = true;
             }
             self.delivery.send_budget.release(charge);
             return Some(event);
         }
+    }
+
+    /// Returns whether a message that has left the queue is a cancelled request.
+    #[cold]
+    fn is_cancelled(&mut self, id: MessageId) -> bool {
+        self.delivery.may_have_cancelled_requests = !self.delivery.events.get_inbound().is_empty();
+        (self.data.subflows.find(id.subflow)).is_some_and(|subflow| subflow.is_cancelled(id))
     }
 
     /// Gives a queued one-way message or request the lease that its sender has renewed in the meantime,
@@ -241,6 +253,9 @@ impl Engine {
     /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
     /// gone becomes a `Failed` event.
     pub fn requeue(&mut self, now: Nanos, message: Message) {
+        if self.is_cancelled(message.id) {
+            return;
+        }
         let charge = match message.kind {
             MessageKind::Reply { tag } => self.delivery.send_budget.reopen_call(tag),
             _ => None,
@@ -406,6 +421,7 @@ impl Engine {
                 _ if now >= held.expires_at => {
                     self.refuse_held_message(now, held, Refusal::LeaseExpired)
                 }
+                Some(subflow) if subflow.is_cancelled(held.message.id) => {}
                 Some(subflow) if held.is_dropped => subflow.hold_message(now, held, budget),
                 Some(subflow) if now >= held.drop_at => {
                     if let Some(held) = subflow.drop_message(now, held, budget) {

@@ -16,12 +16,15 @@ pub(super) struct DeliveryQueue {
     pub receive_budget: ReceiveBudget,
     /// See `Engine::set_accepts_delay`.
     pub accepts_delay: bool,
+    /// Whether a dequeued cancellation may have passed its request in the queue.
+    may_have_cancelled_requests: bool,
 }
 
 impl DeliveryQueue {
     pub fn new(engine_index: usize, config: &Config) -> Self {
         Self {
             accepts_delay: false,
+            may_have_cancelled_requests: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),
             send_budget: SendBudget::new(config.limits.clone(), config.engine_count > 1),

@@ -1,6 +1,7 @@
 //! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
 
 mod cancellation;
+mod cancellation_order;
 mod claims;
 mod deadlines;
 mod fast_path;

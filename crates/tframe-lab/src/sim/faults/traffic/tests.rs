@@ -29,9 +29,7 @@ fn periodic_readers_receive_every_message() {
     check_seeds(TrafficKind::PeriodicReaders, 0..200);
 }
 
-/// See `journal/bug-cancellation-overtakes-request.md`.
 #[test]
-#[should_panic(expected = "CancellationArrives")]
 fn cancellations_arrive_and_block_no_other_message() {
     check_seeds(TrafficKind::ManyCancellations, 0..60);
 }
