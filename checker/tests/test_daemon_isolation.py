@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 from test_daemon import open_listener, start_attached_pair
 
-from tframe_checker.daemon import Daemon, RawClient
+from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination
 from tframe_checker.network import PORT, Host
@@ -130,6 +130,30 @@ def test_refused_connection_with_a_lingering_socket_delays_no_attach(lab: Lab) -
     for connection in connections:
         wait_for_disconnection(connection)
     daemon.start_client("second", PORT + 1)
+
+
+@pytest.mark.parametrize("kind", ["version", "status", "attach", "invalid"])
+def test_request_with_a_lingering_socket_keeps_no_descriptor(lab: Lab, kind: str) -> None:
+    host = lab.create_network(1).hosts[0]
+    daemon = Daemon(lab, host)
+    daemon.start_client("first")
+    stream, peer = open_connection(lab, host, open_listener(lab, host))
+    daemon.stop()
+    descriptor_count = daemon.get_descriptor_count()
+    control = lab.resources.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+    control.settimeout(20)
+    control.connect(str(daemon.socket_path))
+    message = encode_version(INTERFACE_VERSION, b"raw")
+    if kind != "version":
+        control.send(message)
+        message = {"status": b"\1\0", "attach": bytes(19), "invalid": b"\7"}[kind]
+    socket.send_fds(control, [message], [stream.fileno(), *[peer.fileno()] * 100])
+    close_with_linger(stream)
+    daemon.resume()
+    wait_for_disconnection(control)
+    lab.cluster.wait_until(
+        lambda: daemon.get_descriptor_count() <= descriptor_count, 10, "closed descriptors"
+    )
 
 
 def test_device_is_closed_with_its_last_client(lab: Lab) -> None:

@@ -105,10 +105,9 @@ impl Server {
                 None,
             );
             stop_signal.end_sleep(false);
-            let mut result = Ok(());
             // Closing a refused connection closes the sockets in its queue.
-            tframe_io::run_without_linger(|| {
-                result = (listener.accept_client()).and_then(|socket| self.start_handshake(socket));
+            let result = tframe_io::run_without_linger(|| {
+                (listener.accept_client()).and_then(|socket| self.start_handshake(socket))
             });
             if result.is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
                 std::thread::sleep(ACCEPT_BACKOFF);
@@ -217,11 +216,19 @@ impl Server {
         socket: ControlSocket,
         caller: &Arc<Caller>,
     ) -> io::Result<()> {
-        match attached::read_request(&socket)? {
-            (Request::Attach(settings), listeners) => {
-                self.attach_client(socket, caller.clone(), settings, listeners)
+        let mut descriptors = Vec::new();
+        let request = match attached::read_request(&socket, &mut descriptors) {
+            Ok(request) => request,
+            Err(error) => {
+                tframe_io::run_without_linger(|| drop((socket, descriptors)));
+                return Err(error);
             }
-            (Request::Status(incarnation), _) => {
+        };
+        match request {
+            Request::Attach(settings) => {
+                self.attach_client(socket, caller.clone(), settings, descriptors)
+            }
+            Request::Status(incarnation) => {
                 let operators = [0, rustix::process::geteuid().as_raw()];
                 let user_id = Some(caller.user_id).filter(|user_id| !operators.contains(user_id));
                 attached::send_status(
@@ -264,7 +271,9 @@ impl Server {
                 );
                 None
             });
-            let ports = Ports::adopt(listeners, !self.config.tcp_only)?;
+            // It closes the sockets that it refuses or does not need.
+            let ports =
+                tframe_io::run_without_linger(|| Ports::adopt(listeners, !self.config.tcp_only))?;
             if ports.get_dial_ports().is_empty() {
                 return Ok((ports, None));
             }

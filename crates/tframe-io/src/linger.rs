@@ -82,13 +82,14 @@ impl Drop for ThreadTimer {
 
 /// Runs `close_sockets`, in which no `close` lingers for more than 200 µs. It must not panic. The first
 /// call installs an empty handler for `SIGURG`.
-pub fn run_without_linger(close_sockets: impl FnOnce()) {
+pub fn run_without_linger<T>(close_sockets: impl FnOnce() -> T) -> T {
     let replace_interval = |interval_ns| {
         TIMER.with(|timer| (timer.as_ref()).map_or(0, |timer| timer.replace_interval(interval_ns)))
     };
     let previous_interval_ns = replace_interval(SIGNAL_INTERVAL_NS);
-    close_sockets();
+    let result = close_sockets();
     replace_interval(previous_interval_ns);
+    result
 }
 
 /// A kernel TCP connection whose drop does not linger, whoever else holds the socket.

@@ -77,7 +77,8 @@ fn attach_client(
     let application = std::thread::spawn(move || Poller::bind("127.0.0.1:0", &config));
     rustix::event::poll(&mut [PollFd::new(&listener, PollFlags::IN)], None).unwrap();
     let socket = listener.accept_client().unwrap();
-    let (Request::Attach(settings), sockets) = read_request(&socket).unwrap() else {
+    let mut sockets = Vec::new();
+    let Request::Attach(settings) = read_request(&socket, &mut sockets).unwrap() else {
         panic!("expected an attach request");
     };
     let ports = Ports::adopt(sockets, false).unwrap();

@@ -179,8 +179,21 @@ impl ControlSocket {
         &self,
         deadline: Nanos,
     ) -> io::Result<(T, Vec<OwnedFd>)> {
+        let mut descriptors = Vec::new();
+        Ok((
+            self.receive_into_until(deadline, &mut descriptors)?,
+            descriptors,
+        ))
+    }
+
+    /// Like [`receive_until`](Self::receive_until), and closes no descriptor after an error.
+    pub(super) fn receive_into_until<T: BorshDeserialize>(
+        &self,
+        deadline: Nanos,
+        descriptors: &mut Vec<OwnedFd>,
+    ) -> io::Result<T> {
         loop {
-            match self.receive_message()? {
+            match self.receive_into(descriptors)? {
                 Some(message) => return Ok(message),
                 None => self.wait_until(deadline, PollFlags::IN)?,
             }

@@ -205,8 +205,7 @@ fn send_version(socket: &ControlSocket, deadline: Nanos) -> io::Result<()> {
 }
 
 /// `other_role` names the other side in the error.
-fn check_version(socket: &ControlSocket, deadline: Nanos, other_role: &str) -> io::Result<()> {
-    let ((version, release), _) = socket.receive_until::<(u32, String)>(deadline)?;
+fn check_version((version, release): (u32, String), other_role: &str) -> io::Result<()> {
     if version == INTERFACE_VERSION {
         return Ok(());
     }
@@ -228,7 +227,7 @@ pub(super) fn connect_to_daemon(path: &Path, deadline: Nanos) -> io::Result<Cont
             ),
         )
     })?;
-    check_version(&socket, deadline, "daemon")?;
+    check_version(socket.receive_until(deadline)?.0, "daemon")?;
     send_version(&socket, deadline)?;
     Ok(socket)
 }
@@ -253,12 +252,19 @@ pub(super) fn request_engine(
     Ok((acceptance, files))
 }
 
-/// Returns a new connection's request and its descriptors. It blocks for at most five seconds.
-pub fn read_request(socket: &ControlSocket) -> io::Result<(Request, Vec<OwnedFd>)> {
+/// Returns a new connection's request. It blocks for at most five seconds. It adds what the client passes
+/// to `descriptors`, even after an error, because closing one can block.
+pub fn read_request(socket: &ControlSocket, descriptors: &mut Vec<OwnedFd>) -> io::Result<Request> {
     let deadline = read_clock() + HANDSHAKE_TIMEOUT_NS;
     send_version(socket, deadline)?;
-    check_version(socket, deadline, "client")?;
-    socket.receive_until(deadline)
+    check_version(socket.receive_into_until(deadline, descriptors)?, "client")?;
+    if descriptors.is_empty() {
+        let request = socket.receive_into_until(deadline, descriptors)?;
+        if descriptors.is_empty() || matches!(request, Request::Attach(_)) {
+            return Ok(request);
+        }
+    }
+    Err(io::Error::other("a message has an unexpected descriptor"))
 }
 
 /// Answers [`Request::Attach`] with `error`.
