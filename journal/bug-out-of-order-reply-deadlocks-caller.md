@@ -10,8 +10,10 @@ different subflows, which refused the first of 20,000 short replies.
 **Open.** If the first *request* arrives late, as a long one among short ones does, `recv` withholds it while the budget is full, and the calls still wait for their timeout. The engine would have to tell the handle
 that a paused sender has an earlier request. That was not attempted. Replies in descending order can also fill the doubled limit.
 
-A related case also remains: 24,000 calls with 40 KB replies to four servers, of which one pauses for 3.5 s while the caller's receive memory is full. Its dropped replies then return one at a time, and half
-or more of the calls miss their timeout. With two engines they stopped after 248 calls, for a reason that was not traced. 10,000 calls pass. That case has no test.
+A related case also remains: 24,000 calls with 40 KB replies to four servers, of which one pauses for 3.5 s while the caller's receive memory is full. Its replies are dropped, later ones take their memory, and they
+return one at a time through the reserve. With two engines, two traces showed a stall until the timeout. A call's order is the time at which an engine accepted it, which can differ from the application's order, so
+the awaited reply counts as later than one in memory. Of eight runs, two passed and two failed 99% of the calls. aa69945 fails 9 to 13% of them with or without the pause; without it, four of four runs now pass.
+This case has no test.
 
 **Cost.** A refused reply searches the open sends up to the first earlier reply.
 
