@@ -6,6 +6,8 @@
 
 **Fix.** For a tentative address, the bind first attaches to the interface and waits up to 10 s. So do the daemon's start and the reopening of a port. `IP_FREEBIND` was not tried: the endpoint would be ready while its host still drops its handshakes.
 
+A later model-run test found that an attached bind still failed during the daemon's wait. It now waits for the daemon's answer, and tries again.
+
 **Cost.** The first bind of such an address takes 1 to 3 s longer. The port is not open yet, so the detection finds no duplicate; IPv4 has none either.
 
 **Test.** `test_dpdk_port_serves_a_tentative_ipv6_address` in `checker/tests/test_daemon_devices.py`.

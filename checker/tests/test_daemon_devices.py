@@ -59,6 +59,8 @@ def test_dpdk_port_serves_a_tentative_ipv6_address(lab: Lab, mode: str) -> None:
     """The TAP interface has no carrier until a process attaches to it."""
     cluster, network = lab.cluster, lab.create_network(1)
     host, config = network.hosts[0], select_device(lab, network, "dpdk")
+    host.namespace.set_sysctl("net.ipv6.conf.tf0.router_solicitation_delay", 0)
+    host.namespace.set_sysctl("net.ipv6.neigh.tf0.retrans_time_ms", 300)
     for namespace, interface, address in (
         (network.router, host.router_interface, "2001:db8::1/64 nodad"),
         (host.namespace, "tf0", "2001:db8::2/64"),
@@ -68,7 +70,6 @@ def test_dpdk_port_serves_a_tentative_ipv6_address(lab: Lab, mode: str) -> None:
     assert "2001:db8::2" in host.namespace.run_command("ip -6 address show tentative")
     if mode == "attached":
         daemon = Daemon(lab, host, config, "--address 2001:db8::2")
-        cluster.wait_until(lambda: "listening" in daemon.log_path.read_text(), 30, "readiness")
         config = f'daemon = "{daemon.socket_path}"'
     client = cluster.spawn_process("client", host, config=config, bound_address="[2001:db8::2]")
     cluster.wait_until(lambda: client.is_ready, 30, "ready line")

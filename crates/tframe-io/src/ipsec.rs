@@ -39,6 +39,8 @@ const HEADER_BYTES: usize = 16;
 const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
 /// An engine scans the policies for each connection. With more, every connection counts as covered.
 const MAX_POLICIES: usize = 16_384;
+/// Up to this many are kept, because reading them again needs `CAP_NET_ADMIN`.
+const MAX_STORED_POLICIES: usize = 16 * MAX_POLICIES;
 const MAX_RECENT_CHANGES: usize = 64;
 
 /// Field offsets of `xfrm_userpolicy_info`. Each port is followed by its mask.
@@ -120,7 +122,7 @@ struct Table {
     policies: BTreeMap<[u8; 4], Policy>,
     /// Set from a lost notification until the next dump ends. Every connection then counts as covered.
     is_incomplete: bool,
-    /// Whether a policy was left out for `MAX_POLICIES`. A removal then causes a dump.
+    /// Whether a policy was left out for `MAX_STORED_POLICIES`. A removal then causes a dump.
     is_truncated: bool,
     /// Whether notifications are left for the next `read_changes`.
     is_behind: bool,
@@ -164,7 +166,7 @@ impl Table {
         self.record_change(info);
         if !matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
             self.is_dump_due |= self.is_truncated;
-        } else if self.policies.len() < MAX_POLICIES {
+        } else if self.policies.len() < MAX_STORED_POLICIES {
             self.policies.insert(index, Policy::parse(body)?);
         } else {
             self.is_truncated = true;
@@ -186,7 +188,10 @@ impl Table {
     }
 
     fn is_uncertain(&self) -> bool {
-        self.is_incomplete || self.is_truncated || self.is_behind
+        self.is_incomplete
+            || self.is_truncated
+            || self.is_behind
+            || self.policies.len() > MAX_POLICIES
     }
 
     fn covers_packet(&self, direction: u8, source: SocketAddr, destination: SocketAddr) -> bool {
@@ -350,4 +355,22 @@ fn find_attribute(mut attributes: &[u8], expected_kind: u16) -> Option<&[u8]> {
 fn read_policy_type(attributes: &[u8]) -> u8 {
     let value = find_attribute(attributes, TYPE_ATTRIBUTE);
     value.and_then(<[u8]>::first).copied().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flush_of_too_many_policies_needs_no_dump() {
+        let (mut table, mut info) = (Table::default(), [0; POLICY_INFO_BYTES]);
+        for index in 0..=MAX_POLICIES as u32 {
+            assert!(!table.is_uncertain());
+            info[offset::INDEX..][..4].copy_from_slice(&index.to_ne_bytes());
+            table.apply_message(NEW_POLICY, &info);
+        }
+        assert!(table.is_uncertain());
+        table.apply_message(FLUSH_POLICY, &[]);
+        assert!(!table.is_uncertain() && !table.is_dump_due);
+    }
 }

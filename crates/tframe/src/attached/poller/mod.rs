@@ -180,6 +180,11 @@ impl AttachedPoller {
                     })
                     .map_or_else(reserve_ports, Ok)
             }
+            // A starting daemon answers only once its TAP interface's address is no longer tentative.
+            Err(tframe_io::Error::AddressNotLocal(ip)) if ip.is_ipv6() => {
+                retry_during_restart(connect).map_err(convert_error)?;
+                reserve_ports()
+            }
             result => result,
         }?;
         let metrics_listener = config
