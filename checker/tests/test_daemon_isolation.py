@@ -1,5 +1,6 @@
 """A client keeps control of the sockets that it passes and of its namespace, and harms no other client."""
 
+import re
 import socket
 import struct
 from contextlib import suppress
@@ -8,6 +9,7 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination
 from tframe_checker.network import PORT, Host
@@ -87,6 +89,31 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
     lab.cluster.wait_until(lambda: network.get_hit_count("zero") + network.get_hit_count("other"), 20, "RST")
     assert network.get_hit_count("other") == 0
+
+
+@expect_failure("attached-syn-reset-out-of-window")
+def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab) -> None:
+    network = lab.create_network()
+    network.set_rules(
+        "dials",
+        *(f"tcp flags {flag} add @{flag}_sequences {{ tcp sequence }}" for flag in ("syn", "rst")),
+        "drop",
+        hook="prerouting priority -300",
+        objects="\n".join(
+            f"set {flag}_sequences {{ typeof tcp sequence; flags dynamic; }}" for flag in ("syn", "rst")
+        ),
+    )
+
+    def list_sequences(flag: str) -> set[int]:
+        listing = network.router.run_command(f"nft list set ip dials {flag}_sequences")
+        return set(map(int, re.findall(r"\d+", listing.partition("elements")[2])))
+
+    client = Daemon(lab, network.hosts[0]).start_client("client")
+    lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
+    lab.cluster.wait_until(lambda: list_sequences("rst"), 20, "RST")
+    resets, expected = list_sequences("rst"), {(each + 1) % 2**32 for each in list_sequences("syn")}
+    assert expected
+    require_promise(resets <= expected, f"RSTs have the sequence numbers {resets}, expected {expected}")
 
 
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:
