@@ -2,7 +2,7 @@
 
 use super::subflow::Subflow;
 use crate::path::PathLoss;
-use crate::timeouts::{FORGET_NS, MAX_STALL_NS};
+use crate::timeouts::{FORGET_NS, MAX_STALL_NS, REDIAL_NS};
 use crate::wire::record::AckPolicy;
 use crate::{MessageId, Nanos};
 
@@ -29,7 +29,8 @@ impl Subflow {
         // The peer chooses its deadlines, so they cause dials only for a bounded time.
         self.session.has_unresolved_messages()
             || (self.has_open_work(now) && now < self.disconnected_at + FORGET_NS)
-            || (self.is_interrupted && (is_draining || redials_extra))
+            || (self.is_interrupted
+                && ((is_draining && now < self.redial_deadline) || redials_extra))
     }
 
     /// Returns whether the peer may resume the session and depend on its state. Only a full peer table
@@ -48,6 +49,13 @@ impl Subflow {
 
     pub fn record_path_end(&mut self, loss: PathLoss) {
         self.is_interrupted = true;
+        // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
+        // live one redials.
+        let may_have_exited = loss == PathLoss::ResetByPeer;
+        self.redial_deadline = match may_have_exited && !self.has_verified_address {
+            true => self.disconnected_at + REDIAL_NS,
+            false => Nanos::MAX,
+        };
         if matches!(loss, PathLoss::Goodbye | PathLoss::Finished) {
             self.abandon_peer();
         }

@@ -55,6 +55,8 @@ pub struct Subflow {
     pub disconnected_at: Nanos,
     /// Whether the last path ended without an orderly close, so that frames may have been lost.
     pub is_interrupted: bool,
+    /// When a drain stops waiting for an interrupted peer without open work.
+    pub redial_deadline: Nanos,
     pub dialer: Dialer,
     pub extra: Option<Box<ExtraMonitor>>,
     /// The kind of the session's last path.
@@ -80,6 +82,7 @@ impl Subflow {
             protects_name: false,
             disconnected_at: now,
             is_interrupted: false,
+            redial_deadline: Nanos::MAX,
             dialer,
             extra: None,
             path_kind: None,

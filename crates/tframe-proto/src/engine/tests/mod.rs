@@ -4,6 +4,7 @@ mod cancellation;
 mod cancellation_order;
 mod claims;
 mod deadlines;
+mod drain_waits;
 mod fast_path;
 mod frame_cost;
 mod full_device;

@@ -1,0 +1,97 @@
+//! Which peers without a path a drain waits for.
+
+use super::deadlines::{create_connected_pair, list_failures};
+use super::{Pair, get_address};
+use crate::{Delivery, MILLISECOND, SECOND, SendOptions};
+
+const OPTIONS: SendOptions = SendOptions {
+    tag: 0,
+    timeout_ns: 60 * SECOND,
+};
+
+fn create_pair() -> Pair {
+    create_connected_pair([4096; 2])
+}
+
+/// See `journal/bug-drain-skips-long-absent-peer.md`.
+#[test]
+#[should_panic(expected = "the drain has ended before its timeout")]
+fn drain_waits_for_a_peer_that_has_long_been_cut_off() {
+    let mut pair = create_pair();
+    pair.engines[0]
+        .send(pair.now, get_address(1).into(), b"data".into(), OPTIONS)
+        .unwrap();
+    pair.run_disconnected(40 * SECOND);
+    pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+    pair.run_disconnected(2 * SECOND);
+    assert!(
+        !pair.engines[1].is_closed(),
+        "the drain has ended before its timeout"
+    );
+    pair.run(1500 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+}
+
+#[test]
+fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
+    let mut pair = create_pair();
+    pair.engines[0].set_forced_tcp(pair.now, None, true);
+    pair.run(SECOND);
+    let [(side, stream), _] = *pair.connections.last().unwrap();
+    pair.connections.clear();
+    pair.engines[side].handle_stream_closed(pair.now, stream, false);
+    pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);
+    pair.run_disconnected(900 * MILLISECOND);
+    assert!(!pair.engines[side].is_closed());
+    pair.run_disconnected(600 * MILLISECOND);
+    assert!(pair.engines[side].is_closed());
+}
+
+#[test]
+#[should_panic(expected = "left: []")]
+fn drain_waits_for_a_message_that_has_crossed_or_missed_an_eviction() {
+    for outage_ns in [0, 200 * MILLISECOND] {
+        let mut pair = create_pair();
+        pair.engines[1].evict_path(pair.now);
+        pair.run_disconnected(outage_ns);
+        pair.send_to(1, 1, 10);
+        pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+        pair.run(2 * SECOND);
+        assert_eq!(pair.list_confirmed_tags(), [1]);
+        assert!(pair.engines[1].is_closed());
+    }
+}
+
+#[test]
+fn drain_skips_a_peer_that_has_answered_its_eviction() {
+    for is_stream in [false, true] {
+        let mut pair = create_pair();
+        pair.engines[0].set_forced_tcp(pair.now, None, is_stream);
+        pair.run(SECOND);
+        pair.engines[1].evict_path(pair.now);
+        pair.run(10 * MILLISECOND);
+        pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+        pair.run_disconnected(100 * MILLISECOND);
+        assert!(pair.engines[1].is_closed());
+    }
+}
+
+#[test]
+#[should_panic(expected = "is_closed")]
+fn endpoints_that_drain_at_once_do_not_wait_for_each_other() {
+    let mut pair = Pair::new();
+    for side in 0..2 {
+        let (engine, peer) = (&mut pair.engines[side], get_address(1 - side));
+        engine
+            .send(pair.now, peer.into(), b"data".into(), OPTIONS)
+            .unwrap();
+        engine.shut_down(pair.now, pair.now + 20 * SECOND);
+    }
+    pair.run(SECOND);
+    for side in 0..2 {
+        assert!(pair.engines[side].is_closed());
+        let failures = list_failures(&pair.events[side]);
+        assert!(failures.iter().all(|failure| failure.1 == Delivery::No));
+        assert_eq!(failures.len() + pair.list_payloads(1 - side).len(), 1);
+    }
+}
