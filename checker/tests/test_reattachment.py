@@ -87,3 +87,23 @@ def test_forced_peer_stays_on_kernel_tcp_after_the_daemon_restarts(lab: Lab, is_
         cluster.run_for(1)
         assert cluster.send_and_wait(client, by_address(server)).detail == path
     cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["by_name", "by_address"])
+def test_released_client_stays_framed_after_the_daemon_restarts(lab: Lab, step: int) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    server, client = daemon.start_client("server"), cluster.start_process("client", network.hosts[1])
+    lab.check_delivery(client, by_address(server), server)
+    for to, is_enabled in zip([client.address, client.name][::step], (True, False), strict=True):
+        cluster.run_pipe_command(server, command="force_tcp", enabled=is_enabled, to=to)
+        lab.check_delivery(server, by_name(client), client)
+    daemon.kill()
+    daemon.start()
+    lab.wait_for_confirmation(client, by_address(server))
+    cluster.run_for(1)
+    cluster.wait_until(
+        lambda: cluster.send_and_wait(client, by_address(server)).detail == "framed", 20, "framed path"
+    )
+    cluster.check_promises(allow_failures=True)

@@ -118,6 +118,7 @@ test_back_ends!(
     long_message_waits_for_the_lease_of_a_paused_sender,
     cancel_spares_a_reply_with_the_same_tag,
     cancelled_reply_ends_its_call,
+    long_request_never_follows_its_cancellation,
 );
 
 fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
@@ -520,4 +521,23 @@ fn poller_that_sleeps_past_a_stall_connects_and_gets_a_long_message(back_end: &B
         }
         assert!(messages == [payload], "length = {length}");
     }
+}
+
+fn long_request_never_follows_its_cancellation(back_end: &BackEnd) {
+    let (caller, mut server) = back_end.connect_to_poller();
+    let address = server.get_info().address;
+    let calls = [(); 20].map(|()| caller.call(address, &[0; 2000]).unwrap());
+    sleep(Duration::from_millis(30));
+    drop(calls);
+    sleep(Duration::from_millis(30));
+    let (mut cancelled_ids, end) = (Vec::new(), Instant::now() + Duration::from_millis(300));
+    while Instant::now() < end {
+        match server.poll_event() {
+            Some(Event::Cancelled(id)) => cancelled_ids.push(id),
+            Some(Event::Message(request)) => assert!(!cancelled_ids.contains(&request.id)),
+            _ => _ = server.wait(Some(Duration::from_millis(1))),
+        }
+    }
+    let _receipt = caller.send(address, &[1; 2000]).unwrap();
+    while wait_for_message(&mut server).data[0] != 1 {}
 }

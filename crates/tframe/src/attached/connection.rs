@@ -80,6 +80,8 @@ pub(super) struct Connection {
     /// The addresses that the next engine must redial, each with whether this endpoint is behind NAT.
     pub(super) dialled_peers: BTreeMap<SocketAddr, bool>,
     pub(super) forced_peers: ForcedPeers,
+    /// Requests that wait for their payload, each with whether a cancellation must follow it.
+    copied_requests: FxHashMap<MessageId, bool>,
 }
 
 impl Connection {
@@ -110,6 +112,7 @@ impl Connection {
             fences: Vec::new(),
             dialled_peers: BTreeMap::new(),
             forced_peers: ForcedPeers::default(),
+            copied_requests: FxHashMap::default(),
         })
     }
 
@@ -122,16 +125,20 @@ impl Connection {
         self.peers.values().any(|(_, peer)| peer.name == name)
     }
 
-    /// Returns a target that a later engine can resolve, unless this one ignores `target`.
-    pub(super) fn find_lasting_target(&self, target: &Target) -> Option<Target> {
-        match target {
-            Target::Peer(id) => {
-                let (peer, identity) = self.peers.get(&id.get_index())?;
-                (peer == id).then(|| Target::Name(identity.name.as_str().into()))
-            }
-            Target::Name(name) if !self.has_peer(name) => None,
-            _ => Some(target.clone()),
-        }
+    /// Keeps a setting for later engines, unless this one ignores `target`.
+    pub(super) fn record_forced_tcp(&mut self, target: Target, is_forced: bool) {
+        let target = match target {
+            Target::Peer(id) => match self.peers.get(&id.get_index()) {
+                Some((peer, identity)) if *peer == id => {
+                    Target::Name(identity.name.as_str().into())
+                }
+                _ => return,
+            },
+            // A released name may have been forced at an earlier engine.
+            Target::Name(name) if is_forced && !self.has_peer(&name) => return,
+            target => target,
+        };
+        self.forced_peers.record_setting(target, is_forced);
     }
 
     /// Publishes the commands, and returns whether long payloads have advanced.
@@ -207,9 +214,13 @@ impl Connection {
                             message.data = self.arena.copy_bytes(bytes);
                             queue_message((message, is_first), sends, &mut self.commands, events);
                         }
-                        Content::Long(length) => self
-                            .long_completions
-                            .expect_payload((message, is_first), length),
+                        Content::Long(length) => {
+                            if matches!(message.kind, MessageKind::Request { .. }) {
+                                self.copied_requests.insert(message.id, false);
+                            }
+                            self.long_completions
+                                .expect_payload((message, is_first), length)
+                        }
                     }
                     continue;
                 }
@@ -234,12 +245,16 @@ impl Connection {
         if has_payloads {
             self.long_completions
                 .receive_payloads(|(message, is_first), data| {
+                    let id = message.id;
                     queue_message(
                         (Message { data, ..message }, is_first),
                         sends,
                         &mut self.commands,
                         events,
                     );
+                    if self.copied_requests.remove(&id) == Some(true) {
+                        events.push_back((Event::Cancelled(id), false));
+                    }
                     Ok(())
                 })?;
         }
@@ -277,7 +292,18 @@ impl Connection {
                     _ => queue_message((message, false), sends, &mut self.commands, events),
                 }
             }
-            Notice::Cancelled(request) => return Some(Event::Cancelled(request)),
+            Notice::Forced(target, is_forced) => self.record_forced_tcp(target, is_forced),
+            Notice::Cancelled(request) => {
+                if let Some(is_cancelled) = self.copied_requests.get_mut(&request) {
+                    *is_cancelled = true;
+                    return None;
+                }
+                // The engine drops it.
+                if let Some(message) = self.renewing.remove(&request) {
+                    self.return_message(message);
+                }
+                return Some(Event::Cancelled(request));
+            }
             Notice::Peer(peer, identity, event) => {
                 self.peers
                     .insert(peer.get_index(), (peer, identity.clone()));

@@ -359,11 +359,12 @@ impl Reporter {
             }
             // `connect` is a hint: the first send reports an unusable address.
             Command::Connect(address) => _ = engine.connect(now, address),
-            Command::SetForcedTcp(target, forced) => engine.set_forced_tcp(
-                now,
-                target.as_ref().map(|target| target.as_destination()),
-                forced,
-            ),
+            Command::SetForcedTcp(target, forced) => {
+                if let Some(target) = &target {
+                    self.report_forced_tcp(now, engine, target, forced);
+                }
+                engine.set_forced_tcp(now, target.as_ref().map(Target::as_destination), forced)
+            }
             Command::RestoreFence(peer) => engine.restore_fence(*peer),
             Command::RestoreDialled {
                 address,
@@ -383,6 +384,24 @@ impl Reporter {
     #[cold]
     fn report_notice(&mut self, notice: Notice) {
         self.completions.push(Completion::Notice(notice));
+    }
+
+    #[cold]
+    fn report_forced_tcp(
+        &mut self,
+        now: Nanos,
+        engine: &mut Engine,
+        target: &Target,
+        is_forced: bool,
+    ) {
+        self.report_notice(Notice::Forced(target.clone(), is_forced));
+        if !is_forced {
+            let (names, addresses) = engine.list_aliases(now, target.as_destination());
+            let addresses = addresses.into_iter().map(Target::Address);
+            for alias in names.into_iter().map(Target::Name).chain(addresses) {
+                self.report_notice(Notice::Forced(alias, false));
+            }
+        }
     }
 
     #[cold]

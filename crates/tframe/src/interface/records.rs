@@ -188,6 +188,8 @@ pub(crate) enum Notice {
         address: SocketAddr,
         is_behind_nat: bool,
     },
+    /// A setting of `set_forced_tcp`. A release is reported for each name and address of its peer.
+    Forced(Target, bool),
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The names that an endpoint knows.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hashlink::LinkedHashSet;
@@ -138,5 +139,23 @@ impl PeerTable {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.iter_mut().map(|(_, peer)| peer)
+    }
+}
+
+impl super::Registry {
+    /// Returns the names and the stated or forced addresses of the peer of `id`, and of the peers that
+    /// have the address of `id` among those.
+    pub fn list_aliases(&mut self, id: SubflowId) -> (Vec<Arc<str>>, Vec<SocketAddr>) {
+        let (mut names, mut addresses, address) = (Vec::new(), Vec::new(), self.get_address(id));
+        for peer in self.peers.iter_mut() {
+            let incumbent = peer.succession.get_incumbent();
+            let stated = incumbent.and_then(|incumbent| incumbent.location.get_dial_address());
+            let known = peer.forced_addresses.iter().copied().chain(stated);
+            if peer.subflows.contains(&id) || known.clone().any(|other| Some(other) == address) {
+                names.push(peer.name.clone());
+                addresses.extend(known);
+            }
+        }
+        (names, addresses)
     }
 }

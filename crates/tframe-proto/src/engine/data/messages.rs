@@ -292,6 +292,21 @@ impl Engine {
         self.broadcast_command(now, target, create_command);
     }
 
+    /// Returns the names and addresses by which the peer of `destination` may have been forced to TCP.
+    pub fn list_aliases(
+        &mut self,
+        now: Nanos,
+        destination: Destination<'_>,
+    ) -> (Vec<std::sync::Arc<str>>, Vec<SocketAddr>) {
+        self.convert_destination(destination)
+            .and_then(|target| self.resolve_target(now, target))
+            .map(|id| {
+                self.group
+                    .with_registry(|registry| registry.list_aliases(id))
+            })
+            .unwrap_or_default()
+    }
+
     /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.
     pub fn set_forced_tcp(
         &mut self,

@@ -99,7 +99,7 @@ impl Engine {
     /// Returns whether a message that has left the queue is a cancelled request.
     #[cold]
     fn is_cancelled(&mut self, id: MessageId) -> bool {
-        self.delivery.may_have_cancelled_requests = !self.delivery.events.get_inbound().is_empty();
+        self.delivery.may_have_cancelled_requests = self.delivery.events.count_messages() > 0;
         (self.data.subflows.find(id.subflow)).is_some_and(|subflow| subflow.is_cancelled(id))
     }
 

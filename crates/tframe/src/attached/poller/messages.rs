@@ -367,14 +367,8 @@ impl AttachedPoller {
             (None, _) => self.is_forced_tcp = forced,
             (Some(Target::Peer(_)), None) => {}
             (Some(target), None) => self.forced_peers.record_setting(target.clone(), forced),
-            // The name may have been forced at an earlier engine.
-            (Some(name @ Target::Name(_)), Some(connection)) if !forced => {
-                connection.forced_peers.record_setting(name.clone(), false)
-            }
             (Some(target), Some(connection)) => {
-                if let Some(target) = connection.find_lasting_target(target) {
-                    connection.forced_peers.record_setting(target, forced);
-                }
+                connection.record_forced_tcp(target.clone(), forced)
             }
         }
         self.push_command(Command::SetForcedTcp(target, forced));
