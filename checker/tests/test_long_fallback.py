@@ -1,6 +1,6 @@
 """Long messages finish on kernel TCP, also on slow links and behind firewalls that block late."""
 
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.network import FRAMED, Network
 from tframe_checker.payload import MAX_BYTES
@@ -21,20 +21,17 @@ def check_long_message(lab: Lab, network: Network, length: int, timeout_ms: int,
     require_promise(outcome.event == "confirmed", f"{length} bytes: {outcome}")
 
 
-@expect_failure("slow-stream-reset-while-progressing")
 def test_slow_stream_is_not_reset_while_it_makes_progress(lab: Lab) -> None:
     """The message needs 4.2 s."""
     check_long_message(lab, create_slow_network(lab, 1), 500_000, 10_000, "tcp_only = true")
 
 
-@expect_failure("late-block-never-falls-back", is_race=True)
 def test_block_after_the_first_megabyte_causes_a_fallback(lab: Lab) -> None:
     network = create_slow_network(lab, 50)
     network.set_rules("block", f"{FRAMED} ct bytes > 1000000 drop")
     check_long_message(lab, network, MAX_BYTES, 6000)
 
 
-@expect_failure("long-message-restarted-by-probes", is_race=True)
 def test_probe_does_not_restart_a_long_message(lab: Lab) -> None:
     """Each probe passes its verification and is then reset. The message needs 3.7 s."""
     network = create_slow_network(lab, 10)

@@ -28,7 +28,6 @@ def require_no_fallback(lab: Lab) -> None:
     require_promise(not tcp_count, f"{tcp_count} messages were confirmed on kernel TCP")
 
 
-@expect_failure("framing-never-resumes-behind-hashing-balancer", is_race=True)
 def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab) -> None:
     network, cluster = lab.create_network(5), lab.cluster
     backends = cluster.start_processes(network.hosts[1:])
@@ -92,7 +91,6 @@ def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> 
     require_framing(lab, [pair.client], by_address(server), 3)
 
 
-@expect_failure("one-way-window-rewrite-fallback", is_race=True)
 def test_window_rewriting_in_one_direction_causes_no_fallback(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     server = cluster.start_process("server", network.hosts[1])
@@ -108,7 +106,6 @@ def test_window_rewriting_in_one_direction_causes_no_fallback(lab: Lab) -> None:
     require_no_fallback(lab)
 
 
-@expect_failure("loss-and-outages-cause-fallback", is_race=True)
 def test_outages_on_a_lossy_link_cause_no_fallback(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     pairs = [

@@ -116,7 +116,7 @@ impl FallbackPolicy {
         }
     }
 
-    /// Handles a flow that passed its verification and then made no progress. If it was a replacement,
+    /// Handles a flow that passed its verification and then made no lasting progress. If it was a replacement,
     /// there is no time for a third.
     pub(super) fn handle_unusable_flow(&mut self) {
         if self.is_replacement {

@@ -22,7 +22,7 @@ pub fn is_default_name(name: &str, incarnation: u64) -> bool {
 }
 
 /// The low bits of an incarnation identify its process, and the others count that process's engines.
-const PROCESS_BITS: u32 = 44;
+pub(super) const PROCESS_BITS: u32 = 44;
 
 /// Returns the incarnation of a process that has had `attach_count` engines before. Only a process that
 /// knows `process_key` can obtain it.

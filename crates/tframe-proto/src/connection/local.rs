@@ -7,11 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
-use super::incarnation::{Incarnation, Location, is_default_name};
+use super::incarnation::{Incarnation, Location, PROCESS_BITS, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
-use crate::timeouts::CLOCK_RATE_DIVISOR;
+use crate::timeouts::{AGE_DRIFT_DIVISOR, CLOCK_RATE_DIVISOR};
 use crate::wire::claim::{CLAIM_ID_BIT, ClaimToken};
 use crate::wire::frame::MAX_INTEGER;
 use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
@@ -290,16 +290,24 @@ impl LocalIdentity {
         location: Location,
         dialled_addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> bool {
-        if is_default_name(&self.name, self.incarnation) || self.is_name_fenced(name) {
+        if is_default_name(&self.name, self.incarnation) {
             return false;
         }
+        let process_name = get_process_name(name, incarnation);
+        let fenced_at = self.fences.get(&Fence::Name(process_name.clone())).copied();
+        let running_at = fenced_at.unwrap_or(running_at);
         let address_keys = match is_default_name(name, incarnation) {
             true => Vec::from_iter(iter_address_keys(location, dialled_addresses).map(Some)),
             false => vec![None],
         };
         for addresses in address_keys {
+            if fenced_at.is_some()
+                && addresses.is_none_or(|key| self.fences.contains_key(&Fence::Addresses(key)))
+            {
+                continue;
+            }
             let peer = FencedPeer {
-                name: name.to_owned(),
+                name: process_name.clone(),
                 addresses,
                 running_at,
             };
@@ -309,7 +317,7 @@ impl LocalIdentity {
             }
             self.new_fences.push_back(peer);
         }
-        true
+        fenced_at.is_none()
     }
 
     pub fn take_new_fence(&mut self) -> Option<FencedPeer> {
@@ -328,16 +336,40 @@ impl LocalIdentity {
         }
     }
 
-    pub fn is_name_fenced(&self, name: &str) -> bool {
-        !self.fences.is_empty() && self.fences.contains_key(&Fence::Name(name.to_owned()))
+    pub fn is_name_fenced(&self, hello: &Hello) -> bool {
+        !self.fences.is_empty()
+            && self.fences.contains_key(&Fence::Name(get_process_name(
+                &hello.name,
+                hello.incarnation,
+            )))
     }
 
     /// A clone that was already running beside the reporting peer is not its successor.
     pub fn is_successor_fenced(&self, hellos: &HelloPair, peer: &Incarnation) -> bool {
         is_default_name(&hellos.remote.name, peer.id)
-            && iter_address_keys(peer.location, hellos.get_dialled_address())
-                .filter_map(|addresses| self.fences.get(&Fence::Addresses(addresses)))
-                .any(|&time| peer.start.may_follow(time, CLOCK_RATE_DIVISOR))
+            && iter_address_keys(peer.location, hellos.get_dialled_address()).any(|addresses| {
+                // Every clone states these, so the lease's margin would match each one after a while.
+                let is_private = addresses == peer.location.addresses
+                    && peer.location.get_dial_address().is_none();
+                let drift_divisor = if is_private {
+                    AGE_DRIFT_DIVISOR
+                } else {
+                    CLOCK_RATE_DIVISOR
+                };
+                (self.fences.get(&Fence::Addresses(addresses)))
+                    .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
+            })
+    }
+}
+
+/// Returns `name`, or for a default name what remains of it when its process reattaches to a daemon.
+fn get_process_name(name: &str, incarnation: u64) -> String {
+    match name
+        .rsplit_once('@')
+        .filter(|_| is_default_name(name, incarnation))
+    {
+        Some((address, _)) => format!("{address}@{:x}", incarnation % (1 << PROCESS_BITS)),
+        None => name.to_owned(),
     }
 }
 
@@ -346,7 +378,11 @@ fn iter_address_keys(
     location: Location,
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
 ) -> impl Iterator<Item = [SocketAddr; 2]> {
-    (dialled_addresses.into_iter().map(|address| [address; 2]))
+    let stated_address = location.get_dial_address();
+    (dialled_addresses.into_iter())
+        .filter(move |&address| Some(address) != stated_address)
+        .chain(stated_address)
+        .map(|address| [address; 2])
         .filter(move |&addresses| addresses != location.addresses)
         .chain([location.addresses])
 }

@@ -21,8 +21,8 @@ mod takeover;
 pub use binding::Binding;
 pub use closing::ClosingPath;
 pub use dialer::{
-    AddressState, DialPlan, DialPurpose, DialResult, Dialer, MessageFailure, PortMarkTable,
-    add_jitter,
+    AddressState, DialPlan, DialPurpose, DialResult, DialTest, Dialer, MessageFailure, PathSummary,
+    PortMarkTable, add_jitter,
 };
 pub use failure::DialFailure;
 pub use handshake::{Handshake, Step};

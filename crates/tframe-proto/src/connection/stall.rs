@@ -2,7 +2,8 @@
 //!
 //! A flow waits while pings show no prompt process. But a firewall that filters pings, or whose table is
 //! full, would look the same. So the first flow that stalls is replaced as a canary. If its peer
-//! completes a handshake at once, the others do not wait either.
+//! completes a handshake at once, the others do not wait either. That peer may have stopped, so each
+//! of the others whose pings get no answer tests its own peer with a kernel connection.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::ops::Range;
 use crate::Nanos;
 use crate::timeouts::{
     CANARY_DIAL_NS, CANARY_INTERVAL_NS, MAX_STALL_CHECK_NS, MAX_STALL_NS, MIN_STALL_CHECK_NS,
-    STALL_NS,
+    STALL_NS, UNANSWERED_SLOT_NS,
 };
 
 /// Replaced flows whose peers are watched for a hello.
@@ -18,6 +19,9 @@ const MAX_RESETS: usize = 8;
 
 pub struct StallCanary<K> {
     next_canary_at: Nanos,
+    /// Each first test of a flow moves this by `UNANSWERED_SLOT_NS`, from the present at the earliest.
+    test_schedule_end: Nanos,
+    next_retest_at: Nanos,
     /// The owners of the latest flows that ended in a stall, and when they did.
     resets: VecDeque<(K, Nanos)>,
     /// The owner of the last canary, until its peer answers.
@@ -29,6 +33,8 @@ impl<K> Default for StallCanary<K> {
     fn default() -> Self {
         Self {
             next_canary_at: 0,
+            test_schedule_end: 0,
+            next_retest_at: 0,
             resets: VecDeque::new(),
             canary: None,
             replacing: 0..0,
@@ -45,6 +51,23 @@ impl<K: Copy + PartialEq> StallCanary<K> {
             self.next_canary_at = now + CANARY_INTERVAL_NS;
         }
         is_due
+    }
+
+    /// Returns whether a waiting flow may test its peer now. Tests are paced, and those that are
+    /// `is_repeated` much more, because an outage fails all of them.
+    pub fn admit_test(&mut self, now: Nanos, is_repeated: bool) -> bool {
+        if is_repeated {
+            let is_due = now >= self.next_retest_at;
+            if is_due {
+                self.next_retest_at = now + MAX_STALL_CHECK_NS;
+            }
+            return is_due;
+        }
+        let has_room = self.test_schedule_end < now + MIN_STALL_CHECK_NS;
+        if has_room {
+            self.test_schedule_end = self.test_schedule_end.max(now) + UNANSWERED_SLOT_NS;
+        }
+        has_room
     }
 
     /// Records the end of the stalled flow of `key`.
@@ -92,6 +115,9 @@ pub struct StallWait {
     /// A stall before this time continues the wait. A flow that progresses takes longer to stall again.
     continues_until: Nanos,
     forbidden_until: Nanos,
+    /// When the flow last began a test of its peer.
+    pub tested_at: Option<Nanos>,
+    pub is_testing: bool,
 }
 
 impl StallWait {

@@ -1,7 +1,8 @@
 //! Finding out whether unused paths keep a firewall's table full.
 //!
 //! An unanswered dial may mean only a dead or slow peer. So a path is closed only if it has carried
-//! no message for a while, and new connections to its own peer get no answer either.
+//! no message for a while, and new connections to its own peer get no answer while the path itself
+//! does. In an outage, neither gets one.
 
 use crate::Nanos;
 use crate::timeouts::UNUSED_PATH_NS;
@@ -16,6 +17,7 @@ pub struct TableCheck<K> {
     /// The last one is tested first.
     candidates: Vec<PathUsage<K>>,
     next_test_at: Nanos,
+    tested_at: Nanos,
     unanswered_count: u8,
 }
 
@@ -24,6 +26,7 @@ impl<K> Default for TableCheck<K> {
         Self {
             candidates: Vec::new(),
             next_test_at: Nanos::MAX,
+            tested_at: 0,
             unanswered_count: 0,
         }
     }
@@ -48,12 +51,27 @@ impl<K: Copy> TableCheck<K> {
     }
 
     /// Returns the path whose peer to dial as a test. Call it at the deadline.
-    pub fn begin_test(&mut self, is_unused: impl Fn(PathUsage<K>) -> bool) -> Option<K> {
-        self.next_test_at = Nanos::MAX;
+    pub fn begin_test(
+        &mut self,
+        now: Nanos,
+        is_unused: impl Fn(PathUsage<K>) -> bool,
+    ) -> Option<K> {
+        (self.tested_at, self.next_test_at) = (now, Nanos::MAX);
         while self.candidates.pop_if(|usage| !is_unused(*usage)).is_some() {
             self.unanswered_count = 0;
         }
         Some(self.candidates.last()?.0)
+    }
+
+    /// Returns the path under test, and when its test began.
+    pub fn get_test(&self) -> Option<(K, Nanos)> {
+        Some((self.candidates.last()?.0, self.tested_at))
+    }
+
+    /// Ends the test of a path that is silent too, and continues with the next.
+    pub fn skip_path(&mut self, now: Nanos) {
+        self.candidates.pop();
+        (self.next_test_at, self.unanswered_count) = (now, 0);
     }
 
     /// Returns the path to close if it is still unused.
@@ -78,7 +96,7 @@ mod tests {
         check.handle_unanswered_dial(0, (0..4).map(|key| (key, 7)));
         assert_eq!(check.get_deadline(), UNUSED_PATH_NS);
         let run_test = |&is_answered: &bool| {
-            check.begin_test(|(key, _)| key != 2)?;
+            check.begin_test(UNUSED_PATH_NS, |(key, _)| key != 2)?;
             Some(check.finish_test(UNUSED_PATH_NS, is_answered)?.0)
         };
         answers.iter().filter_map(run_test).collect()

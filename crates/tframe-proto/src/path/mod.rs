@@ -262,6 +262,30 @@ impl Path {
         }
     }
 
+    /// Returns whether the peer is known to have everything that was sent up to `time`.
+    pub fn is_acknowledged_until(&self, time: Nanos) -> bool {
+        match &self.carrier {
+            Carrier::Flow(flow) => flow.is_acknowledged_until(time),
+            Carrier::Stream(stream) => stream.is_acknowledged_until(time),
+        }
+    }
+
+    /// Like [`Stream::split_records`]. Part of a record counts as progress too.
+    pub fn receive_stream_bytes<'a>(
+        &mut self,
+        now: Nanos,
+        bytes: &'a [u8],
+    ) -> Option<(Vec<u8>, &'a [u8])> {
+        let Carrier::Stream(stream) = &mut self.carrier else {
+            return None;
+        };
+        if self.is_bound {
+            self.received_at = now;
+            stream.record_arrival(now);
+        }
+        Some(stream.split_records(bytes))
+    }
+
     /// Returns whether everything queued on the path has been acknowledged or written.
     pub fn is_flushed(&self) -> bool {
         self.control.is_empty()
@@ -467,7 +491,7 @@ impl Path {
     pub fn flush(&mut self, now: Nanos, writer: &mut PacketWriter<'_, impl Output>) {
         match &mut self.carrier {
             Carrier::Flow(flow) => flow.send_due_acks(now, writer),
-            Carrier::Stream(stream) => stream.flush(self.send_key, writer),
+            Carrier::Stream(stream) => stream.flush(now, self.send_key, writer),
         }
     }
 

@@ -14,6 +14,9 @@ use crate::{Nanos, Output, StreamId};
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
 
+/// A side that keeps receiving writes a record at this interval, before its peer takes it for silent.
+const PROGRESS_REPORT_NS: Nanos = MAX_QUERY_INTERVAL_NS / 2;
+
 /// IPv4 and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
 
@@ -34,7 +37,13 @@ pub struct Stream {
     is_ping_due: bool,
     /// The next `Ping` waits for the `Pong`, because one `Pong` answers all that have arrived.
     is_ping_unanswered: bool,
+    ping_sent_at: Nanos,
+    /// The peer has read everything that was written before this time.
+    acknowledged_before: Nanos,
     is_pong_due: bool,
+    /// When bytes first arrived after this side's last record.
+    unreported_since: Option<Nanos>,
+    is_report_due: bool,
     /// Set after a partial write, until the driver reports that the socket is writable.
     is_blocked: bool,
     /// Whether the path leads from the endpoint to itself, with no socket.
@@ -62,7 +71,11 @@ impl Stream {
             unscheduled_bytes: 0,
             is_ping_due: false,
             is_ping_unanswered: false,
+            ping_sent_at: 0,
+            acknowledged_before: 0,
             is_pong_due: false,
+            unreported_since: None,
+            is_report_due: false,
             is_blocked: false,
             is_loopback: false,
             missing_at: None,
@@ -162,7 +175,19 @@ impl Stream {
 
     pub fn handle_pong(&mut self, now: Nanos) {
         self.is_ping_unanswered = false;
+        self.acknowledged_before = self.ping_sent_at;
         self.unscheduled_bytes -= self.drain_rate.finish_measurement(now);
+    }
+
+    /// Returns whether a `Pong` has shown that the peer has read what was written up to `time`.
+    pub(super) fn is_acknowledged_until(&self, time: Nanos) -> bool {
+        time < self.acknowledged_before
+    }
+
+    /// Schedules a record if bytes keep arriving while this side is silent. The peer does not see the
+    /// kernel's acknowledgments, and its urgent token waits behind those bytes.
+    pub(super) fn record_arrival(&mut self, now: Nanos) {
+        self.is_report_due |= now >= *self.unreported_since.get_or_insert(now) + PROGRESS_REPORT_NS;
     }
 
     /// Returns how long a message waits for its receipt before a query. A stream loses messages only
@@ -192,6 +217,7 @@ impl Stream {
         if self.unwritten.capacity() == 0 {
             self.unwritten = std::mem::take(writer.buffer);
         }
+        (self.unreported_since, self.is_report_due) = (None, false);
         let start = self.unwritten.len();
         write_record(&mut self.unwritten);
         record::seal(
@@ -204,17 +230,21 @@ impl Stream {
         self.write_position += (self.unwritten.len() - start) as u64;
     }
 
-    pub fn flush(&mut self, key: u64, writer: &mut PacketWriter<'_, impl Output>) {
+    pub fn flush(&mut self, now: Nanos, key: u64, writer: &mut PacketWriter<'_, impl Output>) {
         let can_ping = self.is_ping_due && !self.is_ping_unanswered;
-        if (can_ping || self.is_pong_due) && !self.is_blocked {
-            self.is_ping_due &= !can_ping;
-            self.is_ping_unanswered |= can_ping;
+        if (can_ping || self.is_pong_due || self.is_report_due) && !self.is_blocked {
+            if can_ping {
+                (self.is_ping_due, self.is_ping_unanswered) = (false, true);
+                self.ping_sent_at = now;
+            }
+            let report = self.is_report_due.then_some(Frame::Padding);
             let ping = can_ping.then_some(Frame::Ping);
             let pong = std::mem::take(&mut self.is_pong_due).then_some(Frame::Pong);
             self.append_record(key, writer, |buffer| {
                 record::begin(buffer);
                 ping.iter()
                     .chain(&pong)
+                    .chain(&report)
                     .for_each(|frame| frame.encode(buffer));
             });
         }

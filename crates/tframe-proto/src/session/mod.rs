@@ -27,6 +27,7 @@ mod shared_lease;
 mod slots;
 mod state;
 mod tag_index;
+mod transfers;
 
 pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
 pub use budget::{Charge, ReceiveBudget, Reservation, SendBudget, Usage};
@@ -38,3 +39,4 @@ pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket};
 pub use send_usage::SendUsage;
 pub use shared_lease::{ClockSample, SharedLease};
 pub use state::{Session, SessionSettings};
+pub use transfers::TransferMark;

@@ -113,6 +113,11 @@ impl Reassembly {
             .any(|(_, message)| message.granted_bytes > 0 && !message.is_unscheduled)
     }
 
+    pub fn find_last_granted(&self) -> Option<u64> {
+        let mut messages = self.messages.iter();
+        Some(*messages.rfind(|(_, message)| message.granted_bytes > 0)?.0)
+    }
+
     pub fn iter_reservations(&self) -> impl Iterator<Item = Reservation> {
         self.messages
             .values()

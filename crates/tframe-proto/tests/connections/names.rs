@@ -101,3 +101,107 @@ fn successor_that_started_during_its_predecessors_handshake_is_accepted() {
         assert_eq!(network.send_to_host(successor, 1), Ok(()));
     }
 }
+
+#[test]
+fn superseded_sender_stays_refused_by_a_restarted_receiver_that_had_dialled_it() {
+    for is_advertised in [false, true] {
+        let mut network = Network::default();
+        let start_receiver = |network: &mut Network, host| {
+            let receiver = network.start_process_with("", host, |config| {
+                config.advertised_address = is_advertised.then(|| get_address(PUBLIC_HOST))
+            });
+            network.processes[receiver].listener_address = Some(get_address(PUBLIC_HOST));
+            network.processes[receiver].source_address = get_address(PUBLIC_HOST);
+            receiver
+        };
+        let receiver = start_receiver(&mut network, 1);
+        let predecessor = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        let expected = Err(FailureReason::Rejected);
+        if !is_advertised {
+            assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), expected);
+        }
+        network.kill_process(receiver);
+        start_receiver(&mut network, 9);
+        network.run_for(SECOND);
+        assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), expected);
+    }
+}
+
+/// Lets a successor of `predecessor` reach `receiver_host`, and kills it.
+fn supersede_shard(network: &mut Network, predecessor: usize, receiver_host: u8) {
+    let successor = network.start_process_with("shard", 3, |config| config.fencing_token = Some(1));
+    assert_eq!(network.send_to_host(successor, receiver_host), Ok(()));
+    network.run_for(SECOND);
+    assert!(network.is_superseded(predecessor));
+    network.kill_process(successor);
+}
+
+#[test]
+fn superseded_sender_stays_refused_after_its_receiver_reattaches() {
+    let mut network = Network::default();
+    let start_receiver = |network: &mut Network, attach_count| {
+        network.start_process_with("", 1, |config| {
+            config.incarnation = tframe_proto::derive_incarnation(7, attach_count);
+            config.name = tframe_proto::format_default_name(config.address, config.incarnation);
+            config.process_start_time = Some(0);
+        })
+    };
+    let receiver = start_receiver(&mut network, 0);
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(predecessor, 1), Ok(()));
+    supersede_shard(&mut network, predecessor, 1);
+    network.kill_process(receiver);
+    start_receiver(&mut network, 1);
+    network.run_for(SECOND);
+    assert_eq!(
+        network.send_to_host(predecessor, 1),
+        Err(FailureReason::Rejected)
+    );
+}
+
+#[test]
+fn superseded_sender_reaches_a_clone_that_ran_beside_its_receiver() {
+    let mut network = Network::default();
+    for public_host in [PUBLIC_HOST, PUBLIC_HOST + 1] {
+        let clone = network.start_process("", 1);
+        network.processes[clone].listener_address = Some(get_address(public_host));
+    }
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.run_for(100 * SECOND);
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST + 1), Ok(()));
+}
+
+/// See `journal/bug-evicted-one-way-client-never-redials.md`.
+#[test]
+#[should_panic(expected = "is_dialable is false")]
+fn flow_budget_evicts_a_named_client_only_if_it_can_be_dialled() {
+    for is_dialable in [true, false] {
+        let mut network = Network::default();
+        let server =
+            network.start_process_with("server", 1, |config| config.limits.flow_budget = 2);
+        let client = network.start_process("client", 2);
+        network.processes[client]
+            .listener_address
+            .take_if(|_| !is_dialable);
+        assert_eq!(network.send_to_host(client, 1), Ok(()));
+        for host in 3..7 {
+            let other = network.start_process("", host);
+            assert_eq!(network.send_to_host(other, 1), Ok(()));
+        }
+        network.run_for(SECOND);
+        let peers = network.processes[client].engine.list_peers();
+        assert_eq!(
+            peers[0].path.is_none(),
+            is_dialable,
+            "is_dialable is {is_dialable}"
+        );
+        assert_eq!(
+            network.send_message(server, Destination::Name("client"), SECOND),
+            Ok(())
+        );
+    }
+}

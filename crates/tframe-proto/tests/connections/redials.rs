@@ -284,3 +284,45 @@ fn idle_client_behind_a_one_way_firewall_recovers_within_a_second() {
         "the client has not noticed the lost connection"
     );
 }
+
+#[test]
+fn stopped_backend_fails_no_message_for_a_live_one() {
+    let mut network = Network::default();
+    let [client, backend, _] = start_balanced_client(&mut network);
+    network.forwarded_address = None;
+    let destination = Destination::Name("a");
+    assert_eq!(network.send_message(client, destination, SECOND), Ok(()));
+    let expected = Err(FailureReason::Unreachable);
+    assert_eq!(network.send_to_host(client, BALANCER_HOST), expected);
+    network.run_for(SECOND);
+    network.kill_process(backend);
+    let start = network.now;
+    assert_eq!(network.send_message(client, destination, SECOND), expected);
+    assert!(network.now < start + 10 * MILLISECOND);
+}
+
+#[test]
+fn outage_is_not_taken_for_a_full_table() {
+    for is_outage in [false, true] {
+        let mut network = Network::default();
+        let server = network.start_process("server", 1);
+        let client = start_client(&mut network, false);
+        let other = network.start_process("", 3);
+        network.processes[other].is_partitioned = true;
+        assert!(network.send_to_host(client, 3).is_err());
+        network.run_for(13 * SECOND);
+        network.is_table_full = true;
+        network.processes[client].is_partitioned = is_outage;
+        network.run_for(4 * SECOND);
+        network.is_table_full = false;
+        network.processes[client].is_partitioned = false;
+        let counters = network.processes[client].engine.get_counters();
+        assert_eq!(counters.paths_evicted, u64::from(!is_outage));
+        if is_outage {
+            assert_eq!(
+                network.send_message(server, Destination::Name("client"), SECOND),
+                Ok(())
+            );
+        }
+    }
+}

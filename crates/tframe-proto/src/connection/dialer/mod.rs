@@ -2,6 +2,7 @@
 
 mod availability;
 mod ports;
+mod probes;
 mod redial;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use self::availability::Availability;
 pub use self::availability::MessageFailure;
 pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
+use self::probes::ProbeGate;
 pub use self::redial::AddressState;
 use self::redial::RedialPolicy;
 use super::failure::DialFailure;
@@ -19,15 +21,20 @@ use super::fallback::FallbackPolicy;
 use super::stall::StallWait;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
+use crate::session::TransferMark;
 use crate::timeouts::{
-    CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS, FIRST_CONNECT_TIMEOUT_NS,
-    FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS, MAX_CONNECT_TIMEOUT_NS,
-    MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS, MAX_REFUSAL_LIFETIME_NS,
-    MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS,
-    RESPONDER_DELAY_NS, RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
+    CANARY_DIAL_NS, CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS,
+    FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS,
+    MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
+    MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS,
+    PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS, RESPONDER_DELAY_NS, RESPONDER_RECOVERY_DELAY_NS,
+    STALL_NS,
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind};
+
+/// The wait for a SYN-ACK to a dial port, once a nearby peer has answered an ephemeral one.
+const PORT_SEARCH_TIMEOUT_NS: Nanos = CONNECT_TIMEOUT_NS / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DialState {
@@ -58,8 +65,16 @@ pub enum DialPurpose {
     Session,
     /// The session has a stream, which only a flow replaces.
     Probe,
-    /// Only the answer to the SYN matters.
-    TableCheck,
+    /// The connection carries no hello.
+    Test(DialTest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DialTest {
+    /// Whether a SYN passes the firewall's table.
+    Table,
+    /// Whether the peer of a stalled flow sends its offer promptly.
+    Stall,
 }
 
 /// How to make the next dial.
@@ -86,6 +101,8 @@ pub struct PathSummary {
     /// The time of the last arrival.
     pub received_at: Nanos,
     pub has_bad_records: bool,
+    /// Whether it ended during the transfer of a long message that the previous loss had restarted.
+    pub has_restarted_transfers: bool,
 }
 
 impl From<&crate::path::Path> for PathSummary {
@@ -99,6 +116,7 @@ impl From<&crate::path::Path> for PathSummary {
             has_bad_records: path
                 .get_flow()
                 .is_some_and(|flow| flow.has_received_bad_record()),
+            has_restarted_transfers: false,
         }
     }
 }
@@ -114,6 +132,9 @@ pub struct Dialer {
     pub fallback: FallbackPolicy,
     pub stall_wait: StallWait,
     pub redial: RedialPolicy,
+    pub probe_gate: ProbeGate,
+    /// The transfers that the last loss of a path restarted.
+    pub restarted_transfers: TransferMark,
     ports: PortSelector,
     availability: Availability,
     /// Dials in a row whose SYN got no answer.
@@ -139,6 +160,8 @@ pub struct Dialer {
     handshake_rtt_ns: Nanos,
     /// Whether the peer opened the last path.
     was_responder: bool,
+    /// Whether nothing has requested a path since a dial was last deferred.
+    is_background: bool,
 }
 
 impl Dialer {
@@ -152,11 +175,14 @@ impl Dialer {
             fallback: FallbackPolicy::default(),
             stall_wait: StallWait::default(),
             redial: RedialPolicy::default(),
+            probe_gate: ProbeGate::default(),
+            restarted_transfers: TransferMark::default(),
             ports: PortSelector::new(random.usize(..1 << 16)),
             availability: Availability::default(),
             dialled_at: now,
             handshake_rtt_ns: 0,
             was_responder: false,
+            is_background: false,
             connect_rtt_ns: None,
             unanswered_count: 0,
             backoff_count: 0,
@@ -242,6 +268,7 @@ impl Dialer {
     /// Delays a due background dial. Returns whether its interval has passed, so that it waits for its turn.
     pub fn defer_dial(&mut self, random: &mut fastrand::Rng) -> bool {
         let has_waited = self.is_deferred();
+        self.is_background = true;
         self.state = DialState::Deferred(match has_waited {
             true => Nanos::MAX,
             false => {
@@ -253,16 +280,22 @@ impl Dialer {
     }
 
     /// Schedules a dial to the alternate address. Returns false if there is none, or it has been tried.
-    pub fn try_alternate_address(&mut self, now: Nanos) -> bool {
+    pub fn try_alternate_address(&mut self, now: Nanos, state: AddressState) -> bool {
         let is_untried = self.alternate_address.is_some()
             && self.redial.address_state == AddressState::Uncontested;
         if is_untried {
-            self.redial.address_state = AddressState::TryingAlternate;
+            self.redial.address_state = state;
             self.swap_addresses();
             self.schedule_dial(now);
             self.request_path(now, REDIAL_NS);
         }
         is_untried
+    }
+
+    /// Returns to the address that has refused a dial.
+    pub fn confirm_refusal(&mut self) {
+        self.redial.address_state = AddressState::Refused;
+        self.swap_addresses();
     }
 
     fn swap_addresses(&mut self) {
@@ -283,6 +316,10 @@ impl Dialer {
         self.request_path(now, 0);
     }
 
+    pub fn is_background(&self) -> bool {
+        self.is_background
+    }
+
     pub fn is_deferred(&self) -> bool {
         matches!(self.state, DialState::Deferred(_))
     }
@@ -291,6 +328,7 @@ impl Dialer {
     pub fn request_path(&mut self, now: Nanos, duration: Nanos) {
         self.required_until = self.required_until.max(now + duration);
         self.redial.handle_request();
+        self.is_background = false;
         if self.availability.handle_request(now) && !self.is_dialing() {
             self.schedule_dial(now);
         }
@@ -350,6 +388,13 @@ impl Dialer {
         self.schedule_dial(now + add_jitter(random, self.fallback.get_probe_interval()));
     }
 
+    /// Makes the next dial use `port`, if it is among `dial_ports`.
+    pub fn prefer_port(&mut self, port: u16, dial_ports: &[u16]) {
+        if let Some(index) = dial_ports.iter().position(|&other| other == port) {
+            self.ports.set_index(index);
+        }
+    }
+
     /// Shares what is known of the dial ports with the other subflows to `address`.
     pub fn share_port_marks(&mut self, address: SocketAddr, table: &mut PortMarkTable) {
         self.ports.set_marks(table.get_marks(address));
@@ -364,14 +409,23 @@ impl Dialer {
         is_free: impl Fn(u16) -> bool,
     ) -> DialPlan {
         self.dialled_at = now;
+        let rtt_ns = self.last_rtt_ns.max(self.connect_rtt_ns);
+        let is_near = rtt_ns.is_some_and(|rtt_ns| 4 * rtt_ns <= PORT_SEARCH_TIMEOUT_NS);
+        self.ports
+            .set_attempts_per_port(1 + u8::from(is_near && !is_probe));
         let local_port = self.ports.select_port(now, is_probe, dial_ports, is_free);
         let doublings = if local_port.is_some() {
             0
         } else {
             self.unanswered_count.min(2)
         };
-        let connect_timeout_ns = match self.last_rtt_ns.max(self.connect_rtt_ns) {
+        let connect_timeout_ns = match rtt_ns {
             None => FIRST_CONNECT_TIMEOUT_NS << doublings,
+            Some(_)
+                if is_near && !is_probe && local_port.is_some() && self.ports.is_reachable() =>
+            {
+                PORT_SEARCH_TIMEOUT_NS
+            }
             Some(rtt) => (CONNECT_TIMEOUT_NS << doublings)
                 .min(MAX_CONNECT_TIMEOUT_NS)
                 .max(4 * rtt),
@@ -397,12 +451,18 @@ impl Dialer {
         random: &mut fastrand::Rng,
     ) {
         let path = path.into();
+        // A pause or an outage explains a loss that took longer to repair.
+        if now >= self.redial.get_loss_time() + CANARY_DIAL_NS + 4 * path.rtt_ns {
+            self.restarted_transfers = TransferMark::default();
+        }
+        self.probe_gate = ProbeGate::default();
         self.unanswered_count = 0;
         self.ports.finish_series();
         self.connect_rtt_ns = None;
         self.stall_wait = StallWait::default();
         self.redial.handle_path_opened();
         self.retry_until = 0;
+        self.is_background = false;
         self.was_responder = !path.is_initiator;
         self.backoff_count = 0;
         self.required_until = 0;
@@ -441,16 +501,15 @@ impl Dialer {
         if now >= established_at {
             self.redial.reset_interruptions();
         }
-        if !is_orderly && path.kind == PathKind::Framed {
+        if !is_orderly && loss != PathLoss::Revoked && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);
             // Packets arrived and were of no use, which neither a pause nor a partition explains.
             let is_damaged = path.has_bad_records
                 || (loss == PathLoss::Stalled && now < path.received_at + STALL_NS / 2);
-            if is_damaged
-                && loss != PathLoss::TagsFailed
-                && now < path.opened_at + STALL_NS + STALL_NS / 4
-            {
+            let is_unusable = path.has_restarted_transfers
+                || (is_damaged && now < path.opened_at + STALL_NS + STALL_NS / 4);
+            if is_unusable && loss != PathLoss::TagsFailed {
                 self.fallback.handle_unusable_flow();
             }
         }
@@ -535,6 +594,11 @@ impl Dialer {
                 PathLoss::ResetByPeer | PathLoss::ProtocolError | PathLoss::Refused,
             )
             | DialFailure::Inconclusive => self.ports.rotate_port(),
+            // A load balancer has selected another backend for this port.
+            DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) if has_path => {
+                self.ports.rotate_port();
+                self.probe_gate.record_other_backend();
+            }
             _ => {}
         }
         self.unanswered_count = if failure == DialFailure::Unanswered && !has_path {

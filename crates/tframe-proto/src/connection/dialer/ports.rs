@@ -64,8 +64,10 @@ pub struct PortSelector {
     /// The index before the first stalled handshake of a series.
     stall_start: Option<usize>,
     marks: SharedPortMarks,
-    /// Dial ports in a row that got no answer.
+    /// Dials in a row from dial ports that got no answer.
     unanswered_count: u8,
+    /// How often each port is tried once the peer is reachable. Random loss rarely takes every SYN.
+    attempts_per_port: u8,
     /// Whether the last dial from an ephemeral port was answered.
     is_reachable: bool,
 }
@@ -78,12 +80,21 @@ impl PortSelector {
             stall_start: None,
             marks: SharedPortMarks::default(),
             unanswered_count: 0,
+            attempts_per_port: 1,
             is_reachable: false,
         }
     }
 
     pub fn set_marks(&mut self, marks: SharedPortMarks) {
         self.marks = marks;
+    }
+
+    pub fn set_index(&mut self, index: usize) {
+        self.index = index;
+    }
+
+    pub fn set_attempts_per_port(&mut self, count: u8) {
+        self.attempts_per_port = count;
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -108,12 +119,18 @@ impl PortSelector {
             2 * (unanswered_ports.len() + marks.pending_ports.len()) < dial_ports.len();
         // Another outage may have begun since the peer was reachable.
         let limit = match (self.is_reachable, has_spare_ports) {
-            (true, true) => MAX_UNANSWERED_PORTS,
+            // One subflow at a time and on one port, so that such an outage costs only that.
+            (true, false) if self.unanswered_count == 0 && !marks.pending_ports.is_empty() => 0,
+            (true, false) if is_probe => 1,
+            (true, _) => MAX_UNANSWERED_PORTS * self.attempts_per_port,
             (false, true) => 1,
-            // One subflow at a time, so that such an outage costs one port.
-            (true, false) => u8::from(marks.pending_ports.is_empty()),
             (false, false) => 0,
         };
+        let is_repeated = self.unanswered_count > 0
+            && !(has_spare_ports && self.unanswered_count.is_multiple_of(self.attempts_per_port));
+        let repeated = self
+            .selected_port
+            .filter(|&port| is_repeated && is_free(port));
         let next = (self.index..self.index + dial_ports.len())
             .map(|index| (index, dial_ports[index % dial_ports.len()]))
             .find(|&(_, port)| {
@@ -144,7 +161,8 @@ impl PortSelector {
             .clone()
             .next_back()
             .filter(|&port| is_rationed && is_free(port));
-        self.selected_port = newest
+        self.selected_port = repeated
+            .or(newest)
             .or(next.map(|(_, port)| port))
             .or(oldest)
             .filter(|_| self.unanswered_count < limit);

@@ -20,6 +20,10 @@ pub enum AddressState {
     Uncontested,
     /// Another endpoint has answered, and the peer's alternate address is being dialled.
     TryingAlternate,
+    /// The address has refused a dial, perhaps for another backend, and the alternate one is being dialled.
+    CheckingRefusal,
+    /// The peer has not answered there either, so refusals count.
+    Refused,
     /// Another endpoint has answered, and the address may still return to the peer.
     Taken,
 }

@@ -44,6 +44,7 @@ impl Fixture {
             opened_at: self.now,
             received_at: self.now,
             has_bad_records: false,
+            has_restarted_transfers: false,
         };
         self.dialer
             .handle_path_opened(self.now, path, &mut self.random);
@@ -334,5 +335,45 @@ fn unanswered_probes_keep_trying_ports_without_a_half_open_entry() {
             fresh_at = now;
         }
         assert!(now < 300 * SECOND || now <= fresh_at + 12 * SECOND, "{now}");
+    }
+}
+
+#[test]
+fn repeated_reconnects_cause_no_fallback() {
+    let mut fixture = Fixture::new();
+    for _ in 0..10 {
+        let path = fixture.open_path(PathKind::Framed, true);
+        fixture.now += SECOND / 2;
+        (fixture.dialer).handle_path_lost(
+            fixture.now,
+            path,
+            PathLoss::Revoked,
+            &mut fixture.random,
+        );
+        assert!(
+            fixture
+                .plan_after(DialFailure::FramingBlocked)
+                .segment_limit
+                .is_some()
+        );
+    }
+}
+
+#[test]
+fn five_lost_syns_after_any_number_of_outages_cause_no_fallback() {
+    let mut fixture = Fixture::new();
+    for _ in 0..10 {
+        fixture.stall_flow(true, SECOND);
+        fixture.plan_dial();
+        assert_eq!(fixture.plan_after(DialFailure::Unanswered).local_port, None);
+        fixture.plan_after(DialFailure::EphemeralPort);
+        for _ in 0..5 {
+            assert!(
+                fixture
+                    .plan_after(DialFailure::Unanswered)
+                    .local_port
+                    .is_some()
+            );
+        }
     }
 }

@@ -36,6 +36,8 @@ use crate::{Nanos, Output, TcpParameters};
 
 /// Each side sends a small record and a full-size one.
 const VERIFICATION_RECORD_COUNT: u8 = 2;
+/// Further records with which an initiator asks for an empty segment. A retransmission may answer one.
+const MAX_ACK_REQUESTS: u8 = 3;
 /// A segment belongs to a flow that has not started if it is this close to position 0.
 const START_WINDOW_BYTES: u32 = 16 << 10;
 
@@ -97,6 +99,7 @@ pub struct Handshake {
     /// Whether a segment has had a tag, or PSH without payload. A proxy forwards neither.
     has_framed_header: bool,
     is_ack_due: bool,
+    ack_request_count: u8,
 }
 
 impl Handshake {
@@ -117,6 +120,7 @@ impl Handshake {
             verified_record_count: 0,
             has_framed_header: false,
             is_ack_due: false,
+            ack_request_count: 0,
         }
     }
 
@@ -281,6 +285,16 @@ impl Handshake {
                         && self.path.is_flushed() =>
                 {
                     return Ok(Some(Step::Finish(None)));
+                }
+                // The responder's records carried its acknowledgment, under a rewritten window. It
+                // answers another record with an empty segment.
+                State::Verifying
+                    if self.verified_record_count >= VERIFICATION_RECORD_COUNT
+                        && self.ack_request_count < MAX_ACK_REQUESTS
+                        && self.path.is_flushed() =>
+                {
+                    self.ack_request_count += 1;
+                    self.path.push_handshake_frame(Frame::Padding, 0);
                 }
                 _ => {}
             }

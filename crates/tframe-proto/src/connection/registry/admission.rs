@@ -159,9 +159,15 @@ impl Registry {
             .is_some_and(|admitted_at| now < admitted_at + FORGET_NS)
     }
 
-    fn check_hellos(&self, hellos: &HelloPair) -> Result<(), AdmissionError> {
-        if hellos.remote.name == hellos.local.name || self.local.is_name_fenced(&hellos.remote.name)
-        {
+    fn check_hellos(&mut self, hellos: &HelloPair) -> Result<(), AdmissionError> {
+        let remote = &hellos.remote;
+        let is_fenced = self.local.is_name_fenced(remote);
+        if is_fenced && let Some(address) = hellos.get_dialled_address() {
+            // The peer's successor may answer at this address too.
+            let location = hellos.get_remote_location();
+            (self.local).add_fence(0, &remote.name, remote.incarnation, location, [address]);
+        }
+        if is_fenced || remote.name == hellos.local.name {
             return Err(AdmissionError::Rejected(Rejection::Denied));
         }
         Ok(())
@@ -270,9 +276,9 @@ impl Registry {
             .build_credentials(now, &admission.hellos, admission.local_session, peer_secret)
     }
 
-    /// Handles the rejection of this endpoint as superseded during a handshake. Returns whether the
-    /// application must be told.
-    pub fn fence_candidate(&mut self, now: Nanos, admission: &Admission) -> bool {
+    /// Handles the rejection of this endpoint as superseded during a handshake that began at `opened_at`.
+    /// Returns whether the application must be told.
+    pub fn fence_candidate(&mut self, opened_at: Nanos, admission: &Admission) -> bool {
         let (hello, location) = (
             &admission.hellos.remote,
             admission.hellos.get_remote_location(),
@@ -286,7 +292,7 @@ impl Registry {
                 .is_some_and(|incumbent| incumbent.location != location);
         !is_doubtful
             && self.local.add_fence(
-                now.saturating_sub(LEASE_NS),
+                opened_at,
                 &hello.name,
                 hello.incarnation,
                 location,
@@ -295,10 +301,17 @@ impl Registry {
     }
 
     /// Handles the same rejection from a peer's incumbent, on a path that was opened at `opened_at`.
-    pub fn fence_incumbent(&mut self, peer: PeerId, opened_at: Nanos) -> bool {
+    /// The peer has also answered at `alternate_address`.
+    pub fn fence_incumbent(
+        &mut self,
+        peer: PeerId,
+        opened_at: Nanos,
+        alternate_address: Option<SocketAddr>,
+    ) -> bool {
         let addresses = Vec::from_iter(
             self.iter_accepted(peer)
-                .filter_map(|(_, entry)| entry.address),
+                .filter_map(|(_, entry)| entry.address)
+                .chain(alternate_address),
         );
         self.peers.get(peer).is_some_and(|peer| {
             let incumbent = peer.succession.get_incumbent();

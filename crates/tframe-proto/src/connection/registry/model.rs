@@ -193,7 +193,7 @@ impl State {
                     self.is_informed[sender] = true;
                     let registry = &mut self.senders[sender].registry;
                     match is_from_sender {
-                        true => registry.fence_incumbent(admissions[0].peer, now),
+                        true => registry.fence_incumbent(admissions[0].peer, now, None),
                         false => registry.fence_candidate(now, &admissions[1]),
                     };
                 }

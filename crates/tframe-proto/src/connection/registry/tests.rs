@@ -133,7 +133,7 @@ impl Node {
         };
         self.registry.end_connection(ids[0]);
         if rejection == Rejection::Superseded {
-            self.registry.fence_incumbent(admissions[0].peer, now);
+            self.registry.fence_incumbent(admissions[0].peer, now, None);
         }
         Err(rejection)
     }

@@ -297,7 +297,10 @@ impl Engine {
                 .get_dial_address()
                 .or(dialer.address),
         };
-        dialer.alternate_address = alternate_address;
+        // After a dial to the peer's own address, the alternate one is the load balancer's.
+        dialer.alternate_address = alternate_address.or(dialer
+            .alternate_address
+            .filter(|&address| hellos.is_initiator && Some(address) != dialer.address));
         dialer.is_forced_tcp = self
             .group
             .with_registry(|registry| registry.is_forced_tcp(id));
@@ -330,11 +333,16 @@ impl Engine {
     }
 
     /// Handles a `Reject` that follows both hellos of a handshake.
-    pub(crate) fn handle_rejection(&mut self, admission: &Admission, rejection: Rejection) {
+    pub(crate) fn handle_rejection(
+        &mut self,
+        opened_at: Nanos,
+        admission: &Admission,
+        rejection: Rejection,
+    ) {
         if rejection == Rejection::Superseded
             && self
                 .group
-                .with_registry(|registry| registry.fence_candidate(self.polled_at, admission))
+                .with_registry(|registry| registry.fence_candidate(opened_at, admission))
         {
             let event = crate::Event::Peer {
                 peer: admission.peer,

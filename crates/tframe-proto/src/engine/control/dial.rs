@@ -7,7 +7,7 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -76,6 +76,15 @@ impl Engine {
             return;
         }
         let is_forced = subflow.dialer.is_forced_tcp || self.control.is_forced_tcp;
+        if has_path
+            && !is_forced
+            && !subflow
+                .dialer
+                .probe_gate
+                .poll_transfers(&mut subflow.session)
+        {
+            return subflow.dialer.postpone_dial(now + RESOURCE_RETRY_NS);
+        }
         // While many flows are being replaced, the count of sessions in fallback is still too low to ration by.
         if has_path
             && (is_forced
@@ -83,6 +92,19 @@ impl Engine {
                 || !self.group.lock_directory().begin_probe(now, id))
         {
             return subflow.dialer.schedule_probe(now, &mut self.random);
+        }
+        // Only the stream's own port is known to reach its backend. If it no longer does, open messages would fail.
+        if let Some(path) = subflow.session.get_path()
+            && subflow
+                .dialer
+                .probe_gate
+                .has_tried_other_ports(self.config.dial_ports.len())
+            && subflow.is_idle(now)
+        {
+            let dialer = &mut subflow.dialer;
+            dialer.prefer_port(path.get_key().local_port, &self.config.dial_ports);
+            dialer.request_path(now, REDIAL_NS);
+            return self.handle_path_loss(now, index, PathLoss::Replaced);
         }
         if !is_urgent {
             if subflow.dialer.defer_dial(&mut self.random) {
@@ -254,6 +276,27 @@ impl Engine {
             {
                 return self.abandon_address(now, id);
             }
+            _ if address_state == AddressState::CheckingRefusal
+                && !matches!(result, DialResult::Failed(failure) if failure.has_next_step()) =>
+            {
+                subflow.dialer.confirm_refusal();
+                PathLoss::Refused.into()
+            }
+            // A load balancer may have selected a stopped backend. Unsent messages for it dial it again.
+            DialResult::Failed(DialFailure::Lost(PathLoss::Refused))
+                if !has_path
+                    && address_state == AddressState::Uncontested
+                    && subflow.dialer.alternate_address.is_some()
+                    && subflow.session.has_unresolved_messages() =>
+            {
+                self.group
+                    .with_registry(|registry| registry.release_address(id));
+                self.reroute_messages(now, id);
+                if let Some(subflow) = self.data.subflows.activate(id) {
+                    (subflow.dialer).try_alternate_address(now, AddressState::CheckingRefusal);
+                }
+                return;
+            }
             DialResult::Failed(failure) => {
                 (subflow.dialer.redial).classify_failure(now, failure, subflow.has_verified_address)
             }
@@ -290,7 +333,10 @@ impl Engine {
             DialResult::Reached(_) => {
                 self.reroute_messages(now, id);
                 if !(self.data.subflows.activate(id)).is_some_and(|subflow| {
-                    subflow.address.is_none() && subflow.dialer.try_alternate_address(now)
+                    subflow.address.is_none()
+                        && subflow
+                            .dialer
+                            .try_alternate_address(now, AddressState::TryingAlternate)
                 }) {
                     self.abandon_address(now, id);
                 }
@@ -305,6 +351,7 @@ impl Engine {
         ) {
             self.group.lock_directory().end_probe(now, id);
         }
+        let is_background = subflow.dialer.is_background();
         self.counters.dials_unanswered += u64::from(failure == DialFailure::Unanswered);
         let message_failure =
             subflow
@@ -312,7 +359,9 @@ impl Engine {
                 .handle_failure(now, failure, has_path, &mut self.random);
         self.apply_message_failure(index, message_failure);
         if failure == DialFailure::Unanswered {
-            self.begin_table_check(now);
+            if !is_background {
+                self.begin_table_check(now);
+            }
             if let Some(probe) = self
                 .group
                 .with_registry(|registry| registry.restart_claim_wait(id))

@@ -84,7 +84,11 @@ impl Engine {
         let is_newly_fenced = self.group.with_registry(|registry| {
             registry.end_connection(subflow.id);
             loss == PathLoss::Rejected(Rejection::Superseded)
-                && registry.fence_incumbent(subflow.peer, path.get_open_time())
+                && registry.fence_incumbent(
+                    subflow.peer,
+                    path.get_open_time(),
+                    subflow.dialer.alternate_address,
+                )
         });
         if is_newly_fenced {
             subflow.report_event(PeerEvent::Superseded, &mut self.delivery.events);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::connection::Notice;
+use crate::connection::{Notice, PathSummary};
 use crate::engine::Engine;
 use crate::path::{Carrier, FlowKey, Path, PathLoss, Stream};
 use crate::timeouts::REDIAL_NS;
@@ -147,6 +147,9 @@ impl Engine {
             PathLoss::Goodbye if is_peer_closing => PathLoss::Finished,
             _ => loss,
         };
+        let (session, dialer) = (&subflow.session, &mut subflow.dialer);
+        let has_restarted_transfers = session.has_transfers(dialer.restarted_transfers);
+        dialer.restarted_transfers = session.mark_transfers();
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;
@@ -158,9 +161,13 @@ impl Engine {
         }
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
+        let summary = PathSummary {
+            has_restarted_transfers,
+            ..PathSummary::from(&path)
+        };
         let failure = subflow
             .dialer
-            .handle_path_lost(now, &path, loss, &mut self.random);
+            .handle_path_lost(now, summary, loss, &mut self.random);
         self.apply_message_failure(index, failure);
         if matches!(loss, PathLoss::Stalled | PathLoss::Displaced) {
             // Whatever broke this path may have broken idle ones, which would stall one after another.

@@ -1,9 +1,11 @@
 //! Keeping a stalled flow through a pause or a partition.
 
 use crate::Nanos;
+use crate::connection::{DialFailure, DialTest};
 use crate::engine::Engine;
+use crate::event::SubflowId;
 use crate::path::PathLoss;
-use crate::timeouts::{MIN_RESPONSIVE_NS, STALL_NS};
+use crate::timeouts::{MIN_RESPONSIVE_NS, MIN_STALL_CHECK_NS, PROMPT_ANSWER_NS, STALL_NS};
 
 impl Engine {
     /// Handles a timeout of a subflow's path.
@@ -25,6 +27,49 @@ impl Engine {
             && !self.group.lock_directory().pings.has_late_answers(now)
     }
 
+    /// Dials the peer of a flow that has waited since `wait_start`, unless pings show its state.
+    fn begin_stall_test(&mut self, now: Nanos, id: SubflowId, wait_start: Nanos) -> Option<()> {
+        let dialer = &mut self.data.subflows.find(id)?.dialer;
+        let (wait, canary) = (&mut dialer.stall_wait, &mut self.control.canary);
+        if wait.is_testing
+            || (self.group.lock_directory().pings).is_reliable(now, dialer.address?)
+            || !canary.admit_test(now, wait.tested_at >= Some(wait_start))
+        {
+            return None;
+        }
+        (wait.tested_at, wait.is_testing) = (Some(now), true);
+        self.begin_test_dial(now, id, DialTest::Stall)
+    }
+
+    /// Ends the wait of a flow whose peer has answered a new connection promptly, and has not answered
+    /// the retransmission that left with its SYN.
+    pub(super) fn finish_stall_test(
+        &mut self,
+        now: Nanos,
+        id: SubflowId,
+        started_at: Nanos,
+        result: DialFailure,
+    ) -> Option<()> {
+        let subflow = self.data.subflows.activate(id)?;
+        let wait = &mut subflow.dialer.stall_wait;
+        wait.is_testing = false;
+        let path = subflow.session.get_path_mut()?;
+        if result != DialFailure::EphemeralPort
+            || wait.get_start(now)? > started_at
+            || path.get_receive_time() >= started_at
+        {
+            return None;
+        }
+        if now > started_at + PROMPT_ANSWER_NS + 4 * path.get_rtt() {
+            // The peer has resumed, so the next test is conclusive.
+            wait.tested_at = None;
+            return None;
+        }
+        wait.forbid(now);
+        path.get_flow_mut()?.postpone_stall(now + MIN_RESPONSIVE_NS);
+        Some(())
+    }
+
     /// Returns `None` if the path must end.
     fn postpone_stall(&mut self, now: Nanos, index: u32, loss: PathLoss) -> Option<()> {
         let stall_wait = &self.data.subflows.get(index)?.dialer.stall_wait;
@@ -41,15 +86,11 @@ impl Engine {
             && self.control.shutdown_deadline.is_none()
             && !is_replacing
             && !subflow.session.has_fail_fast_messages();
-        // A responder's RST may be lost, so it is the canary only if no initiator's flow has stalled too.
-        let may_be_canary = match wait_start {
-            None => path.is_initiator(),
-            // The last canary's peer may be dead.
-            Some(_) => !self.group.lock_directory().pings.is_reliable(now, address),
-        };
+        // A responder's RST may be lost, so it is no canary.
+        let (id, may_be_canary) = (subflow.id, wait_start.is_none() && path.is_initiator());
         if !can_wait
             || (wait_start.is_none() && !is_silent)
-            || (may_be_canary && self.control.canary.select_canary(now, subflow.id))
+            || (may_be_canary && self.control.canary.select_canary(now, id))
         {
             return None;
         }
@@ -60,6 +101,9 @@ impl Engine {
         // The first check is left to the canary, so that a fleet-wide block causes no burst of pings.
         if wait_start.is_some() {
             self.send_ping(now, address, rtt_ns)?;
+        }
+        if let Some(start) = wait_start.filter(|start| now >= start + 2 * MIN_STALL_CHECK_NS) {
+            self.begin_stall_test(now, id, start);
         }
         let subflow = self.data.subflows.get_mut(index)?;
         let check_at = subflow.dialer.stall_wait.schedule_check(

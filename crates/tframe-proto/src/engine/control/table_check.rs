@@ -1,11 +1,10 @@
 //! The test dials of `TableCheck`.
 
 use crate::Nanos;
-use crate::connection::{DialFailure, DialPlan, DialPurpose, PathUsage};
+use crate::connection::{DialFailure, DialTest, PathUsage};
 use crate::engine::Engine;
 use crate::engine::data::subflow::{Subflow, SubflowTable};
 use crate::event::SubflowId;
-use crate::timeouts::MAX_FIRST_CONNECT_TIMEOUT_NS;
 
 impl Engine {
     pub(crate) fn begin_table_check(&mut self, now: Nanos) {
@@ -25,31 +24,25 @@ impl Engine {
             .control
             .handshakes
             .table_check
-            .begin_test(|usage| is_unused(now, &self.data.subflows, usage));
+            .begin_test(now, |usage| is_unused(now, &self.data.subflows, usage));
         if let Some(id) = id
-            && let Some(address) = self
-                .data
-                .subflows
-                .get(id.index)
-                .and_then(|subflow| subflow.dialer.address)
+            && let Some(subflow) = self.data.subflows.activate(id)
         {
-            let plan = DialPlan {
-                purpose: DialPurpose::TableCheck,
-                local_port: None,
-                segment_limit: None,
-                keeps_ephemeral_port: false,
-                connect_timeout_ns: MAX_FIRST_CONNECT_TIMEOUT_NS,
-            };
-            self.begin_dial(now, id, address, plan);
+            subflow.session.send_urgent_token(now);
+            self.begin_test_dial(now, id, DialTest::Table);
         }
     }
 
-    pub(crate) fn finish_test_dial(&mut self, now: Nanos, result: DialFailure) {
-        let usage = self
-            .control
-            .handshakes
-            .table_check
-            .finish_test(now, result != DialFailure::Unanswered);
+    pub(crate) fn finish_table_test(&mut self, now: Nanos, result: DialFailure) {
+        let check = &mut self.control.handshakes.table_check;
+        let is_outage = check.get_test().is_some_and(|(id, tested_at)| {
+            let path = (self.data.subflows.find(id)).and_then(|subflow| subflow.session.get_path());
+            path.is_none_or(|path| path.get_receive_time() < tested_at)
+        });
+        if is_outage && result == DialFailure::Unanswered {
+            return check.skip_path(now);
+        }
+        let usage = check.finish_test(now, result != DialFailure::Unanswered);
         if let Some((id, _)) = usage.filter(|&usage| is_unused(now, &self.data.subflows, usage)) {
             self.close_idle_path(now, id.index);
         }

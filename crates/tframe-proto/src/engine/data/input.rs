@@ -6,7 +6,7 @@ use crate::congestion::PacketArrival;
 use crate::engine::group::Handoff;
 use crate::engine::{Engine, Route};
 use crate::path::ETHERNET_OVERHEAD_BYTES;
-use crate::path::{Cursor, Envelope, FlowKey, PathLoss, Stream};
+use crate::path::{Cursor, Envelope, FlowKey, Path, PathLoss, Stream};
 use crate::wire::packet::{ACK, FIN, Options, PSH, ParseError, RST, SYN, Segment};
 use crate::wire::{record, starts_with_offer, tag};
 use crate::{Action, CloseMode, Nanos, ReceivedPacket, StreamId};
@@ -206,7 +206,7 @@ impl Engine {
     }
 
     /// Returns a stream of this engine. The driver is told to close an unknown one.
-    fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Stream> {
+    fn find_stream(&mut self, now: Nanos, id: StreamId) -> Option<&mut Path> {
         // The stream's state, and records that another engine has read, may be in the hand-off queue.
         self.handle_handoffs(now);
         let path = match self.data.streams.get(&id) {
@@ -226,7 +226,7 @@ impl Engine {
                 return None;
             }
         };
-        path.get_stream_mut()
+        Some(path)
     }
 
     /// Starts to load the state of a stream that is about to be read, and of the one after it.
@@ -250,7 +250,7 @@ impl Engine {
             .add_received_bytes(Stream::compute_wire_bytes(bytes.len(), self.config.mtu));
         let Some((completed, records)) = self
             .find_stream(now, stream)
-            .map(|stream| stream.split_records(bytes))
+            .and_then(|path| path.receive_stream_bytes(now, bytes))
         else {
             return;
         };
@@ -319,7 +319,7 @@ impl Engine {
 
     /// Resumes writing after a partial write.
     pub fn handle_stream_writable(&mut self, now: Nanos, stream: StreamId) {
-        if let Some(stream) = self.find_stream(now, stream) {
+        if let Some(stream) = self.find_stream(now, stream).and_then(Path::get_stream_mut) {
             stream.handle_writable();
         }
     }

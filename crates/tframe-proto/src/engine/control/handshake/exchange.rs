@@ -149,7 +149,8 @@ impl Engine {
             if let Err(DialFailure::Lost(PathLoss::Rejected(rejection))) = step
                 && let Some(admission) = opening.admission.take()
             {
-                self.handle_rejection(&admission, rejection);
+                let opened_at = opening.handshake.get_path().get_open_time();
+                self.handle_rejection(opened_at, &admission, rejection);
                 return step.map(|_| false);
             }
             if matches!(
@@ -170,6 +171,9 @@ impl Engine {
             match step? {
                 None => return Ok(false),
                 Some(Step::SendHello { has_peer_declined }) => {
+                    if let Some(DialPurpose::Test(_)) = opening.dial.map(|dial| dial.plan.purpose) {
+                        return Err(DialFailure::EphemeralPort);
+                    }
                     if let Some(peer) = opening
                         .dial
                         .filter(|_| has_peer_declined)

@@ -10,7 +10,8 @@ use std::net::SocketAddr;
 pub(crate) use self::table::HandshakeTable;
 use self::table::{Dial, Entry, Opening};
 use crate::connection::{
-    ClosingPath, DialFailure, DialPlan, DialPurpose, DialResult, FramingSettings, Handshake,
+    ClosingPath, DialFailure, DialPlan, DialPurpose, DialResult, DialTest, FramingSettings,
+    Handshake,
 };
 use crate::engine::group::{Command, Target};
 use crate::engine::{Engine, Route};
@@ -193,7 +194,7 @@ impl Engine {
             return;
         };
         handshake.handle_connected(now, parameters);
-        let cause = if dial.plan.purpose == DialPurpose::TableCheck {
+        let cause = if let DialPurpose::Test(DialTest::Table) = dial.plan.purpose {
             return self.fail_handshake(now, index, DialFailure::EphemeralPort);
         } else if !handshake.can_frame() {
             return;
@@ -295,16 +296,20 @@ impl Engine {
         };
         self.counters.dropped_version_mismatch +=
             u64::from(matches!(failure, DialFailure::VersionMismatch(_)));
-        match self.abandon_handshake(index, loss) {
-            Some(dial) if dial.plan.purpose == DialPurpose::TableCheck => {
-                self.finish_test_dial(now, failure)
+        let started_at = (self.control.handshakes.get(index))
+            .map_or(now, |entry| entry.get_path().get_open_time());
+        let Some(dial) = self.abandon_handshake(index, loss) else {
+            return;
+        };
+        match dial.plan.purpose {
+            DialPurpose::Test(test) => {
+                self.finish_test_dial(now, dial.peer, test, started_at, failure)
             }
-            Some(dial) => self.route_command(
+            DialPurpose::Session | DialPurpose::Probe => self.route_command(
                 now,
                 Target::Subflow(dial.peer),
                 Command::FinishDial(DialResult::Failed(failure)),
             ),
-            None => {}
         }
     }
 
