@@ -30,16 +30,16 @@ def test_repeated_pauses_cause_no_fallback(lab: Lab, paused: str, pause_s: float
 )
 @pytest.mark.usefixtures("raise_priority")
 def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str) -> None:
-    """Of six flows that stall together, one per second is always replaced."""
+    """Of six flows that stall together, one is always replaced."""
     network, cluster = lab.create_network(), lab.cluster
     client = cluster.spawn_process("client", network.hosts[0])
     servers = [cluster.spawn_process(f"server{i}", network.hosts[1], port=PORT + 10 * i) for i in range(6)]
     cluster.wait_for_ready(client, *servers)
     for server in servers:
         lab.check_delivery(client, by_address(server), server)
-    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists add @dialled {{ tcp dport }} accept"]
+    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists accept"]
     rules += [f"{SYN_ONLY} drop"] * ("without_pings" in fault)
-    network.set_rules("dials", *rules, objects="set dialled { typeof tcp dport; flags dynamic; }")
+    network.set_rules("dials", *rules)
     network.set_rules("outage", "drop" if "partition" in fault else "")
     paused_servers = servers if fault == "pause" else []
     for server in paused_servers:
@@ -52,24 +52,19 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
         cluster.send(client, by_address(servers[0]), 100, 2000)
         cluster.run_for(0.05)
     indices = cluster.send_all([(client, by_address(server)) for server in servers[has_dead_peer:]], 5000)
-
-    def count_redialled_servers() -> int:
-        listing = network.router.run_command("nft list set ip dials dialled")
-        return sum(str(server.port) in listing for server in servers)
-
-    if "without_pings" not in fault:
-        cluster.run_for(1)
-        assert count_redialled_servers() <= 1
-        cluster.run_for(0.5)
+    cluster.run_for(0 if "without_pings" in fault else 1.5)
     network.clear_rules("outage")
     start = time.monotonic()
     for server in paused_servers:
         server.resume()
+    for index in indices:
+        cluster.wait_for_outcome(index)
+    counters = cluster.run_pipe_command(client, command="status")["engine"]["counters"]
     cluster.check_promises(allow_failures=has_dead_peer)
     cluster.check_confirmed(indices)
     lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
-    assert recovery_s < 1 + has_dead_peer
-    assert count_redialled_servers() in ([6] if "flush" in fault else [1, 2])
+    assert recovery_s < 1
+    assert counters["paths_opened"] - len(servers) == (6 - has_dead_peer if "flush" in fault else 1)
 
 
 @pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])

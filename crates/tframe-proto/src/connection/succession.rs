@@ -107,10 +107,6 @@ impl Succession {
         {
             return decision;
         }
-        // This candidate is no successor, so a paused incumbent keeps its session as long as its path.
-        if order == Some(Ordering::Equal) && reachability == Reachability::Connected {
-            return Decision::Wait;
-        }
         // Refusing a likely successor of a silent incumbent would lock the name for good.
         let decision = match order.or_else(|| candidate.start.compare(&incumbent.start, u64::MAX)) {
             Some(Ordering::Equal | Ordering::Greater) => Decision::Successor,
