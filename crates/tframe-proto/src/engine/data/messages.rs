@@ -321,8 +321,10 @@ impl Engine {
                 };
                 let others = self.group.with_registry(|registry| {
                     registry.set_forced_tcp(id, forced);
+                    // A release also needs this link from the address to a peer that was forced by name.
+                    let stating_subflows = registry.force_stating_peers(id);
                     match forced {
-                        true => registry.force_stating_peers(id),
+                        true => stating_subflows,
                         false => registry.take_forced_subflows(id),
                     }
                 });
