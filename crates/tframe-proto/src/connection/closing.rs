@@ -1,5 +1,6 @@
 //! The orderly close of a path.
 
+use crate::event::SubflowId;
 use crate::path::{Envelope, PacketWriter, Path};
 use crate::timeouts::CLOSING_TIMEOUT_NS;
 use crate::wire::frame::Frame;
@@ -12,6 +13,8 @@ pub struct ClosingPath {
     is_shutdown: bool,
     is_fin_due: bool,
     has_sent_fin: bool,
+    /// The subflow that this side has evicted and when, unless a record has crossed the `Goodbye`.
+    pub eviction: Option<(SubflowId, Nanos)>,
 }
 
 impl ClosingPath {
@@ -28,6 +31,7 @@ impl ClosingPath {
             is_shutdown,
             is_fin_due,
             has_sent_fin: false,
+            eviction: None,
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Reassembly {
     announced_bytes: u64,
     /// When the peer last sent long data, or was given something new to send.
     progress_at: Nanos,
+    /// The same without unscheduled messages, which arrive even while no grant has room.
+    grant_progress_at: Nanos,
     /// Positions below this one are accounted for by holes in unscheduled messages.
     hole_position: u64,
     window: GrantWindow,
@@ -90,9 +92,9 @@ impl Reassembly {
         Ok(())
     }
 
-    /// Returns whether a message lacks granted tagged bytes, and no long data came after `cutoff`.
+    /// Returns whether a message lacks granted tagged bytes, and no granted data came after `cutoff`.
     pub fn is_stalled(&self, number: u64, cutoff: Nanos) -> bool {
-        self.progress_at < cutoff
+        self.grant_progress_at < cutoff
             && self.messages.get(&number).is_some_and(|message| {
                 message.slot != 0 && message.get_received_bytes() < message.granted_bytes
             })
@@ -387,7 +389,7 @@ impl Reassembly {
             self.started.retain(|&started| started != number);
         }
         if self.window.get_outstanding_bytes() == 0 {
-            self.progress_at = now;
+            (self.progress_at, self.grant_progress_at) = (now, now);
         }
         self.window.add_grant(now, bytes);
         path.push_control(Frame::Grant {
@@ -496,7 +498,9 @@ impl Reassembly {
         let Some(message) = self.messages.get(&number) else {
             return Ok(None);
         };
-        self.has_grant_update |= !message.is_unscheduled;
+        if !message.is_unscheduled {
+            (self.has_grant_update, self.grant_progress_at) = (true, now);
+        }
         self.progress_at = now;
         if !message.is_complete() {
             return Ok(None);
@@ -606,6 +610,21 @@ mod tests {
             add_unscheduled(&mut Reassembly::default(), 65_536, 1),
             MAX_MESSAGES
         );
+    }
+
+    #[test]
+    fn unscheduled_messages_do_not_hide_missing_granted_bytes() {
+        let mut reassembly = Reassembly::default();
+        add_unscheduled(&mut reassembly, 2, 2000);
+        let granted = reassembly.messages.get_mut(&0).unwrap();
+        (granted.is_unscheduled, granted.slot) = (false, 1);
+        let mut budget = ReceiveBudget::new(&Default::default(), Default::default());
+        for (number, is_stalled) in [(1, true), (0, false)] {
+            let result =
+                reassembly.take_complete(20, number, &mut budget, &mut Counters::default());
+            assert!(matches!(result, Ok(None)));
+            assert_eq!(reassembly.is_stalled(0, 10), is_stalled);
+        }
     }
 
     #[test]

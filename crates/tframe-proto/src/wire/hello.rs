@@ -79,7 +79,7 @@ pub struct Credentials {
 /// The first frame in which a side names itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Hello {
-    /// Optional features; none is defined, and unknown bits are ignored.
+    /// A set of `FEATURE_` bits. Unknown ones are ignored.
     pub features: u64,
     /// The checksum key that the recipient must use from now on. It is also the handshake's nonce.
     pub key: u64,
@@ -155,6 +155,9 @@ impl Credentials {
 }
 
 impl Hello {
+    /// The initiator is draining, and dials only to finish its open work.
+    pub const FEATURE_DRAINING: u64 = 1;
+
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
         write_integer(&mut body, self.features);

@@ -138,6 +138,20 @@ fn messages_time_out_while_their_peer_keeps_moving_on_a_full_link() {
     assert_no_violation(20_157_914);
 }
 
+#[test]
+fn connection_to_the_endpoint_itself_keeps_no_peer_out() {
+    for seed in [94_008, 20_030_122, 20_078_686, 20_134_142, 20_147_460] {
+        assert_no_violation(seed);
+    }
+}
+
+/// See `journal/bug-half-open-socket-delays-proof.md`.
+#[test]
+#[should_panic(expected = "ReconnectInTime")]
+fn half_open_socket_delays_no_reconnection() {
+    assert_no_violation(20_150_800);
+}
+
 /// In this schedule three engines resume together, and one expires another's sends in a long pass.
 #[test]
 fn timeout_on_another_core_is_not_reported_early() {

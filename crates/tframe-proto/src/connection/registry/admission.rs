@@ -221,8 +221,12 @@ impl Registry {
             .is_some_and(|entry| entry.key.is_some());
         let has_room = match known_peer.map_or(0, |peer| self.iter_subflows(peer).count()) {
             0 => {
+                // A stated address may lead to this endpoint itself, which must keep no peer out.
+                let has_loopback = (self.peers.find_name(&hellos.local.name))
+                    .is_some_and(|peer| self.iter_subflows(peer).next().is_some());
                 replaces_peer
-                    || self.peers.get_active_count() < self.max_peers + self.get_pending_evictions()
+                    || self.peers.get_active_count() - usize::from(has_loopback)
+                        < self.max_peers + self.get_pending_evictions()
             }
             subflow_count => existing.is_some() || subflow_count < MAX_SUBFLOWS_PER_PEER,
         };

@@ -19,8 +19,13 @@ impl Engine {
     /// Returns the hello of a connection that `dialer` has opened to `address`.
     pub(crate) fn build_hello(&mut self, dialer: SubflowId, address: SocketAddr) -> Box<Hello> {
         let key = self.control.secrets.draw_u64();
-        self.group
-            .with_registry(|registry| registry.build_hello(dialer, address, key).into())
+        let mut hello = self
+            .group
+            .with_registry(|registry| registry.build_hello(dialer, address, key));
+        if self.control.shutdown_deadline.is_some() {
+            hello.features |= Hello::FEATURE_DRAINING;
+        }
+        hello.into()
     }
 
     /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.
@@ -35,7 +40,7 @@ impl Engine {
             .group
             .with_registry(|registry| registry.record_own_hello(hello))
             || now < self.control.ready_at
-            || !self.is_admitting(hello.incarnation)
+            || !self.is_admitting(hello)
         {
             return Err(Rejection::Retry);
         }

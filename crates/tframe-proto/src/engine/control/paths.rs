@@ -197,7 +197,7 @@ impl Engine {
     pub(crate) fn close_idle_path(&mut self, now: Nanos, index: u32) {
         if let Some(path) = self.detach_path(now, index, PathLoss::Goodbye) {
             self.counters.paths_evicted += 1;
-            self.begin_closing(now, path, Some(Frame::Goodbye));
+            self.begin_eviction(now, index, path);
         }
     }
 

@@ -5,6 +5,7 @@ use crate::path::PathLoss;
 use crate::session::Usage;
 use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS};
 use crate::wire::frame::Frame;
+use crate::wire::hello::Hello;
 use crate::{FailureReason, Nanos};
 
 impl Engine {
@@ -49,15 +50,17 @@ impl Engine {
         is_draining
     }
 
-    /// Returns whether a peer's `incarnation` may connect. A drain admits only those that it waits for.
-    pub(crate) fn is_admitting(&self, incarnation: u64) -> bool {
+    /// Returns whether the sender of `hello` may connect. A drain admits the peers that it waits for, and
+    /// draining ones, because two drains would otherwise each wait for the other's successor.
+    pub(crate) fn is_admitting(&self, hello: &Hello) -> bool {
         self.control.shutdown_deadline.is_none_or(|deadline| {
             let directory = self.group.lock_directory();
             self.polled_at < deadline
-                && directory
-                    .draining_peers
-                    .values()
-                    .any(|peers| peers.contains(&incarnation))
+                && (hello.features & Hello::FEATURE_DRAINING != 0
+                    || directory
+                        .draining_peers
+                        .values()
+                        .any(|peers| peers.contains(&hello.incarnation)))
         })
     }
 

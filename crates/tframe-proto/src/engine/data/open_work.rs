@@ -51,7 +51,7 @@ impl Subflow {
         self.is_interrupted = true;
         // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
         // live one redials.
-        let may_have_exited = loss == PathLoss::ResetByPeer;
+        let may_have_exited = matches!(loss, PathLoss::Forgotten | PathLoss::ResetByPeer);
         self.redial_deadline = match may_have_exited && !self.has_verified_address {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,

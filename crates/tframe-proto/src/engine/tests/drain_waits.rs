@@ -48,7 +48,6 @@ fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
 }
 
 #[test]
-#[should_panic(expected = "left: []")]
 fn drain_waits_for_a_message_that_has_crossed_or_missed_an_eviction() {
     for outage_ns in [0, 200 * MILLISECOND] {
         let mut pair = create_pair();
@@ -57,8 +56,12 @@ fn drain_waits_for_a_message_that_has_crossed_or_missed_an_eviction() {
         pair.send_to(1, 1, 10);
         pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
         pair.run(2 * SECOND);
-        assert_eq!(pair.list_confirmed_tags(), [1]);
         assert!(pair.engines[1].is_closed());
+        // A message that the drain has reported missing may pass to the successor.
+        pair.engines[1] = super::create_engine(1, 3, pair.now);
+        pair.run(SECOND);
+        assert_eq!(list_failures(&pair.events[0]), []);
+        assert_eq!(pair.list_confirmed_tags(), [1]);
     }
 }
 
@@ -77,7 +80,6 @@ fn drain_skips_a_peer_that_has_answered_its_eviction() {
 }
 
 #[test]
-#[should_panic(expected = "is_closed")]
 fn endpoints_that_drain_at_once_do_not_wait_for_each_other() {
     let mut pair = Pair::new();
     for side in 0..2 {

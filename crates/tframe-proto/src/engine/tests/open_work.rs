@@ -71,7 +71,7 @@ fn draining_endpoint_admits_no_new_session() {
     pair.engines[0] = create_engine(0, 3, pair.now);
     // The lost session keeps the drain open, and is not dialled.
     let subflow = pair.engines[1].data.subflows.get_mut(0).unwrap();
-    subflow.dialer.address = None;
+    (subflow.dialer.address, subflow.has_verified_address) = (None, true);
     pair.send_to(1, 1, 10);
     pair.run(2 * SECOND);
     assert!(!pair.engines[1].is_closed());

@@ -63,3 +63,10 @@ fn responders_send_by_address_with_a_full_table() {
 fn small_flow_budget_causes_no_failure_or_fallback() {
     check_seeds(TrafficKind::FlowChurn, 0..100);
 }
+
+/// See `journal/bug-fail-fast-fails-in-churn.md`.
+#[test]
+#[should_panic(expected = "Failed(Unreachable")]
+fn fail_fast_send_outlasts_a_stale_dial_port() {
+    check_seeds(TrafficKind::FlowChurn, [248, 743, 1399, 1452]);
+}

@@ -131,6 +131,11 @@ impl Engine {
 
     /// Reads records until the path leaves for its session, and returns whether it has.
     fn advance_handshake(&mut self, now: Nanos, index: u32, cursor: &mut Cursor<'_>) -> bool {
+        if !cursor.bytes.is_empty()
+            && let Some(Entry::Closing(closing)) = self.control.handshakes.mark_ready(index)
+        {
+            closing.eviction = None;
+        }
         self.run_steps(now, index, cursor)
             .unwrap_or_else(|failure| {
                 self.fail_handshake(now, index, failure);

@@ -249,12 +249,29 @@ impl Engine {
         self.insert_entry(Entry::Closing(ClosingPath::new(now, path, last_frame)));
     }
 
+    /// Closes the idle `path` of a subflow. The session is interrupted until the peer answers, because a
+    /// peer that misses the `Goodbye` keeps sending on that path.
+    pub(crate) fn begin_eviction(&mut self, now: Nanos, index: u32, path: Path) {
+        let mut closing = ClosingPath::new(now, path, Some(Frame::Goodbye));
+        if let Some(subflow) = self.data.subflows.get_mut(index) {
+            subflow.is_interrupted = true;
+            closing.eviction = Some((subflow.id, now));
+        }
+        self.insert_entry(Entry::Closing(closing));
+    }
+
     /// Ends a handshake or a close. Returns its dial, if this side dialled.
     pub(crate) fn abandon_handshake(&mut self, index: u32, loss: PathLoss) -> Option<Dial> {
         match self.remove_entry(index)? {
             Entry::Closing(mut closing) => {
                 if loss == PathLoss::Finished {
                     self.data.final_packets.extend(closing.build_fin_answer());
+                }
+                if let Some((id, evicted_at)) = closing.eviction
+                    && !matches!(loss, PathLoss::Stalled | PathLoss::Revoked)
+                    && let Some(subflow) = self.data.subflows.find(id)
+                {
+                    subflow.is_interrupted &= subflow.disconnected_at != evicted_at;
                 }
                 // The kernel would retransmit to a silent peer for minutes, and keep the dial port.
                 let is_orderly = closing.get_path().get_flow().is_none()
