@@ -6,7 +6,7 @@
 experiment with the proofs made beforehand, nothing was refused. The simulator does not show it.
 
 **Attempt.** A probe for which 24 messages wait after 200 µs keeps only a quarter of its random delay, and a DPDK pool touches its single-frame buffers when it is created. Sending such a probe at once filled the
-table of `idle-35-s`. Both changes are kept, but they gained nothing measurable:
+table of `idle-35-s`. Both changes (0efce7f) were reverted, because they gained nothing measurable:
 
 | Runs of 400 ms with refusals, alternated, on an idle 32-core virtual machine | 10 Gb/s | 15 Gb/s |
 | --- | --- | --- |
@@ -15,4 +15,4 @@ table of `idle-35-s`. Both changes are kept, but they gained nothing measurable:
 
 A prototype that refused none also had a cheaper data path, and polled for an announced probe in every pass.
 
-**Test.** `backlog_shortens_the_random_delay_of_a_probe` covers the attempt. `test_start_of_a_load_at_15_gbps_refuses_no_send` is the expected failure, in `checker/run full` and `benchmark`.
+**Test.** `test_start_of_a_load_at_15_gbps_refuses_no_send` is the expected failure, in `checker/run full` and `benchmark`.

@@ -11,9 +11,6 @@ use crate::ffi::{self, AddObject, HEADROOM_BYTES, Mbuf, Mempool, MempoolOperatio
 
 use crate::history::MbufHistory;
 
-/// Buffers for single frames are touched when their pool is created. Those for bursts would take too much memory.
-const MAX_TOUCHED_OBJECT_BYTES: usize = 16 << 10;
-
 /// More than a receive ring and what a driver stages beside it.
 pub type PostedMbufs = MbufHistory<8192>;
 /// Room for `rte_pktmbuf_pool_private`.
@@ -256,13 +253,6 @@ unsafe extern "C" fn populate_chunk(
     unsafe {
         let ObjectSize { header, total, .. } = get_stack(pool).object_size;
         let count = (length / total as usize).min(max_count as usize);
-        if ffi::rte_eal_has_hugepages() == 0 {
-            // Otherwise the first backlog pays a page fault for each deeper mbuf, and so grows.
-            if total as usize <= MAX_TOUCHED_OBJECT_BYTES {
-                start.write_bytes(0, count * total as usize);
-            }
-            tframe_io::request_huge_pages(start, count * total as usize);
-        }
         for offset in (0..count).map(|index| index * total as usize + header as usize) {
             let mbuf = start.add(offset).cast();
             // The largest value means that there is no address.
@@ -273,6 +263,9 @@ unsafe extern "C" fn populate_chunk(
                 io_address.saturating_add(offset as u64),
             );
             get_stack(pool).mbufs.push(mbuf);
+        }
+        if ffi::rte_eal_has_hugepages() == 0 {
+            tframe_io::request_huge_pages(start, count * total as usize);
         }
         count as _
     }

@@ -52,8 +52,6 @@ pub const CLAIM_PROBE_DELAY_NS: Nanos = MILLISECOND;
 /// That time doubles with each probe of a burst, up to this one. After a reconnection it is this one at
 /// once, because one fault ends many connections, with the table already full.
 pub const CLAIM_REPROBE_DELAY_NS: Nanos = 8 * MILLISECOND;
-/// After this part of that time, the rest is shortened for a probe for which many messages wait.
-pub const CLAIM_BACKLOG_CHECK_NS: Nanos = 200 * MICROSECOND;
 /// The longest interval after the first of the probe's `CLAIM_PROBE_COUNT` transmissions. It doubles.
 pub const CLAIM_PROBE_INTERVAL_NS: Nanos = 10 * MILLISECOND;
 /// It is at least two round trips, up to this value.

@@ -10,8 +10,6 @@ use crate::wire::packet::Options;
 use crate::{Nanos, Output};
 
 pub enum ClaimTimer {
-    /// Schedules a new probe for this time, or earlier if this subflow has a backlog.
-    Backlog(ClaimProbe, SubflowId, Nanos),
     /// Sends or abandons a probe that has been sent this many times.
     Probe(ClaimProbe, u64),
     /// Renews or ends the proof that expires at this time.

@@ -10,19 +10,13 @@ use crate::engine::data::input::MAX_STRAY_RESETS;
 use crate::event::SubflowId;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::{
-    CLAIM_BACKLOG_CHECK_NS, CLAIM_PROBE_COUNT, CLAIM_PROBE_INTERVAL_NS, CLAIM_PROBE_TIMEOUT_NS,
-    CLAIM_RENEWAL_NS, CLAIM_WAIT_NS, MAX_CLAIM_PROBE_INTERVAL_NS, MAX_CLAIM_WAIT_NS, REDIAL_NS,
+    CLAIM_PROBE_COUNT, CLAIM_PROBE_INTERVAL_NS, CLAIM_PROBE_TIMEOUT_NS, CLAIM_RENEWAL_NS,
+    CLAIM_WAIT_NS, MAX_CLAIM_PROBE_INTERVAL_NS, MAX_CLAIM_WAIT_NS, REDIAL_NS,
 };
 use crate::wire::claim::{CLAIM_ID_BIT, ClaimToken, decode_probe};
 use crate::wire::host_packet::prepend_ip_header;
 use crate::wire::packet::{ACK, Options, RST, Segment};
 use crate::{Action, Config, Nanos};
-
-/// The random delay of a probe is shortened if this many messages wait for it after `CLAIM_BACKLOG_CHECK_NS`. At such
-/// a rate the delay would leave a backlog that engines near their capacity cannot clear.
-const URGENT_PROBE_MESSAGES: usize = 24;
-/// Some delay remains, because a whole fleet may start such a load at once.
-const URGENT_DELAY_DIVISOR: u64 = 4;
 
 impl ControlPlane {
     /// Makes the driver pass on the probes that the host delivers, if it does not yet.
@@ -63,7 +57,7 @@ impl Engine {
         });
         let Some(address) = address else { return false };
         let interval_ns = self
-            .start_claim_probe(now, id, address)
+            .start_claim_probe(now, address)
             .unwrap_or(CLAIM_PROBE_INTERVAL_NS);
         if let Some(subflow) = self.data.subflows.activate(id) {
             subflow
@@ -73,14 +67,8 @@ impl Engine {
         true
     }
 
-    /// Schedules a probe for subflow `id`, if a connection claims `address` and none is in progress.
-    /// Returns its interval.
-    fn start_claim_probe(
-        &mut self,
-        now: Nanos,
-        id: SubflowId,
-        address: SocketAddr,
-    ) -> Option<Nanos> {
+    /// Schedules a probe, if a connection claims `address` and none is in progress. Returns its interval.
+    fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<Nanos> {
         let claimant = self
             .group
             .with_registry(|registry| registry.find_unprobed_claimant(address))?;
@@ -102,11 +90,10 @@ impl Engine {
                 registry.begin_claim_probe(now, key, sequence, interval_ns)?,
             ))
         })?;
-        let send_at = now + self.random.u64(..max_delay_ns);
-        self.control.claims.arm_timer(
-            send_at.min(now + CLAIM_BACKLOG_CHECK_NS),
-            ClaimTimer::Backlog(probe, id, send_at),
-        );
+        let deadline = now + self.random.u64(..max_delay_ns);
+        self.control
+            .claims
+            .arm_timer(deadline, ClaimTimer::Probe(probe, 0));
         Some(interval_ns)
     }
 
@@ -137,18 +124,6 @@ impl Engine {
     #[cold]
     fn handle_claim_timer(&mut self, now: Nanos) {
         let notices = match self.control.claims.pop_timer() {
-            Some(ClaimTimer::Backlog(probe, id, send_at)) => {
-                let has_backlog = self.data.subflows.find(id).is_some_and(|subflow| {
-                    subflow.session.get_path().is_none()
-                        && subflow.session.get_unresolved_count() >= URGENT_PROBE_MESSAGES
-                });
-                let deadline = if has_backlog {
-                    now + send_at.saturating_sub(now) / URGENT_DELAY_DIVISOR
-                } else {
-                    send_at
-                };
-                return (self.control.claims).arm_timer(deadline, ClaimTimer::Probe(probe, 0));
-            }
             Some(ClaimTimer::Probe(probe, sent_count)) => {
                 self.send_claim_probe(now, probe, sent_count)
             }
@@ -337,7 +312,7 @@ impl Engine {
         let address = subflow
             .address
             .filter(|_| is_used && expiry <= now + CLAIM_RENEWAL_NS)?;
-        self.start_claim_probe(now, id, address);
+        self.start_claim_probe(now, address);
         let verifier =
             self.group
                 .with_registry(|registry| match registry.expects_claim_answer(address) {

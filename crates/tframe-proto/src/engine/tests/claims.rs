@@ -171,25 +171,3 @@ fn endpoint_on_a_fixed_port_receives_probes_from_its_first_dial() {
         assert_eq!(is_receiving, !has_ephemeral_port);
     }
 }
-
-#[test]
-fn backlog_shortens_the_random_delay_of_a_probe() {
-    for incarnation in 2..12 {
-        let mut pair = Pair::new();
-        pair.engines[1] = create_engine(1, incarnation, 0);
-        pair.send_to(1, 1, 10);
-        pair.run(SECOND);
-        let mut has_probed = false;
-        for _ in 0..90 {
-            let (destination, options) = (get_address(0).into(), SendOptions::default());
-            (pair.engines[1].send(pair.now, destination, b"data".into(), options)).unwrap();
-            pair.run_with(5 * MICROSECOND, |packet| {
-                has_probed |= packet[FLAGS_OFFSET] == SYN;
-                vec![packet]
-            });
-        }
-        assert!(has_probed, "incarnation {incarnation}");
-        pair.run(300 * MICROSECOND);
-        assert_eq!(pair.list_payloads(0).len(), 90, "incarnation {incarnation}");
-    }
-}
