@@ -425,3 +425,35 @@ fn long_first_request_is_received_although_later_replies_fill_the_budget() {
         "journal/bug-out-of-order-reply-deadlocks-caller.md"
     );
 }
+
+#[test]
+#[should_panic(
+    expected = "journal/bug-when-ready-refused-with-two-destinations.md: Failure { reason: Backpressure"
+)]
+fn waiting_sends_to_one_peer_by_address_and_by_id_all_succeed() {
+    let mut config = Config::default();
+    (config.max_engines, config.limits.short_messages_per_peer) = (Some(1), 1);
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &config);
+    drop(server.send(client.get_info().address, b"").unwrap());
+    let peer = client.recv_timeout(TIMEOUT).unwrap().get_peer();
+    // This call holds the peer's budget until it is answered.
+    let call = block_on(client.call_when_ready(address, b"")).unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    let (sender, (finished, receiver)) = (client.clone(), std::sync::mpsc::channel::<()>());
+    let thread = thread::spawn(move || {
+        let _finished = finished;
+        block_on(sender.send_when_ready(peer, b"")).unwrap().wait()
+    });
+    _ = receiver.recv_timeout(Duration::from_secs(4));
+    drop(server.reply(&request, b"").unwrap());
+    call.wait().unwrap();
+    spawn_echo_server(&server);
+    thread
+        .join()
+        .unwrap()
+        .expect("journal/bug-when-ready-refused-with-two-destinations.md");
+}
