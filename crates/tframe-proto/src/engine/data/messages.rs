@@ -320,6 +320,14 @@ impl Engine {
                     return;
                 };
                 let others = self.group.with_registry(|registry| {
+                    if !forced {
+                        // A forced address would force its peer again at the next handshake.
+                        for address in registry.list_aliases(id).1 {
+                            if let Some(holder) = registry.find_address(address) {
+                                registry.set_forced_tcp(holder, false);
+                            }
+                        }
+                    }
                     registry.set_forced_tcp(id, forced);
                     // A release also needs this link from the address to a peer that was forced by name.
                     let stating_subflows = registry.force_stating_peers(id);

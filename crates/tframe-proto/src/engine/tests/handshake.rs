@@ -249,18 +249,27 @@ fn peer_events_are_bounded_while_none_is_dequeued() {
 
 #[test]
 fn peer_that_was_forced_by_name_is_released_by_address() {
+    check_release(Destination::Name("side0"), get_address(0).into());
+}
+
+#[test]
+fn peer_that_was_forced_by_address_is_released_by_name() {
+    check_release(get_address(0).into(), Destination::Name("side0"));
+}
+
+fn check_release(forced: Destination<'_>, released: Destination<'_>) {
     for is_dialled_by_server in [true, false] {
         let mut pair = Pair::new();
         pair.send_to(1, 0, 10);
         pair.run(crate::SECOND);
-        pair.engines[1].set_forced_tcp(pair.now, Some(Destination::Name("side0")), true);
+        pair.engines[1].set_forced_tcp(pair.now, Some(forced), true);
         if !is_dialled_by_server {
             pair.engines[0].reconnect_all(pair.now);
         }
         pair.send_to(1, 1, 10);
         pair.run(crate::SECOND);
         assert_eq!(pair.engines[0].list_peers()[0].path, Some(PathKind::Tcp));
-        pair.engines[1].set_forced_tcp(pair.now, Some(get_address(0).into()), false);
+        pair.engines[1].set_forced_tcp(pair.now, Some(released), false);
         pair.run(120 * crate::SECOND);
         assert_eq!(pair.engines[0].list_peers()[0].path, Some(PathKind::Framed));
     }
