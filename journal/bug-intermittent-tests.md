@@ -16,8 +16,8 @@ These were found by reading, and not seen to fail:
 | --- | --- | --- |
 | 14 checker tests of recovery, addresses, fallback, redial counts, a killed application and the fleet | Limits of one second, or exact counts, beside other tests' load | Niceness -20, with the same limits and load |
 | `keeps_promises_across_kill_and_pause` | A machine that started late was killed before it had a file | It waits for the files. The call counts of `runs_lanmark_in_alternating_rounds` still need a start within 3 s |
-| `blocked_runtime_loses_no_flow_and_no_call` | An engine without a core stalls its flow | A stall repeats the attempt only if the kernel counted over 360 ms of waiting for cores. Passing still takes an attempt without a stall |
-| `pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet` | The lease could end before the pause | The set-up is repeated if it took 225 ms and did not reach the pause |
+| `blocked_runtime_loses_no_flow_and_no_call` | An engine without a core stalls its flow | None. Repeating after a measured wait for cores was undone, because a model-run review found that it could hide a real stall |
+| `pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet` | The lease could end before the pause | None. Repeating a slow set-up was undone after the same review |
 | `arrival_time_excludes_the_time_in_the_ring` | A fixed tolerance of 50 ms for a preemption | The measured duration of the call. The order of the two readings cannot lower the result |
 | `padded_records_share_a_burst_on_an_idle_link_of_known_rate` | An earlier change made it ignore errors and arrival | It checks both again, and the bytes |
 | `test_short_messages_pass_a_hole` | CI had no timeout case | It has. More holes would weaken the median of the first |

@@ -541,3 +541,25 @@ fn long_request_never_follows_its_cancellation(back_end: &BackEnd) {
     let _receipt = caller.send(address, &[1; 2000]).unwrap();
     while wait_for_message(&mut server).data[0] != 1 {}
 }
+
+/// See `journal/bug-attached-rare-poller-long-send.md`.
+#[test]
+#[should_panic(expected = "the long message did not arrive")]
+fn rarely_polled_attached_poller_sends_a_long_message() {
+    let back_end = BackEnd::start_daemon();
+    let (receiver, mut sender) = back_end.connect_to_poller();
+    let (address, payload) = (receiver.get_info().address, vec![7; 4_000_000]);
+    sender
+        .send(address, &payload[..], SendOptions::default())
+        .unwrap();
+    for _ in 0..5 {
+        sender.poll();
+        while sender.poll_event().is_some() {}
+        sender.flush();
+        sleep(Duration::from_millis(900));
+    }
+    assert!(
+        receiver.recv_timeout(Duration::from_secs(1)).is_some(),
+        "the long message did not arrive"
+    );
+}

@@ -187,7 +187,7 @@ fn blocked_runtime_loses_no_flow_and_no_call() {
         address,
     } = hosts.bind_pair(&Config::default()).connect();
     spawn_echo_server(&server);
-    let block_repeatedly = async || {
+    let block_repeatedly = async {
         for duration_ms in [10, 1500] {
             wait_until_borrowed(&client, address).await;
             let call = client.call(address, b"ping").unwrap();
@@ -195,36 +195,10 @@ fn blocked_runtime_loses_no_flow_and_no_call() {
             assert_eq!(call.await.unwrap(), "ping");
         }
     };
-    let count_stalls =
-        || [&client, &server].map(|endpoint| endpoint.get_status().sum_counter("flows_stalled"));
-    wait_until("the engines get their cores", || {
-        let (initial_counts, initial_wait) = (count_stalls(), read_run_queue_wait());
-        hosts.run(0, || create_runtime().block_on(block_repeatedly()));
-        let has_stalled = count_stalls() != initial_counts;
-        // A flow stalls after 400 ms, of which the hand-over to the engine's thread takes 40.
-        let wait = read_run_queue_wait().saturating_sub(initial_wait);
-        assert!(
-            !has_stalled || wait > Duration::from_millis(360),
-            "{wait:?}"
-        );
-        !has_stalled
-    });
-}
-
-/// Returns the time for which the threads of this process have waited for a core.
-fn read_run_queue_wait() -> Duration {
-    let read_wait = |task: std::io::Result<std::fs::DirEntry>| {
-        let text = std::fs::read_to_string(task.ok()?.path().join("schedstat")).ok()?;
-        text.split(' ')
-            .nth(1)?
-            .parse()
-            .ok()
-            .map(Duration::from_nanos)
-    };
-    std::fs::read_dir("/proc/self/task")
-        .unwrap()
-        .filter_map(read_wait)
-        .sum()
+    hosts.run(0, || create_runtime().block_on(block_repeatedly));
+    for endpoint in [client, server] {
+        assert_eq!(endpoint.get_status().sum_counter("flows_stalled"), 0);
+    }
 }
 
 #[test]

@@ -124,39 +124,27 @@ fn pause_in_a_handler_ends_the_lease_for_the_rest_of_the_packet() {
         fn handle_event(&mut self, _: Event) {}
     }
 
-    let (mut sender, mut receiver, mut handler) = loop {
-        let network = MemoryNetwork::new();
-        let [mut sender, mut receiver] = ["192.0.2.1:7000", "192.0.2.2:7000"]
-            .map(|address| network.bind(address, &Config::default()).unwrap().remove(0));
-        let address = receiver.get_info().address;
-        let mut handler = PausingHandler { message_count: 0 };
-        wait_until("both are ready", || {
-            sender.poll();
-            receiver.poll();
-            sender.is_ready() && receiver.is_ready()
-        });
-        let start = Instant::now();
-        sender
-            .send(address, b"first", SendOptions::default())
-            .unwrap();
-        wait_until("the first message arrives", || {
-            sender.poll();
-            receiver.poll_with(&mut handler);
-            handler.message_count == 1
-        });
+    let network = MemoryNetwork::new();
+    let [mut sender, mut receiver] = ["192.0.2.1:7000", "192.0.2.2:7000"]
+        .map(|address| network.bind(address, &Config::default()).unwrap().remove(0));
+    let address = receiver.get_info().address;
+    let mut handler = PausingHandler { message_count: 0 };
+    sender
+        .send(address, b"first", SendOptions::default())
+        .unwrap();
+    wait_until("the first message arrives", || {
+        sender.poll();
+        receiver.poll_with(&mut handler);
+        handler.message_count == 1
+    });
 
-        for payload in [b"pause", b"later"] {
-            sender
-                .send(address, payload, SendOptions::default())
-                .unwrap();
-        }
-        sender.flush();
-        assert!(receiver.wait_with(Some(TIMEOUT), &mut handler));
-        // A thread that had no core for the whole lease did not reach the pause.
-        if handler.message_count > 1 || start.elapsed() < LONGER_THAN_LEASE / 2 {
-            break (sender, receiver, handler);
-        }
-    };
+    for payload in [b"pause", b"later"] {
+        sender
+            .send(address, payload, SendOptions::default())
+            .unwrap();
+    }
+    sender.flush();
+    assert!(receiver.wait_with(Some(TIMEOUT), &mut handler));
     assert_eq!(handler.message_count, 2);
 
     wait_until("the lease is renewed", || {
