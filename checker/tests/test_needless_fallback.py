@@ -7,6 +7,7 @@ from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, PORT, SYN_ONLY
+from tframe_checker.payload import MAX_BYTES
 from tframe_checker.process import PipeProcess
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP, Ownership
 
@@ -123,6 +124,25 @@ def test_outages_on_a_lossy_link_cause_no_fallback(lab: Lab) -> None:
         cluster.run_for(1.5)
         network.clear_rules("outage")
     require_no_fallback(lab)
+
+
+@expect_failure("two-rebindings-cause-fallback")
+def test_two_rebindings_during_a_long_message_cause_no_fallback(lab: Lab) -> None:
+    """The message needs 3.7 s, and each rebinding restarts it."""
+    network, cluster = lab.create_network(), lab.cluster
+    network.enable_masquerading(network.hosts[0])
+    network.limit_rate(network.hosts[1], 10)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    index = cluster.send(pair.client, pair.to_server, MAX_BYTES, 30_000)
+    for _ in range(2):
+        cluster.run_for(1.5)
+        network.router.run_command("conntrack --flush")
+    assert cluster.wait_for_outcome(index).event == "confirmed"
+    cluster.check_promises()
+    # Framing may resume before the confirmation, so the outcome does not show the fallback.
+    changes = [event.get("change") for event in pair.client.events]
+    require_promise("fallback" not in changes, f"the client has fallen back: {changes}")
 
 
 @expect_failure("setuid-embedded")
