@@ -206,3 +206,77 @@ fn repeated_reply_passes_unread_requests() {
     pair.run(2 * SECOND);
     assert_eq!(take_messages(&mut pair, 0).len(), 6);
 }
+
+/// Awaits 200 calls in the order of their tags, with receive memory for 64 replies. Side 1 serves the
+/// first 40, and the caller itself stands in for a second server.
+///
+/// The engine accepts the first two calls in the order of `first_tags`. `[1, 0]` models calls that reach
+/// their session through different engines. If `has_pause`, side 1 is silent for 3.5 s once the memory is full.
+fn await_calls_in_order(first_tags: [u64; 2], has_pause: bool) {
+    const CALL_COUNT: u64 = 200;
+    const LIMIT_BYTES: usize = 64 * LONG_BYTES;
+    let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[0].config);
+    config.limits.receive_long_bytes = LIMIT_BYTES;
+    pair.engines[0] = Engine::create_group(config, 0).remove(0);
+    let timeout_ns = 14 * SECOND;
+    let deadline = pair.now + timeout_ns;
+    for tag in first_tags.into_iter().chain(2..CALL_COUNT) {
+        let server = get_address(usize::from(tag < 40)).into();
+        let options = SendOptions { tag, timeout_ns };
+        (pair.engines[0].call(pair.now, server, b"call".into(), options)).unwrap();
+        pair.run(MILLISECOND);
+    }
+    let requests = [1, 0].map(|side| (side, take_messages(&mut pair, side)));
+    let payload = create_payload(0, LONG_BYTES);
+    pair.defers_receipts = true;
+    for (side, requests) in requests {
+        for request in requests {
+            let options = SendOptions { tag: 0, timeout_ns };
+            (pair.engines[side].reply(pair.now, request.id, payload[..].into(), options)).unwrap();
+        }
+        pair.run(50 * MILLISECOND);
+    }
+    let mut unread = take_messages(&mut pair, 0);
+    assert!(pair.engines[0].get_receive_usage().1 >= LIMIT_BYTES);
+
+    if has_pause {
+        pair.run_disconnected(400 * MILLISECOND);
+        for reply in unread.extract_if(.., |reply| reply.from.name == "side1") {
+            pair.engines[0].requeue(pair.now, reply);
+        }
+        pair.run_disconnected(3100 * MILLISECOND);
+    }
+
+    let mut next_tag = 0;
+    while next_tag < CALL_COUNT && pair.now + SECOND < deadline {
+        pair.run(MILLISECOND);
+        unread.extend(take_messages(&mut pair, 0));
+        let kind = MessageKind::Reply { tag: next_tag };
+        for reply in unread.extract_if(.., |reply| reply.kind == kind) {
+            pair.engines[0].confirm(pair.now, reply.id);
+            next_tag += 1;
+        }
+    }
+    assert!(
+        next_tag == CALL_COUNT,
+        "call {next_tag} has no reply 1 s before its timeout"
+    );
+}
+
+#[test]
+fn calls_awaited_in_order_complete_after_a_server_pause() {
+    await_calls_in_order([0, 1], true);
+}
+
+#[test]
+fn calls_accepted_out_of_order_complete_without_a_server_pause() {
+    await_calls_in_order([1, 0], false);
+}
+
+/// A known issue: see journal/bug-out-of-order-reply-deadlocks-caller.md.
+#[test]
+#[should_panic(expected = "call 0 has no reply 1 s before its timeout")]
+fn calls_accepted_out_of_order_complete_after_a_server_pause() {
+    await_calls_in_order([1, 0], true);
+}
