@@ -13,7 +13,14 @@ that a paused sender has an earlier request. That was not attempted. Replies in 
 A related case also remains: 24,000 calls with 40 KB replies to four servers, of which one pauses for 3.5 s while the caller's receive memory is full. Its replies are dropped, later ones take their memory, and they
 return one at a time through the reserve. With two engines, two traces showed a stall until the timeout. A call's order is the time at which an engine accepted it, which can differ from the application's order, so
 the awaited reply counts as later than one in memory. Of eight runs, two passed and two failed 99% of the calls. aa69945 fails 9 to 13% of them with or without the pause; without it, four of four runs now pass.
-This case has no test.
+
+Its expected failure is `calls_accepted_out_of_order_complete_after_a_server_pause`, in virtual time. One engine accepts the first two of 200 calls in swapped order, which models two engines. After the pause, reply 1
+takes the reserve, and call 0 still has no reply 13 s into its timeout of 14 s. The controls `calls_awaited_in_order_complete_after_a_server_pause` (no swap) and
+`calls_accepted_out_of_order_complete_without_a_server_pause` pass.
+
+**Failed attempt.** The repeated reply to the engine's oldest open call was allowed the first half of the reserve, whatever the orders of the unread replies. The test then passed, but the 24,000 calls on four cores
+passed only 3 of 9 runs, against 4 of 8 without the change, so it was reverted. Those failures were not traced. A fix must therefore also be measured with that workload, and on four cores: on eight, all runs passed
+(16 with the change, 6 without). Giving the engines the application's order of calls was not attempted.
 
 **Cost.** A refused reply searches the open sends up to the first earlier reply.
 
