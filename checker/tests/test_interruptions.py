@@ -5,8 +5,9 @@ import time
 import pytest
 
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, by_address, mix_lengths
-from tframe_checker.network import PORT, SYN_ONLY
+from tframe_checker.load import Load, by_address, by_name, mix_lengths
+from tframe_checker.network import FRAMED, PORT, SYN_ONLY
+from tframe_checker.record import CONFIRMED_TCP
 
 
 @pytest.mark.parametrize("pause_s", [0.25, 0.45, 1.0])
@@ -121,3 +122,16 @@ def test_reconnect_is_a_new_connection_to_a_stateful_host_firewall(
     load = cluster.add_load(Load(pair.client, [pair.to_server], 50, timeouts_ms=(700,)))
     cluster.run_for(1.2)
     lab.check_undelivered(load.indices)
+
+
+def test_responder_that_cannot_dial_falls_back(lab: Lab) -> None:
+    """The initiator is idle, so only the responder can notice the block."""
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.check_delivery(pair.client, by_address(pair.server), pair.server)
+    lab.check_delivery(pair.server, by_address(pair.client), pair.client)
+    cluster.run_for(1)
+    network.set_rules("block", f"{FRAMED} drop", f"ip daddr {pair.client.host.address} {SYN_ONLY} drop")
+    index = cluster.send(pair.server, by_name(pair.client), 100, 5000)
+    assert cluster.wait_for_outcome(index) == CONFIRMED_TCP
+    cluster.check_promises()

@@ -388,13 +388,6 @@ impl Dialer {
         self.schedule_dial(now + add_jitter(random, self.fallback.get_probe_interval()));
     }
 
-    /// Makes the next dial use `port`, if it is among `dial_ports`.
-    pub fn prefer_port(&mut self, port: u16, dial_ports: &[u16]) {
-        if let Some(index) = dial_ports.iter().position(|&other| other == port) {
-            self.ports.set_index(index);
-        }
-    }
-
     /// Shares what is known of the dial ports with the other subflows to `address`.
     pub fn share_port_marks(&mut self, address: SocketAddr, table: &mut PortMarkTable) {
         self.ports.set_marks(table.get_marks(address));
@@ -594,11 +587,6 @@ impl Dialer {
                 PathLoss::ResetByPeer | PathLoss::ProtocolError | PathLoss::Refused,
             )
             | DialFailure::Inconclusive => self.ports.rotate_port(),
-            // A load balancer has selected another backend for this port.
-            DialFailure::Lost(PathLoss::Rejected(Rejection::Retry)) if has_path => {
-                self.ports.rotate_port();
-                self.probe_gate.record_other_backend();
-            }
             _ => {}
         }
         self.unanswered_count = if failure == DialFailure::Unanswered && !has_path {

@@ -89,10 +89,6 @@ impl PortSelector {
         self.marks = marks;
     }
 
-    pub fn set_index(&mut self, index: usize) {
-        self.index = index;
-    }
-
     pub fn set_attempts_per_port(&mut self, count: u8) {
         self.attempts_per_port = count;
     }

@@ -7,8 +7,6 @@ use crate::session::{Session, TransferMark};
 pub struct ProbeGate {
     /// The transfers that were in progress when the next probe became due.
     awaited_transfers: Option<TransferMark>,
-    /// Probes on this stream that have reached another backend of a load balancer.
-    other_backend_count: u8,
 }
 
 impl ProbeGate {
@@ -23,14 +21,5 @@ impl ProbeGate {
             stream.request_pong();
         }
         self.awaited_transfers.is_none()
-    }
-
-    pub(super) fn record_other_backend(&mut self) {
-        self.other_backend_count = self.other_backend_count.saturating_add(1);
-    }
-
-    /// Returns whether each of `port_count` dial ports but the stream's has reached another backend.
-    pub fn has_tried_other_ports(&self, port_count: usize) -> bool {
-        usize::from(self.other_backend_count) + 1 >= port_count.max(2)
     }
 }

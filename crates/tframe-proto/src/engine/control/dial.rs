@@ -7,7 +7,7 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -92,19 +92,6 @@ impl Engine {
                 || !self.group.lock_directory().begin_probe(now, id))
         {
             return subflow.dialer.schedule_probe(now, &mut self.random);
-        }
-        // Only the stream's own port is known to reach its backend. If it no longer does, open messages would fail.
-        if let Some(path) = subflow.session.get_path()
-            && subflow
-                .dialer
-                .probe_gate
-                .has_tried_other_ports(self.config.dial_ports.len())
-            && subflow.is_idle(now)
-        {
-            let dialer = &mut subflow.dialer;
-            dialer.prefer_port(path.get_key().local_port, &self.config.dial_ports);
-            dialer.request_path(now, REDIAL_NS);
-            return self.handle_path_loss(now, index, PathLoss::Replaced);
         }
         if !is_urgent {
             if subflow.dialer.defer_dial(&mut self.random) {

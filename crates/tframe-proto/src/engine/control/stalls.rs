@@ -86,8 +86,15 @@ impl Engine {
             && self.control.shutdown_deadline.is_none()
             && !is_replacing
             && !subflow.session.has_fail_fast_messages();
-        // A responder's RST may be lost, so it is no canary.
-        let (id, may_be_canary) = (subflow.id, wait_start.is_none() && path.is_initiator());
+        let id = subflow.id;
+        // A responder's RST may be lost, so it is the canary only after a wait in which pings fail.
+        // A firewall that drops them may drop its test connections too.
+        let may_be_canary = match wait_start {
+            None => path.is_initiator(),
+            Some(_) => {
+                !path.is_initiator() && !self.group.lock_directory().pings.is_reliable(now, address)
+            }
+        };
         if !can_wait
             || (wait_start.is_none() && !is_silent)
             || (may_be_canary && self.control.canary.select_canary(now, id))
