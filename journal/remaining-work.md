@@ -1,14 +1,29 @@
 # What remains
 
+The README's [known issues](../README.md#known-issues) list the open bugs with their tests. Each bug, fixed or open, has a `bug-*.md` file here. This page has the rest.
+
+## Remainders without a test
+
+| Remainder | Evidence |
+| --- | --- |
+| In `pipe`, a silent first address of a host name takes a send's whole timeout. `doctor` sends its long probes in one direction only | Reproduced |
+| A slow route still stops a daemon's device in a user namespace. After a pause, only 0.5 ms of flows are compared with a new rule on marks or users before sending. Repeated changes of an IPsec exemption that matches all flows stall a daemon's worker. With `drop_capabilities`, over 262,144 IPsec policies end framing | Read in the code |
+| With three engines, one preemption can let a message pass its cancellation. A peer that is forced to TCP by name is framed until it connects after a reattachment | Read in the code |
+| A firewall that briefly resets a draining initiator's dial ends the drain, and the peer gets `unknown`. A live backend that is paused for 1.5 s can give `peer_restarted` | Seen in model-run tests, not traced |
+| A rolling restart of DPDK daemons gave `unknown` outcomes in 1 of 36 runs, while its threads waited 7 s for the kernel's RTNL lock | The holder was not found |
+| Recovery of 3,600 sessions took 1.17 to 2.12 s, and wall-clock overload by 200 senders had a goodput of 0 to 0.2 | Not measured since aa69945; [silent-connections.md](silent-connections.md), [overload.md](overload.md) |
+| The promises on recovery, firewall entries, addresses and incarnations are narrower than in early versions | Not examined. [promise-limits-load.md](promise-limits-load.md) covers those on load |
+| The simulator's checker exempts clones at a larger clock drift than the code does, and trusts the fence of a receiver that has exited | Read in the code |
+
+## Speed and features
+
 | Part | Remaining | Details |
 | --- | --- | --- |
-| Regressions against 3d62bdc | Refusals when a load of 10 or 15 Gb/s starts on three cores, and probably less utilization at 25 Gb/s. An armed probe socket makes the kernel clone each TCP packet to its address. Slower recovery after 200 senders overload a link | [start-up-backlog.md](start-up-backlog.md), [address-claims.md](address-claims.md) |
-| Outcomes | After one `Poller` panics, the endpoint's others panic instead of reporting outcomes. A reply that expires in the daemon's queue has no test | |
+| Regressions against 3d62bdc | Probably less utilization at 25 Gb/s. An armed probe socket makes the kernel clone each TCP packet to its address. Slower recovery after 200 senders overload a link | [start-up-backlog.md](start-up-backlog.md), [address-claims.md](address-claims.md) |
 | Data path | 4,000 instructions per call against 2,500: one descriptor per record, flat subflow state, sealing at submission, cheaper grants. The four parts own their fields, but most methods are `Engine`'s, and the control plane runs on each engine. `has_separate_link`. The emulator is 2–10 µs late | [fast-path.md](fast-path.md) |
-| Connections | The handshake in which the initiator speaks first, and its system calls off busy engines. `test_cold_start.py` fails, so `checker/run full` does. Recovery of 3,600 sessions. GRE and VRF are untested | [silent-connections.md](silent-connections.md) |
-| Overload | The README's server under 60 senders, short calls on a 10 Mb/s link, refused long calls at 80% of 100 Mb/s, busy loops, and fallback | [overload.md](overload.md) |
+| Connections | The handshake in which the initiator speaks first, and its system calls off busy engines | [silent-connections.md](silent-connections.md) |
+| Overload | The README's server under 60 senders, busy loops, and fallback | [overload.md](overload.md) |
 | Latency at scale | 25 µs; three cores, 90% load, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
 | Client | CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
-| Deployment | The packet device opens before readiness only with `--address`. A slow attach blocks the others. Dials after `setuid` use kernel TCP. Dial ports run out at a server's eighth restart behind a rule on recent 4-tuples. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
-| Checks that are weaker than they were | The simulator's warm-up spreads address proofs over 40 ms instead of 10; the paused peer (d1229ea); two checks in [identity-faults.md](identity-faults.md) | |
-| Not started | gRPC, C, Python, replicas and TLS; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, services and eRPC | |
+| Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
+| Not started | gRPC, C, Python, replicas and TLS; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
