@@ -11,7 +11,7 @@ aa69945 and 5b6ce7f ran alternately, three times each, on an otherwise idle 32-v
 | `rate --device dpdk` | Thousand calls/s | 1,382 (1,336–1,428) | 1,383 (1,233–1,418) |
 | `rate --device dpdk --interface tokio` | Thousand calls/s | 737 (477–821) | 758 (602–776) |
 | `rate --peers 1 --size 4194304` | Calls/s | 370 (361–378) | 369 (358–556) |
-| `rate` | Bytes of memory per peer | 4,264 (4,254–4,280) | 5,048 (5,038–5,048) |
+| `rate` | Bytes of memory per peer, fixed costs included | 4,264 (4,254–4,280) | 5,048 (5,038–5,048) |
 
 Every run of `demo` and `bench` delivered every message. Only the memory per peer changed by more than the range.
 Each bug's file states what its fix costs in availability.

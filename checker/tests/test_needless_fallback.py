@@ -29,6 +29,7 @@ def require_no_fallback(lab: Lab) -> None:
     require_promise(not tcp_count, f"{tcp_count} messages were confirmed on kernel TCP")
 
 
+@expect_failure("framing-never-resumes-behind-hashing-balancer", is_race=True)
 def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab) -> None:
     network, cluster = lab.create_network(5), lab.cluster
     backends = cluster.start_processes(network.hosts[1:])
