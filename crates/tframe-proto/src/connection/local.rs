@@ -378,7 +378,13 @@ fn iter_address_keys(
     location: Location,
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
 ) -> impl Iterator<Item = [SocketAddr; 2]> {
-    let stated_address = location.get_dial_address();
+    let dialled_addresses = Vec::from_iter(dialled_addresses);
+    // Behind NAT, a port other than the one that has answered may belong to another endpoint.
+    let stated_address = (location.get_dial_address()).filter(|stated| {
+        dialled_addresses
+            .iter()
+            .all(|dialled| dialled.ip() != stated.ip())
+    });
     (dialled_addresses.into_iter())
         .filter(move |&address| Some(address) != stated_address)
         .chain(stated_address)

@@ -270,7 +270,7 @@ impl Path {
         }
     }
 
-    /// Like [`Stream::split_records`]. Part of a record counts as progress too.
+    /// Like [`Stream::split_records`]. A whole record or part of a chunk counts as progress.
     pub fn receive_stream_bytes<'a>(
         &mut self,
         now: Nanos,
@@ -279,11 +279,13 @@ impl Path {
         let Carrier::Stream(stream) = &mut self.carrier else {
             return None;
         };
-        if self.is_bound {
+        let (completed, records) = stream.split_records(bytes);
+        let has_record = !completed.is_empty() || !records.is_empty();
+        if self.is_bound && (has_record || stream.has_partial_chunk()) {
             self.received_at = now;
             stream.record_arrival(now);
         }
-        Some(stream.split_records(bytes))
+        Some((completed, records))
     }
 
     /// Returns whether everything queued on the path has been acknowledged or written.

@@ -7,7 +7,7 @@ use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use super::{Cursor, FlowKey, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, MISSING_LIFETIME_NS};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, is_partial_chunk};
 use crate::wire::record::{self, AckPolicy, Record};
 use crate::{Nanos, Output, StreamId};
 
@@ -295,6 +295,12 @@ impl Stream {
             .reserve(record::read_length(&bytes[end..]).unwrap_or(0));
         self.partial_record.extend_from_slice(&bytes[end..]);
         (completed, &bytes[..end])
+    }
+
+    /// Returns whether a chunk's length confirms that the last record is incomplete. The record's own
+    /// length may be corrupted, so that it absorbs all later records.
+    pub(super) fn has_partial_chunk(&self) -> bool {
+        (self.partial_record.get(record::HEADER_BYTES..)).is_some_and(is_partial_chunk)
     }
 
     /// Returns the next record. One that fails its checksum ends the stream.

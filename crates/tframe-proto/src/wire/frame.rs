@@ -283,6 +283,22 @@ impl Frame<'_> {
     }
 }
 
+/// Returns whether `frames`, from an incomplete record, ends inside the chunk with which a long
+/// message's record starts.
+pub fn is_partial_chunk(frames: &[u8]) -> bool {
+    let mut reader = Reader(frames);
+    if !matches!(
+        reader.read_frame(),
+        Some(Frame::Announce {
+            unscheduled: true,
+            ..
+        })
+    ) {
+        reader = Reader(frames);
+    }
+    reader.0.first() == Some(&CHUNK) && reader.read_frame().is_none()
+}
+
 impl<'a> Reader<'a> {
     #[inline(always)]
     fn read_range(&mut self) -> Option<Range<u64>> {

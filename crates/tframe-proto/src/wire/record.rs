@@ -3,7 +3,8 @@
 use super::checksum::compute_record_checksum;
 use crate::{MILLISECOND, Nanos};
 
-const HEADER_BYTES: usize = 3;
+/// Length of the fields before the frames.
+pub const HEADER_BYTES: usize = 3;
 
 /// Length of the trailing checksum.
 pub const CHECKSUM_BYTES: usize = 8;

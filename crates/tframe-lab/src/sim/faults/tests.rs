@@ -145,6 +145,32 @@ fn connection_to_the_endpoint_itself_keeps_no_peer_out() {
     }
 }
 
+/// See `journal/bug-corrupted-length-hides-stall.md`.
+#[test]
+fn stream_with_a_corrupted_record_length_is_replaced() {
+    for seed in [
+        14_067, 38_536, 43_912, 47_827, 50_989, 52_244, 52_681, 74_887, 87_906, 106_740, 106_904,
+        122_899, 155_903, 165_620, 186_913, 189_610,
+    ] {
+        assert_no_violation(seed);
+    }
+}
+
+/// See `journal/bug-fence-covers-false-address.md`.
+#[test]
+fn fence_excludes_an_address_that_the_peer_only_advertises() {
+    for seed in [12_910, 39_608, 118_112] {
+        assert_no_violation(seed);
+    }
+}
+
+/// See `journal/bug-fence-covers-false-address.md`.
+#[test]
+#[should_panic(expected = "host 4 received nothing from host 1")]
+fn fence_excludes_a_peer_that_falsely_advertises_its_address() {
+    assert_no_violation(136_480);
+}
+
 /// See `journal/bug-half-open-socket-delays-proof.md`.
 #[test]
 #[should_panic(expected = "ReconnectInTime")]

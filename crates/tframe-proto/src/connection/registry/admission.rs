@@ -305,7 +305,7 @@ impl Registry {
     }
 
     /// Handles the same rejection from a peer's incumbent, on a path that was opened at `opened_at`.
-    /// The peer has also answered at `alternate_address`.
+    /// The peer has also answered at `alternate_address`, unless that is merely the address it states.
     pub fn fence_incumbent(
         &mut self,
         peer: PeerId,
@@ -314,18 +314,19 @@ impl Registry {
     ) -> bool {
         let addresses = Vec::from_iter(
             self.iter_accepted(peer)
-                .filter_map(|(_, entry)| entry.address)
-                .chain(alternate_address),
+                .filter_map(|(_, entry)| entry.address),
         );
         self.peers.get(peer).is_some_and(|peer| {
             let incumbent = peer.succession.get_incumbent();
             incumbent.is_some_and(|incumbent| {
+                let verified_address = alternate_address
+                    .filter(|&address| address != incumbent.location.stated_address);
                 self.local.add_fence(
                     opened_at,
                     &peer.name,
                     incumbent.id,
                     incumbent.location,
-                    addresses,
+                    addresses.into_iter().chain(verified_address),
                 )
             })
         })
