@@ -4,10 +4,11 @@ import time
 
 import pytest
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, by_address, by_name, mix_lengths
-from tframe_checker.network import FRAMED, PORT, SYN_ONLY
-from tframe_checker.record import CONFIRMED_TCP
+from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
+from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, PORT, SYN_ONLY
+from tframe_checker.record import CONFIRMED_TCP, Ownership
 
 
 @pytest.mark.parametrize("pause_s", [0.25, 0.45, 1.0])
@@ -135,3 +136,31 @@ def test_responder_that_cannot_dial_falls_back(lab: Lab) -> None:
     index = cluster.send(pair.server, by_name(pair.client), 100, 5000)
     assert cluster.wait_for_outcome(index) == CONFIRMED_TCP
     cluster.check_promises()
+
+
+@expect_failure("backend-change-fails-sends-to-paused-client", is_race=True)
+def test_backend_change_fails_no_message_to_a_paused_client(lab: Lab) -> None:
+    """The client's redial reaches a closed port before the server's dial reaches the client."""
+    network, cluster = lab.create_network(3), lab.cluster
+    pair = lab.start_pair(network)
+    service = Destination(f"10.88.100.1:{PORT}", Ownership(pair.server.address))
+
+    def select_backend(address: str) -> None:
+        network.set_rules("balancer", f"ip daddr 10.88.100.1 dnat to {address}", hook=DESTINATION_NAT_HOOK)
+
+    select_backend(pair.server.host.address)
+    lab.check_delivery(pair.client, service, pair.server)
+    lab.check_delivery(pair.server, by_name(pair.client), pair.client)
+    pair.client.stop()
+    indices = cluster.send_all([(pair.server, by_name(pair.client))] * 10, 5000)
+    cluster.run_for(1.3)
+    select_backend(network.hosts[2].address)
+    network.router.run_command("conntrack -F")
+    network.set_rules("outage", f"ip saddr {pair.server.host.address} drop")
+    cluster.send(pair.client, service, 100)
+    pair.client.resume()
+    cluster.run_for(0.2)
+    network.clear_rules("outage")
+    cluster.check_promises(allow_failures=True)
+    failure_count = sum(cluster.record.outcomes[index].event != "confirmed" for index in indices)
+    require_promise(not failure_count, f"{failure_count} messages to the client failed")
