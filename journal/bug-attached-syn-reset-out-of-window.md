@@ -1,11 +1,20 @@
-# The RST that withdraws an attached endpoint's SYN is out of the window
+# The RST that withdrew an attached endpoint's SYN was out of the window
 
-Open. [The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it, and stays because that bug gave a client a privilege.
+[The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it.
 
-**Found by** a model's comparison of the manual's versions. A firewall that checks a RST's sequence number keeps the half-open entries of an attached endpoint's unanswered dials until they time out. Linux's tracker frees them.
+**Found by** a model's comparison of the manual's versions. A firewall that checks a RST's sequence number kept the half-open entries of an attached endpoint's unanswered dials until they timed out.
 
-**Cause.** The daemon reads no sequence number from a socket that its client shares, so the RST has 0.
+**Cause.** The daemon read no sequence number from a socket that its client shares, so the RST had 0.
 
-**Rejected by reasoning.** `TCP_INFO` has no sequence number. A socket that only the daemon holds would escape the rules on the client's user and cgroup. Reading the SYN with a packet socket would run a filter on every packet that the host sends.
+**Fix.** A socket that is disconnected and connected again continues its sequence numbers, plus 2. The daemon connects the socket to port 0 of its own address, and reads that SYN from a packet socket on the loopback interface. The socket takes outgoing packets only during that call. The client gains no privilege, and gets a RST only for the destination that `SO_PEERNAME` shows. It can clear `O_NONBLOCK`, so the signal that ends a lingering close also ends this `connect`.
 
-**Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py` is an expected failure. A fix must also replace `test_daemon_reads_no_sequence_number_in_repair_mode`, which takes the 0 as its evidence.
+| Other design | Why not |
+|---|---|
+| `TCP_INFO` | It has no sequence number |
+| A socket that only the daemon holds | It escapes the rules on the client's user and cgroup |
+| Capture the real SYN | The kernel would clone every outgoing packet, and the SYN may wait for its neighbour |
+| Read the second SYN from a raw socket | It would depend on the input chain, and arrive later with RPS |
+
+**Cost.** One packet socket per device, and a SYN and a RST on the loopback interface per unanswered dial. If the host's output chain denies the client that loopback SYN, the RST still has 0.
+
+**Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

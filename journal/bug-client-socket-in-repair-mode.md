@@ -4,9 +4,6 @@
 
 **Cause.** Only repair mode discloses the sequence number for the RST that withdraws a SYN, and the daemon enabled it on a shared socket.
 
-**Fix.** A shared socket's RST has sequence number 0. Its source is the endpoint's address, not the one that the client has bound the socket to since.
-
-**Cost.** A firewall that drops out-of-window RSTs keeps the half-open entries of an attached endpoint until they time out, as for an embedded one
-without `CAP_NET_ADMIN`. Linux's tracker accepts 0.
+**Fix.** The daemon never enables it. At first the RST then had sequence number 0, which was [another bug](bug-attached-syn-reset-out-of-window.md). A socket that the client has since bound to another address gets no RST.
 
 **Test.** `test_daemon_reads_no_sequence_number_in_repair_mode` in `checker/tests/test_daemon_isolation.py`.

@@ -9,7 +9,6 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination
 from tframe_checker.network import PORT, Host
@@ -79,19 +78,22 @@ def test_port_that_a_silent_client_has_released_goes_to_its_next_owner(lab: Lab)
 
 
 def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
-    """The RST that withdraws an unanswered SYN would have it."""
+    """The client holds the socket too, and could use the mode to take another's port."""
     network = lab.create_network()
-    network.set_rules(
-        "zero", "tcp flags rst tcp sequence 0 counter name hits drop", hook="prerouting priority -301"
-    )
-    network.set_rules("other", "tcp flags rst counter name hits", "drop", hook="prerouting priority -300")
-    client = Daemon(lab, network.hosts[0]).start_client("client")
+    network.set_rules("resets", "tcp flags rst counter name hits", "drop", hook="prerouting priority -300")
+    daemon = Daemon(lab, network.hosts[0])
+    command = f"strace -f -p {daemon.child.pid} -e trace=setsockopt"
+    lab.start_program(daemon.host.namespace, command.split(), "strace.log")
+    read_trace = (lab.output_directory / "strace.log").read_text
+    lab.cluster.wait_until(lambda: "attached" in read_trace(), 10, "tracer")
+    client = daemon.start_client("client")
     lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
-    lab.cluster.wait_until(lambda: network.get_hit_count("zero") + network.get_hit_count("other"), 20, "RST")
-    assert network.get_hit_count("other") == 0
+    lab.cluster.wait_until(lambda: network.get_hit_count("resets"), 20, "RST")
+    # The socket is closed with this option before the RST is sent.
+    assert "SO_LINGER" in read_trace()
+    assert "TCP_REPAIR" not in read_trace()
 
 
-@expect_failure("attached-syn-reset-out-of-window")
 def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab) -> None:
     network = lab.create_network()
     network.set_rules(
@@ -113,7 +115,7 @@ def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab) -> None:
     lab.cluster.wait_until(lambda: list_sequences("rst"), 20, "RST")
     resets, expected = list_sequences("rst"), {(each + 1) % 2**32 for each in list_sequences("syn")}
     assert expected
-    require_promise(resets <= expected, f"RSTs have the sequence numbers {resets}, expected {expected}")
+    assert resets <= expected
 
 
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:

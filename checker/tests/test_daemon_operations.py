@@ -224,16 +224,14 @@ def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
 @pytest.mark.parametrize("mode", ["embedded", "attached"])
 def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> None:
     cluster, network = lab.cluster, lab.create_network()
-    config = f"{INTERFACES[1]}\n{METRICS_CONFIG}"
+    config = INTERFACES[1]
     if mode == "attached":
         config += f'\ndaemon = "{Daemon(lab, network.hosts[0]).socket_path}"'
     server = cluster.start_process("server", network.hosts[1], config=INTERFACES[1])
     client = cluster.start_process(
         "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
     )
-    outcome = cluster.send_and_wait(client, by_address(server))
-    assert mode == "embedded" or outcome == CONFIRMED_FRAMED
-    assert ("setuid" in client.host.namespace.fetch_page(METRICS_PORT, "/status")) == (mode == "embedded")
+    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
     cluster.check_promises()
 
 

@@ -102,7 +102,6 @@ def test_handshake_leaves_no_established_entry(lab: Lab, zone: int) -> None:
     require_promise("ESTABLISHED" not in entries, entries)
 
 
-@expect_failure("daemon-unframed-behind-reset-rule")
 def test_attached_endpoint_frames_behind_a_rule_that_resets(lab: Lab) -> None:
     client_host, host = lab.create_network().hosts
     set_firewall_rule("input", f"iifname {HOST_INTERFACE} ct state invalid reject with tcp reset", host, True)
@@ -111,5 +110,4 @@ def test_attached_endpoint_frames_behind_a_rule_that_resets(lab: Lab) -> None:
         lab.cluster.start_process("client", client_host),
     )
     outcomes = {lab.cluster.send_and_wait(client, by_address(server)) for _ in range(20)}
-    assert {outcome.event for outcome in outcomes} == {"confirmed"}
-    require_promise(outcomes == {CONFIRMED_FRAMED}, str(outcomes))
+    assert outcomes == {CONFIRMED_FRAMED}

@@ -146,13 +146,12 @@ def test_two_rebindings_during_a_long_message_cause_no_fallback(lab: Lab) -> Non
     require_promise("fallback" not in changes, f"the client has fallen back: {changes}")
 
 
-@expect_failure("setuid-embedded")
 def test_embedded_endpoint_frames_after_setuid(lab: Lab) -> None:
+    """Without the tcx bypass, framed packets also reach the listeners of the dial ports."""
     network, cluster = lab.create_network(), lab.cluster
     config = "# example: endpoint_pipe\nengines = 1"
     server = cluster.start_process("server", network.hosts[1], config=config)
-    client = cluster.start_process(
-        "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
-    )
+    wrapper = ["setpriv", "--bounding-set=-bpf,-sys_admin", "env", "TFRAME_USER_ID=65534"]
+    client = cluster.start_process("client", network.hosts[0], config=config, wrapper=wrapper)
     require_framing(lab, [client], by_address(server), 3)
     cluster.check_promises()

@@ -10,7 +10,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tframe::{Config, DeviceChoice, Nanos};
-use tframe_io::{Device, DeviceInfo, PortSet};
+use tframe_io::{Device, DeviceInfo, PortSet, SequenceReader};
 
 use crate::client_device::PacketQueue;
 use crate::worker::{Task, WorkerHandle, broadcast_task};
@@ -39,6 +39,7 @@ pub(crate) struct SharedDevice {
     routes: RwLock<FxHashMap<u16, Arc<PacketQueue>>>,
     /// The keys of `routes`. A device that has taken the NIC gives all other ports to the kernel.
     ports: PortSet,
+    pub(crate) sequence_reader: Option<Arc<SequenceReader>>,
 }
 
 /// Returns the source and destination port of a TCP packet without IP options.
@@ -64,10 +65,13 @@ impl SharedDevice {
                     )
                 }),
             DeviceChoice::Xdp => unreachable!("check_config rejects the device"),
-            _ => tframe_io::open_shared_devices(address, config.engines),
+            _ => tframe_io::open_shared_devices(address, &ports, config.engines),
         }
         .map_err(io::Error::other)?;
-        Self::new(address, devices, info, ports)
+        Ok(Self {
+            sequence_reader: Some(SequenceReader::open(address)?.into()),
+            ..Self::new(address, devices, info, ports)?
+        })
     }
 
     pub(crate) fn new(
@@ -96,6 +100,7 @@ impl SharedDevice {
             queues,
             routes: RwLock::default(),
             ports,
+            sequence_reader: None,
         })
     }
 

@@ -277,7 +277,8 @@ impl Server {
             if ports.get_dial_ports().is_empty() {
                 return Ok((ports, None));
             }
-            let (ports, (entry, shared)) = self.wait_for_device(&socket, ports, namespace)?;
+            let (mut ports, (entry, shared)) = self.wait_for_device(&socket, ports, namespace)?;
+            ports.set_sequence_reader(shared.sequence_reader.clone());
             device_entry = Some(entry);
             let info = shared.info.clone();
             let device = Box::new(ClientDevice::open(

@@ -147,6 +147,7 @@ pub fn open_devices(
         address,
         address.ip().into(),
         ports.list_ports(),
+        None,
         choice,
         engine_count,
     )?;
@@ -160,15 +161,18 @@ pub fn open_devices(
     Ok((devices, info))
 }
 
-/// Opens `count` packet devices that receive the framed packets of every port of `address`.
+/// Opens `count` packet devices that receive the framed packets of every port of `address`. Those of the
+/// ports that are later inserted into `ports` skip the IP layer.
 pub fn open_shared_devices(
     address: SocketAddr,
+    ports: &crate::PortSet,
     count: usize,
 ) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
     open_group(
         address,
         address.ip().into(),
         Vec::new(),
+        Some(ports),
         &DeviceChoice::Packet,
         count,
     )
@@ -187,6 +191,7 @@ pub fn open_subnet_devices(
         (interface_address, 0).into(),
         subnet,
         Vec::new(),
+        None,
         choice,
         count,
     )
@@ -196,6 +201,7 @@ fn open_group(
     address: SocketAddr,
     subnet: IpNet,
     ports: Vec<u16>,
+    shared_ports: Option<&crate::PortSet>,
     choice: &DeviceChoice,
     engine_count: usize,
 ) -> Result<(Vec<Box<dyn Device>>, DeviceInfo), Error> {
@@ -207,7 +213,8 @@ fn open_group(
             info,
         ));
     }
-    let (devices, info) = packet::open_group(address, subnet, ports, choice, engine_count)?;
+    let (devices, info) =
+        packet::open_group(address, subnet, ports, shared_ports, choice, engine_count)?;
     let devices = devices.into_iter().map(|device| Box::new(device) as _);
     Ok((devices.collect(), info))
 }

@@ -221,6 +221,23 @@ pub(crate) fn build_probe_filter(address: SocketAddr) -> Vec<SockFilter> {
         .assemble()
 }
 
+/// Returns the filter of a datagram packet socket that passes outgoing SYNs to port 0.
+pub(crate) fn build_sequence_filter(address: IpAddr) -> Vec<SockFilter> {
+    let layout = headers::IpLayout::for_address(address);
+    Program::default()
+        .load_metadata(libc::SKF_AD_PKTTYPE)
+        .require_equal(libc::PACKET_OUTGOING)
+        .load_metadata(libc::SKF_AD_PROTOCOL)
+        .require_equal(layout.ethertype)
+        .load(BPF_B, layout.protocol)
+        .require_equal(headers::PROTOCOL_TCP)
+        .load(BPF_H, layout.header_bytes + tcp::DESTINATION_PORT)
+        .require_equal(0_u8)
+        .load(BPF_B, layout.header_bytes + tcp::FLAGS)
+        .jump(BPF_JSET, tcp::SYN, Accept, Reject)
+        .assemble()
+}
+
 /// Returns the fanout program that computes the sum of [`crate::ring::select_queue`].
 pub(crate) fn build_address_sum(address: IpAddr) -> Vec<SockFilter> {
     let layout = headers::IpLayout::for_address(address);

@@ -38,7 +38,6 @@ impl ThreadTimer {
             HANDLER.call_once(|| {
                 let mut action: libc::sigaction = mem::zeroed();
                 action.sa_sigaction = ignore_signal as *const () as libc::sighandler_t;
-                action.sa_flags = libc::SA_RESTART;
                 libc::sigaction(SIGNAL, &action, ptr::null_mut());
             });
             let mut signals = mem::zeroed();
@@ -80,8 +79,8 @@ impl Drop for ThreadTimer {
     }
 }
 
-/// Runs `close_sockets`, in which no `close` lingers for more than 200 µs. It must not panic. The first
-/// call installs an empty handler for `SIGURG`.
+/// Runs `close_sockets`, in which no `close` or `connect` waits for more than 200 µs. It must not panic.
+/// The first call installs an empty handler for `SIGURG`.
 pub fn run_without_linger<T>(close_sockets: impl FnOnce() -> T) -> T {
     let replace_interval = |interval_ns| {
         TIMER.with(|timer| (timer.as_ref()).map_or(0, |timer| timer.replace_interval(interval_ns)))

@@ -3,11 +3,12 @@
 mod address;
 mod adopted;
 mod raw;
+mod sequence;
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::OnceLock;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use socket2::Socket;
@@ -17,6 +18,7 @@ use self::address::AddressWatch;
 pub(crate) use self::adopted::get_namespace;
 pub use self::adopted::{PortSet, get_peer_credentials};
 pub use self::raw::RawSockets;
+pub use self::sequence::SequenceReader;
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
 use crate::route::PolicyRoutes;
@@ -45,8 +47,10 @@ pub struct Ports {
     ipsec_policies: Option<IpsecPolicies>,
     /// Absent if the endpoint cannot frame.
     address_watch: Option<AddressWatch>,
-    /// See `close_before`.
-    duplicates: OnceLock<Vec<OwnedFd>>,
+    /// Present in the daemon, if the endpoint can frame.
+    sequence_reader: Option<Arc<SequenceReader>>,
+    /// Of the dial listeners, and then of the listener. See `close_before`.
+    duplicates: OnceLock<Vec<Option<OwnedFd>>>,
 }
 
 impl std::fmt::Debug for Ports {
@@ -122,6 +126,7 @@ impl Ports {
                 .then(|| AddressWatch::open(address))
                 .transpose()
                 .context("follow the local routes")?,
+            sequence_reader: None,
             duplicates: OnceLock::new(),
             address: replace_port(address, port),
             listener,
@@ -156,7 +161,7 @@ impl Ports {
             .chain([&self.listener]);
         let duplicate = |listener| rustix::io::fcntl_dupfd_cloexec(listener, descriptor).ok();
         self.duplicates
-            .get_or_init(|| listeners.filter_map(duplicate).collect());
+            .get_or_init(|| listeners.map(duplicate).collect());
     }
 
     /// Returns a waiting connection as a non-blocking stream.
@@ -190,14 +195,66 @@ impl Ports {
         match local_port {
             Some(port) => self
                 .connect_from(port, remote)
+                .or_else(|_| {
+                    self.follow_user(port)?;
+                    self.connect_from(port, remote)
+                })
                 .or_else(|_| self.connect_from(0, remote)),
             None => self.connect_from(0, remote),
         }
     }
 
+    /// Replaces the listener of the dial port `port` if the process has changed its user, because
+    /// `SO_REUSEPORT` shares a port only within one user. A packet that arrives between the two
+    /// listeners gets a RST, and its flow is dialled again.
+    fn follow_user(&self, port: u16) -> io::Result<()> {
+        static REPLACEMENT: Mutex<()> = Mutex::new(());
+        let _guard = REPLACEMENT.lock();
+        // The daemon holds the listeners of its clients, and changes their owner.
+        let index = (self.dial_listeners.iter())
+            .position(|&(other, _)| other == port && self.is_filtered)
+            .ok_or(ErrorKind::NotFound)?;
+        let listener = &self.dial_listeners[index].1;
+        let successor = stream::open_socket(self.address)?;
+        if rustix::fs::fstat(&successor)?.st_uid == rustix::fs::fstat(listener)?.st_uid {
+            return Ok(());
+        }
+        // Unlike a filter, a minimum hop limit needs no capability. Framed packets start at 64.
+        let (level, name) = match self.address {
+            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MINTTL),
+            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT),
+        };
+        sys::set_option(&successor, level, name, 255)?;
+        successor.set_reuse_address(true)?;
+        successor.set_reuse_port(true)?;
+        // Unlike closing, this also takes effect while a forked child holds the socket.
+        rustix::net::connect_unspec(listener)?;
+        successor.bind(&replace_port(self.address, port).into())?;
+        successor.listen(0)?;
+        let duplicate = self.duplicates.get().and_then(|all| all[index].as_ref());
+        for descriptor in [listener.as_fd()]
+            .into_iter()
+            .chain(duplicate.map(AsFd::as_fd))
+        {
+            // SAFETY: Both descriptors are open, and the second one remains an open TCP socket.
+            sys::check_status(unsafe {
+                libc::dup3(
+                    successor.as_raw_fd(),
+                    descriptor.as_raw_fd(),
+                    libc::O_CLOEXEC,
+                )
+            })?;
+        }
+        Ok(())
+    }
+
     fn connect_from(&self, port: u16, remote: SocketAddr) -> io::Result<TcpStream> {
         let socket = stream::open_socket(self.address)?;
-        socket.set_reuse_port(port != 0)?;
+        if port != 0 {
+            socket.set_reuse_port(true)?;
+            // The stream must not keep the listener of `follow_user` from the port.
+            socket.set_reuse_address(true)?;
+        }
         sys::set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         socket.bind(&replace_port(self.address, port).into())?;
         match socket.connect(&remote.into()) {
@@ -228,19 +285,21 @@ impl Ports {
     /// Closes a stream whose SYN to `remote` got no answer, and frees its firewall entries. The
     /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
     pub fn abandon_connect(&self, stream: KernelStream, remote: SocketAddr) {
+        // The other holder of a shared socket can connect it elsewhere, and bind it to another address.
         let reset = stream
             .local_addr()
             .ok()
-            .filter(|_| stream.peer_addr().is_err())
+            .filter(|local| {
+                local.ip() == self.address.ip() && stream::is_connecting(&stream, remote)
+            })
             .map(|local| {
-                // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
-                // Repair mode would give the other holder of a shared socket `CAP_NET_ADMIN` over it.
-                let sequence = match stream.is_shared() {
-                    true => 0,
-                    false => stream::read_send_sequence(&stream).unwrap_or(0),
+                let sequence = match &self.sequence_reader {
+                    Some(reader) => reader.take_sequence(&stream),
+                    None if stream.is_shared() => None,
+                    None => stream::read_send_sequence(&stream).ok(),
                 };
-                // That holder can also bind the socket to another address.
-                stream::build_syn_reset(replace_port(self.address, local.port()), remote, sequence)
+                // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
+                stream::build_syn_reset(local, remote, sequence.unwrap_or(0))
             });
         if let Some(routes) = &self.policy_routes {
             routes.record_user(&stream);

@@ -107,6 +107,28 @@ pub fn close_stream(stream: impl Borrow<TcpStream>, mode: CloseMode) {
     }
 }
 
+/// Returns whether `stream` waits for the answer to its SYN to `remote`.
+pub(crate) fn is_connecting(stream: &TcpStream, remote: SocketAddr) -> bool {
+    // Unlike `getpeername`, the option has a value before the handshake completes.
+    let (level, name) = (libc::SOL_SOCKET, libc::SO_PEERNAME);
+    // SAFETY: Both structures consist of integers.
+    let destination = unsafe {
+        match remote {
+            SocketAddr::V4(_) => {
+                sys::get_option(stream, level, name).map(|peer: libc::sockaddr_in| {
+                    (
+                        IpAddr::from(peer.sin_addr.s_addr.to_ne_bytes()),
+                        peer.sin_port,
+                    )
+                })
+            }
+            SocketAddr::V6(_) => sys::get_option(stream, level, name)
+                .map(|peer: libc::sockaddr_in6| (peer.sin6_addr.s6_addr.into(), peer.sin6_port)),
+        }
+    };
+    destination.ok() == Some((remote.ip(), remote.port().to_be())) && stream.peer_addr().is_err()
+}
+
 /// Returns the stream's next sequence number. Only repair mode discloses it, which needs `CAP_NET_ADMIN`.
 pub(crate) fn read_send_sequence(stream: &TcpStream) -> io::Result<u32> {
     const REPAIR_ON: libc::c_int = 1;

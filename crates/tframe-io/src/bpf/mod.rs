@@ -5,6 +5,7 @@ pub(crate) mod programs;
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::Ordering;
 
 use libc::c_int;
 
@@ -17,6 +18,7 @@ const MAP_DELETE: c_int = 3;
 const PROGRAM_LOAD: c_int = 5;
 const LINK_CREATE: c_int = 28;
 const FLAG_NO_PREALLOCATION: u32 = 1;
+const FLAG_MAPPABLE: u32 = 1 << 10;
 
 /// Runs a command whose `bpf_attr` starts with `attributes`.
 ///
@@ -100,6 +102,29 @@ impl<const KEY_BYTES: usize> Map<KEY_BYTES> {
             )
         }
         .map(drop)
+    }
+}
+
+/// An array that has a value other than 0 at each port of a set. Changing it takes no system call.
+pub(crate) struct PortTable {
+    map: Map<4>,
+    values: sys::Mapping,
+}
+
+impl PortTable {
+    const LENGTH: usize = 1 << u16::BITS;
+    /// The kernel pads each value to this size.
+    const VALUE_BYTES: usize = 8;
+
+    pub(crate) fn create() -> io::Result<Self> {
+        let map = Map::create(2, Self::LENGTH as u32, FLAG_MAPPABLE)?;
+        let values = sys::Mapping::map_shared(&map.0, 0, Self::LENGTH * Self::VALUE_BYTES)?;
+        Ok(Self { map, values })
+    }
+
+    pub(crate) fn set_member(&self, port: u16, is_member: bool) {
+        let value = self.values.get_word(usize::from(port) * Self::VALUE_BYTES);
+        value.store(u64::MAX * u64::from(is_member), Ordering::Relaxed);
     }
 }
 

@@ -9,7 +9,7 @@ use libc::{
 };
 
 use super::assembler::{Assembler, JUMP_IF_NOT_EQUAL, Label, MOVE, Register};
-use super::{Map, Program, ProgramType};
+use super::{Map, PortTable, Program, ProgramType};
 use crate::filter::Selector;
 use crate::headers::{self, ETHERNET_HEADER_BYTES, IpLayout, tcp};
 
@@ -89,9 +89,10 @@ pub(crate) fn load_steering(layout: &IpLayout, table: &SteeringTable) -> io::Res
 }
 
 /// Loads the tcx program that keeps framed packets, which packet sockets have seen by then, out of
-/// the IP layer.
+/// the IP layer. `port_table` further limits the destination ports.
 pub(crate) fn load_stack_bypass(
     selector: &Selector,
+    port_table: Option<&PortTable>,
     flows: &SteeringTable,
     ip_offset: usize,
 ) -> io::Result<Program> {
@@ -104,7 +105,9 @@ pub(crate) fn load_stack_bypass(
         ethertype.to_be(),
         &mut other,
     );
-    match_framed_packet(&mut code, selector, flows, ip_offset, &mut other);
+    match_framed_packet(
+        &mut code, selector, port_table, flows, ip_offset, &mut other,
+    );
     code.exit_with(TCX_DROP)
         .define_label(other)
         .exit_with(TCX_NEXT);
@@ -141,6 +144,7 @@ pub(crate) fn load_redirect(
     match_framed_packet(
         &mut code,
         selector,
+        None,
         flows,
         ETHERNET_HEADER_BYTES,
         &mut other,
@@ -171,6 +175,7 @@ fn require_length(code: &mut Assembler, length: usize, shorter: &mut Label) {
 fn match_framed_packet(
     code: &mut Assembler,
     selector: &Selector,
+    port_table: Option<&PortTable>,
     flows: &SteeringTable,
     ip_offset: usize,
     other: &mut Label,
@@ -205,7 +210,14 @@ fn match_framed_packet(
         .load(BPF_B, R0, PACKET, tcp_offset + tcp::WINDOW)
         .compute(BPF_AND, R0, i32::from(tcp::TAG_PRESENT))
         .jump(BPF_JEQ, R0, 0_u8, other);
-    if !selector.ports.is_empty() {
+    if let Some(table) = port_table {
+        code.load(BPF_H, R0, PACKET, tcp_offset + tcp::DESTINATION_PORT)
+            .convert_u16(R0)
+            .store(BPF_W, STACK, -8, R0);
+        require_key(code, &table.map, other);
+        code.load(BPF_W, R0, R0, 0).jump(BPF_JEQ, R0, 0_u8, other);
+    }
+    if !selector.ports.is_empty() || port_table.is_some() {
         exclude_other_traffic(code, layout, flows, ip_offset, other);
         exclude_kernel_connections(code, layout, ip_offset, other);
     }
@@ -241,12 +253,22 @@ fn exclude_other_traffic(
             .compute(BPF_XOR, R0, R1)
             .store(BPF_W, STACK, stack_offset, R0);
     }
-    code.load_map(R1, &flows.0)
+    require_key(code, flows, other);
+    code.define_label(framed);
+}
+
+/// Jumps to `absent` unless `table` has the key that starts 8 bytes below the top of the stack.
+/// `R0` then points to its value.
+fn require_key<const KEY_BYTES: usize>(
+    code: &mut Assembler,
+    table: &Map<KEY_BYTES>,
+    absent: &mut Label,
+) {
+    code.load_map(R1, &table.0)
         .compute(MOVE, R2, STACK)
         .compute(BPF_ADD, R2, -8)
         .call(HELPER_MAP_LOOKUP)
-        .jump_on_pointer(BPF_JEQ, R0, 0, other)
-        .define_label(framed);
+        .jump_on_pointer(BPF_JEQ, R0, 0, absent);
 }
 
 /// A proxy or health checker may advertise a window that looks like a tag. Jumps to `other` for

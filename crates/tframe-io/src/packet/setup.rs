@@ -19,7 +19,7 @@ use crate::headers::{ETHERNET_HEADER_BYTES, IpLayout};
 use crate::interface::{Interface, LOOPBACK_INDEX, LinkLayer};
 use crate::route::{InterfaceObserver, RouteCache};
 use crate::xdp::{XdpGroup, XdpPath};
-use crate::{DeviceChoice, DeviceInfo, DeviceKind};
+use crate::{DeviceChoice, DeviceInfo, DeviceKind, PortSet};
 
 /// The largest jumbo frame. It limits the segment size on the loopback interface.
 const MAX_MTU: usize = 9216;
@@ -40,6 +40,7 @@ pub(crate) fn open_group(
     address: SocketAddr,
     subnet: IpNet,
     ports: Vec<u16>,
+    shared_ports: Option<&PortSet>,
     choice: &DeviceChoice,
     engine_count: usize,
 ) -> Result<(Vec<PacketDevice>, DeviceInfo), Error> {
@@ -54,15 +55,14 @@ pub(crate) fn open_group(
         interface_filter: interface.read_interface_filter()?,
     };
     let mut setup = Setup {
-        is_shared: selector.ports.is_empty() && subnet == address.ip().into(),
+        is_shared: shared_ports.is_some(),
         interface,
         selector,
         attachments: Attachments::default(),
         features: vec!["AF_PACKET".into()],
     };
     let receivers = setup.open_receivers(engine_count)?;
-    // The bypass would drop the packets of other programs.
-    let has_bypass = !setup.is_shared && setup.bypass_stack();
+    let has_bypass = setup.bypass_stack(shared_ports);
     let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
     let Setup {
         interface,
@@ -211,7 +211,7 @@ impl Setup {
     }
 
     /// Returns whether the programs are attached.
-    fn bypass_stack(&mut self) -> bool {
+    fn bypass_stack(&mut self, shared_ports: Option<&PortSet>) -> bool {
         let attach = |interface: &Interface| {
             let ip_offset = if interface.link_layer == LinkLayer::Ip {
                 0
@@ -220,6 +220,7 @@ impl Setup {
             };
             programs::load_stack_bypass(
                 &self.selector,
+                shared_ports.map(PortSet::open_table).transpose()?,
                 self.attachments.open_flow_table()?,
                 ip_offset,
             )?

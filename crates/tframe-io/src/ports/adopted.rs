@@ -10,9 +10,10 @@ use std::sync::{Arc, OnceLock};
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, bind_socket,
-    describe_failure, replace_port,
+    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
+    bind_socket, describe_failure, replace_port,
 };
+use crate::bpf::PortTable;
 use crate::error::{Context, Error};
 use crate::interface::{get_bound_interface, get_process_vrf};
 use crate::ipsec::IpsecPolicies;
@@ -22,11 +23,18 @@ const SO_NETNS_COOKIE: libc::c_int = 71;
 
 /// A set of ports that its clones share.
 #[derive(Clone)]
-pub struct PortSet(Arc<[AtomicU64; 1024]>);
+pub struct PortSet {
+    words: Arc<[AtomicU64; 1024]>,
+    /// A copy for eBPF programs.
+    table: Arc<OnceLock<PortTable>>,
+}
 
 impl FromIterator<u16> for PortSet {
     fn from_iter<T: IntoIterator<Item = u16>>(ports: T) -> Self {
-        let set = Self(Arc::new([const { AtomicU64::new(0) }; _]));
+        let set = Self {
+            words: Arc::new([const { AtomicU64::new(0) }; _]),
+            table: Arc::default(),
+        };
         ports.into_iter().for_each(|port| set.insert(port));
         set
     }
@@ -35,17 +43,31 @@ impl FromIterator<u16> for PortSet {
 impl PortSet {
     /// Adds `port`.
     pub fn insert(&self, port: u16) {
-        self.0[usize::from(port / 64)].fetch_or(1 << (port % 64), Ordering::Relaxed);
+        self.words[usize::from(port / 64)].fetch_or(1 << (port % 64), Ordering::Relaxed);
+        self.update_table(port, true);
     }
 
     /// Removes `port`.
     pub fn remove(&self, port: u16) {
-        self.0[usize::from(port / 64)].fetch_and(!(1 << (port % 64)), Ordering::Relaxed);
+        self.words[usize::from(port / 64)].fetch_and(!(1 << (port % 64)), Ordering::Relaxed);
+        self.update_table(port, false);
     }
 
     #[inline(always)]
     pub(crate) fn contains(&self, port: u16) -> bool {
-        self.0[usize::from(port / 64)].load(Ordering::Relaxed) >> (port % 64) & 1 != 0
+        self.words[usize::from(port / 64)].load(Ordering::Relaxed) >> (port % 64) & 1 != 0
+    }
+
+    /// Returns an eBPF table of the ports that are inserted from now on.
+    pub(crate) fn open_table(&self) -> io::Result<&PortTable> {
+        let table = PortTable::create()?;
+        Ok(self.table.get_or_init(|| table))
+    }
+
+    fn update_table(&self, port: u16, is_member: bool) {
+        if let Some(table) = self.table.get() {
+            table.set_member(port, is_member);
+        }
     }
 }
 
@@ -81,6 +103,7 @@ impl Ports {
             policy_routes: None,
             ipsec_policies: None,
             address_watch: None,
+            sequence_reader: None,
             duplicates: OnceLock::new(),
         }
     }
@@ -160,6 +183,11 @@ impl Ports {
         ports.ipsec_policies = IpsecPolicies::open()?;
         ports.address_watch = Some(AddressWatch::open(address)?);
         Ok(ports)
+    }
+
+    /// Sets the source of the sequence numbers for [`abandon_connect`](Self::abandon_connect).
+    pub fn set_sequence_reader(&mut self, reader: Option<Arc<SequenceReader>>) {
+        self.sequence_reader = reader;
     }
 
     /// Fails if an adopted socket no longer holds its port. The other process can shut a listener down,

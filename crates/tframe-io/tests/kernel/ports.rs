@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use tframe_io::TunQueue;
-use tframe_io::{Error, Ports, close_stream};
+use tframe_io::{Error, Ports, SequenceReader, close_stream};
 use tframe_lab::namespace;
 use tframe_proto::CloseMode;
 
@@ -314,6 +314,54 @@ fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
         };
         assert_eq!((reset.rst, reset.sequence_number), (true, expected));
         tframe_io::drop_capabilities().unwrap();
+    }
+}
+
+#[test]
+fn reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV6, 1500);
+    let address = SocketAddr::new(parse_address(IPV6[0]), 0);
+    let mut ports = wait_until(|| Ports::reserve(address, 1).ok());
+    ports.set_sequence_reader(Some(SequenceReader::open(address).unwrap().into()));
+    let open_server = || {
+        let ports = wait_until(|| Ports::reserve((parse_address(IPV6[1]), 0).into(), 1).ok());
+        (ports, TunQueue::open_packet_socket("eth0").unwrap())
+    };
+    let (server, capture) = peer.run(open_server).unwrap();
+    let remote = SocketAddr::new(server.get_address().ip(), server.get_dial_ports()[0]);
+    let mut buffer = vec![0; 2000];
+    let mut capture_header = || {
+        wait_until(|| {
+            let length = capture.receive(&mut buffer).unwrap()?.length;
+            (buffer[14 + 6] == 6).then(|| Segment::decode(&buffer[14..length], true).header)
+        })
+    };
+    // A socket that is not connecting to the stated address causes no RST.
+    for stated_remote in [SocketAddr::new(remote.ip(), 9), remote] {
+        let stream = ports.connect_stream(remote, None).unwrap();
+        let local_port = stream.local_addr().unwrap().port();
+        let syn = std::iter::repeat_with(&mut capture_header)
+            .inspect(|header| assert!(header.syn, "{header:?}"))
+            .find(|header| header.source_port == local_port)
+            .unwrap();
+        // With these options, another connection attempt of the socket would block.
+        stream.set_nonblocking(false).unwrap();
+        let shared = ports.adopt_stream(stream.try_clone().unwrap().into());
+        let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        let socket = socket2::SockRef::from(&stream);
+        socket.attach_filter(&[drop_all]).unwrap();
+        let start = std::time::Instant::now();
+        ports.abandon_connect(shared.unwrap(), stated_remote);
+        assert!(start.elapsed() < TIMEOUT);
+        if stated_remote == remote {
+            let reset = std::iter::repeat_with(&mut capture_header)
+                .find(|header| header.rst)
+                .unwrap();
+            assert_eq!(reset.sequence_number, syn.sequence_number.wrapping_add(1));
+        }
     }
 }
 
