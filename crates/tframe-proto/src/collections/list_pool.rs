@@ -112,6 +112,15 @@ impl<T> ListPool<T> {
         self.nodes[index as usize].value.take()
     }
 
+    /// Returns the values of `list`, front to back.
+    pub fn iter(&self, list: &List) -> impl Iterator<Item = &T> {
+        (0..list.length).scan(list.front, |index, _| {
+            let node = &self.nodes[*index as usize];
+            *index = node.next;
+            node.value.as_ref()
+        })
+    }
+
     /// Passes the values for which `predicate` holds to `consume`, front to back.
     pub fn remove_matching(
         &mut self,

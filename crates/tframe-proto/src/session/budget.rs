@@ -27,7 +27,7 @@ pub struct Charge {
 /// The `peer_key` of a call that is open again, and takes nothing from the budget.
 const REOPENED_CALL_KEY: u32 = u32::MAX;
 
-/// When a call was accepted, and its tag.
+/// When the application made a call, and its tag.
 pub type CallOrder = (Nanos, u64);
 
 /// The memory of one received long message.
@@ -111,6 +111,8 @@ pub struct SendBudget {
     total: SendUsage,
     /// Present if another engine could lose a ticket.
     open_sends: Option<OpenSends>,
+    /// See `Engine::set_skips_peer_limit`.
+    pub skips_peer_limit: bool,
 }
 
 impl SendBudget {
@@ -120,6 +122,7 @@ impl SendBudget {
             by_peer: Vec::new(),
             total: SendUsage::default(),
             open_sends: has_siblings.then(OpenSends::default),
+            skips_peer_limit: false,
         }
     }
 
@@ -172,6 +175,8 @@ impl SendBudget {
         }
         let peer = &mut entry.1;
         let has_room = peer.has_room(&self.total, &self.limits, length, is_reply)
+            || (self.skips_peer_limit
+                && SendUsage::default().has_room(&self.total, &self.limits, length, is_reply))
             || (is_reply
                 && peer.has_room_for_earliest_reply(&self.total, &self.limits, length)
                 && is_earliest_reply());
@@ -226,9 +231,8 @@ pub struct ReceiveBudget {
     limit: Usage,
     usage: Usage,
     held_count: usize,
-    /// The long replies in `usage`: their bytes, and their number for each call order.
-    reply_bytes: usize,
-    reply_counts: BTreeMap<CallOrder, u32>,
+    /// The bytes of the long replies in `usage`.
+    reply_bytes: BTreeMap<CallOrder, usize>,
     /// The engine's oldest open call, as last found while the budget was exceeded, and when to search again.
     oldest_call: Option<CallOrder>,
     search_at: Nanos,
@@ -247,8 +251,7 @@ impl ReceiveBudget {
             limit,
             usage: Usage::default(),
             held_count: 0,
-            reply_bytes: 0,
-            reply_counts: BTreeMap::new(),
+            reply_bytes: BTreeMap::new(),
             oldest_call: None,
             search_at: 0,
             starved_peer: None,
@@ -286,7 +289,8 @@ impl ReceiveBudget {
 
     /// Like `has_room`, with a reserve for replies. The application may be waiting for one while
     /// requests, or the replies to its later calls, fill the budget. Half of the reserve is for
-    /// replies to a peer's oldest open call, and one further message for the engine's oldest.
+    /// replies with few earlier ones in memory, half for those of them to a peer's oldest open call, and
+    /// one further message for the engine's oldest.
     ///
     /// A peer that has waited only since `waiting_since` leaves room for one that has waited longer.
     pub fn can_reserve(
@@ -308,7 +312,7 @@ impl ReceiveBudget {
         let Some(order) = reservation.call_order.filter(|_| peer_bytes == 0) else {
             return false;
         };
-        let Some(&oldest_order) = self.reply_counts.keys().next() else {
+        let Some(&oldest_order) = self.reply_bytes.keys().next() else {
             return true;
         };
         // Every call that is open after this one is later, so it cannot pass the reply while that is unread.
@@ -317,9 +321,18 @@ impl ReceiveBudget {
         }
         let reserve_bytes = self.limit.long_bytes / REPLY_RESERVE_DIVISOR;
         let excess_bytes = self.usage.long_bytes.saturating_sub(self.limit.long_bytes);
-        (self.reply_bytes < reserve_bytes / 2 || order < oldest_order)
-            && (excess_bytes < reserve_bytes / 2
-                || (excess_bytes < reserve_bytes && find_oldest_call() == Some(order)))
+        excess_bytes < reserve_bytes
+            && !self.has_earlier_replies(order, reserve_bytes / 2)
+            && (excess_bytes < reserve_bytes / 2 || find_oldest_call() == Some(order))
+    }
+
+    /// Returns whether the replies in memory to calls before `order` have at least `min_bytes`.
+    fn has_earlier_replies(&self, order: CallOrder, min_bytes: usize) -> bool {
+        let mut total_bytes = 0;
+        self.reply_bytes.range(..order).any(|(_, bytes)| {
+            total_bytes += bytes;
+            total_bytes >= min_bytes
+        })
     }
 
     /// Calls `find_oldest_call` if a reply may depend on its result. It also returns how many peers it searched.
@@ -339,8 +352,7 @@ impl ReceiveBudget {
     pub fn add_reservation(&mut self, reservation: Reservation) {
         self.add_message(reservation.length);
         if let Some(order) = reservation.call_order {
-            self.reply_bytes += reservation.length;
-            *self.reply_counts.entry(order).or_default() += 1;
+            *self.reply_bytes.entry(order).or_default() += reservation.length;
         }
     }
 
@@ -348,10 +360,9 @@ impl ReceiveBudget {
         self.remove_message(reservation.length);
         if let Some(Entry::Occupied(mut entry)) = reservation
             .call_order
-            .map(|order| self.reply_counts.entry(order))
+            .map(|order| self.reply_bytes.entry(order))
         {
-            self.reply_bytes -= reservation.length;
-            *entry.get_mut() -= 1;
+            *entry.get_mut() -= reservation.length;
             if *entry.get() == 0 {
                 entry.remove();
             }

@@ -76,6 +76,12 @@ impl<T> FairQueue<T> {
             .map_or(0, |peer| peer.entries.get_length() as usize)
     }
 
+    pub fn iter_messages_of(&self, peer_index: u32) -> impl Iterator<Item = &T> {
+        let peer = self.peers.get(peer_index as usize).into_iter();
+        peer.flat_map(|peer| self.pool.iter(&peer.entries))
+            .map(|(_, value)| value)
+    }
+
     #[inline(always)]
     pub fn has_paused_peers(&self) -> bool {
         !self.paused.is_empty()

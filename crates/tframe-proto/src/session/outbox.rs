@@ -39,6 +39,9 @@ pub struct BurstLimit {
 pub struct Outbox {
     messages: NumberTable<Outgoing>,
     next_number: u64,
+    latest_call: CallOrder,
+    /// A call with a higher number is later than all calls below it.
+    last_overtaken_call: u64,
     /// Records of messages that wait for transmission. They do not depend on the path.
     unsent: Queue<(RecordId, QueueTimes)>,
     backlog: Backlog,
@@ -70,6 +73,8 @@ impl Default for Outbox {
         Self {
             messages: NumberTable::default(),
             next_number: 0,
+            latest_call: CallOrder::default(),
+            last_overtaken_call: 0,
             unsent: Queue::default(),
             backlog: Backlog::default(),
             send_gap: None,
@@ -179,8 +184,15 @@ impl Outbox {
     }
 
     pub fn find_oldest_call(&self) -> Option<CallOrder> {
-        self.iter()
-            .find_map(|(_, message)| message.submission.get_call_order())
+        let mut calls = self
+            .iter()
+            .filter_map(|(number, message)| Some((number, message.submission.get_call_order()?)));
+        let (first_number, first_order) = calls.next()?;
+        if first_number >= self.last_overtaken_call {
+            return Some(first_order);
+        }
+        let candidates = calls.take_while(|&(number, _)| number <= self.last_overtaken_call);
+        Some(candidates.fold(first_order, |oldest, (_, order)| oldest.min(order)))
     }
 
     pub fn list_tagged_numbers(&mut self, tag: u64) -> Vec<u64> {
@@ -204,6 +216,11 @@ impl Outbox {
     ) -> Option<u64> {
         let number = self.next_number;
         self.next_number += 1;
+        match submission.get_call_order() {
+            Some(order) if order < self.latest_call => self.last_overtaken_call = number,
+            Some(order) => self.latest_call = order,
+            None => {}
+        }
         self.expiry_at = self.expiry_at.min(submission.deadline);
         let body = self.build_body(number, &submission, payload, records);
         let is_long = matches!(body, Body::Long(_));

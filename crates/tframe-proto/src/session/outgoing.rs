@@ -31,6 +31,8 @@ pub struct Submission {
     /// Whether the message is for whoever answers at its subflow's address, and not for the peer.
     pub is_for_address: bool,
     pub accepted_at: Nanos,
+    /// See `Engine::set_call_time`.
+    pub called_at: Nanos,
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
@@ -44,8 +46,7 @@ impl Submission {
     }
 
     pub fn get_call_order(&self) -> Option<CallOrder> {
-        self.is_call()
-            .then_some((self.accepted_at, self.ticket.tag))
+        self.is_call().then_some((self.called_at, self.ticket.tag))
     }
 
     pub fn is_reply(&self) -> bool {

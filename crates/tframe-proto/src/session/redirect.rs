@@ -89,6 +89,7 @@ mod tests {
             session: 0,
             is_for_address: true,
             accepted_at: 0,
+            called_at: 0,
             deadline: 1_000_000,
             is_fail_fast: false,
             is_refusable: false,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tframe_proto::{MessageKind, Nanos, Payload, PeerId, PeerIdentity};
 
 use super::slots::Slots;
-use crate::interface::{Command, MessageHeader, Sender, Target};
+use crate::interface::{Command, MessageHeader, Sender};
 use crate::poller::RENEWAL_TIMEOUT_NS;
 use crate::{MessageId, read_clock};
 
@@ -65,14 +65,28 @@ impl Received {
     }
 }
 
+/// A sender whose requests stay in the engine.
+struct BlockedSender {
+    /// The earliest of its requests that could not be answered.
+    request: MessageId,
+    /// See [`Slots::can_answer`].
+    earlier_tag: Option<u64>,
+}
+
+/// Returns whether `id` precedes `other` in the same session.
+fn is_before(id: MessageId, other: MessageId) -> bool {
+    id.get_sender_index() == other.get_sender_index()
+        && id.get_session_key() == other.get_session_key()
+        && id.get_number() < other.get_number()
+}
+
 #[derive(Default)]
 pub(super) struct Inbox {
     messages: VecDeque<Received>,
     /// How many of the leading messages are their sender's first.
     first_count: usize,
     overtake_count: usize,
-    /// A message of each sender whose requests stay in the engine.
-    blocked_senders: Vec<MessageId>,
+    blocked_senders: Vec<BlockedSender>,
     /// The indices of the senders that have been blocked, until the engine starts over with their oldest
     /// message. Their messages go back meanwhile, so that none overtakes one that has gone back.
     returning_senders: Vec<u32>,
@@ -124,17 +138,25 @@ impl Inbox {
                 0 => self.overtake_count = 0,
                 _ => self.first_count -= 1,
             }
-            let sender_index = message.header.id.get_sender_index();
-            if now < message.header.valid_until && !self.returning_senders.contains(&sender_index) {
-                if !(message.is_request()
-                    && slots.is_full_of_replies(&Target::Peer(message.get_peer())))
-                {
+            let id = message.header.id;
+            if now < message.header.valid_until && !self.must_return(id) {
+                if !message.is_request() || slots.can_answer(id, &mut None) {
                     return Some(message);
                 }
-                self.block_sender(message.header.id, commands);
+                self.block_sender(id, commands);
             }
             self.requeue_message(now, message, commands);
         }
+    }
+
+    /// Returns whether a message could overtake one that has gone back to the engine.
+    #[inline(always)]
+    fn must_return(&self, id: MessageId) -> bool {
+        self.returning_senders.contains(&id.get_sender_index())
+            && !self
+                .blocked_senders
+                .iter()
+                .any(|sender| is_before(id, sender.request))
     }
 
     /// Requeues the messages whose lease has ended, and returns when the next one's does.
@@ -177,14 +199,17 @@ impl Inbox {
     #[cold]
     fn block_sender(&mut self, id: MessageId, commands: &mut Sender<Command>) {
         self.returning_senders.push(id.get_sender_index());
-        if self
-            .blocked_senders
-            .iter()
-            .all(|other| other.get_sender_index() != id.get_sender_index())
-        {
-            self.blocked_senders.push(id);
-            commands.push(Command::SetSenderBlocked(id, true));
-        }
+        let is_same_sender =
+            |sender: &mut BlockedSender| sender.request.get_sender_index() == id.get_sender_index();
+        let previous = self.blocked_senders.extract_if(.., is_same_sender).next();
+        let sender = previous
+            .filter(|sender| is_before(sender.request, id))
+            .unwrap_or(BlockedSender {
+                request: id,
+                earlier_tag: None,
+            });
+        commands.push(Command::SetSenderBlocked(sender.request, true));
+        self.blocked_senders.push(sender);
     }
 
     /// Asks for the requests of the senders that can be answered again, and returns whether there are any.
@@ -195,9 +220,9 @@ impl Inbox {
     ) -> bool {
         let blocked_count = self.blocked_senders.len();
         let has_capacity =
-            |id: &mut MessageId| !slots.is_full_of_replies(&Target::Peer(id.get_peer()));
-        for id in self.blocked_senders.extract_if(.., has_capacity) {
-            commands.push(Command::SetSenderBlocked(id, false));
+            |sender: &mut BlockedSender| slots.can_answer(sender.request, &mut sender.earlier_tag);
+        for sender in self.blocked_senders.extract_if(.., has_capacity) {
+            commands.push(Command::SetSenderBlocked(sender.request, false));
         }
         self.blocked_senders.len() < blocked_count
     }

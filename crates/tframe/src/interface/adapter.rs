@@ -132,6 +132,10 @@ impl Reporter {
     /// were any. `now` may be old, because the application checks each lease at the dequeue.
     #[inline]
     pub(crate) fn report_events(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+        while let Some(index) = engine.take_earlier_sender() {
+            self.senders[index as usize].is_blocked = false;
+            self.resume_delivery(now, engine);
+        }
         let has_events = engine.has_events();
         while has_events && engine.dispatch_event(now, self) {}
         let blocked_senders = self
@@ -273,16 +277,18 @@ impl Reporter {
                 };
                 self.submit_count += 1;
                 engine.set_fail_fast(is_fail_fast);
-                engine.set_accepts_delay(matches!(
-                    operation,
-                    Operation::SendWhenReady | Operation::CallWhenReady
-                ));
+                engine.set_accepts_delay(operation.waits_for_capacity());
+                engine.set_skips_peer_limit(operation.waits_for_capacity());
+                engine.set_call_time(match operation {
+                    Operation::TimedCall { time, .. } => Some(time),
+                    _ => None,
+                });
                 let options = SendOptions { tag, timeout_ns };
                 let result = match operation {
                     Operation::Send | Operation::SendWhenReady => {
                         engine.send(now, target.as_destination(), payload, options)
                     }
-                    Operation::Call | Operation::CallWhenReady => {
+                    Operation::Call | Operation::CallWhenReady | Operation::TimedCall { .. } => {
                         engine.call(now, target.as_destination(), payload, options)
                     }
                     Operation::Probe => submit_probe(now, engine, &target, payload, options),
@@ -349,6 +355,7 @@ impl Reporter {
                 let index = id.get_sender_index();
                 if let Some(sender) = self.senders.get_mut(index as usize) {
                     (sender.is_blocked, sender.is_returning) = (is_blocked, true);
+                    engine.set_withheld_request(id, is_blocked);
                     self.pause_sender(engine, index);
                 }
             }

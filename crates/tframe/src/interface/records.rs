@@ -74,9 +74,36 @@ pub(crate) enum Operation {
     /// The caller of these two waits for capacity, so they are not refused for the delay of a queue.
     SendWhenReady,
     CallWhenReady,
+    /// A `Call` or a `CallWhenReady` that the application made at `time`.
+    TimedCall {
+        time: Nanos,
+        waits_for_capacity: bool,
+    },
 }
 
 impl Operation {
+    #[inline(always)]
+    pub(crate) fn waits_for_capacity(self) -> bool {
+        match self {
+            Self::TimedCall {
+                waits_for_capacity, ..
+            } => waits_for_capacity,
+            _ => matches!(self, Self::SendWhenReady | Self::CallWhenReady),
+        }
+    }
+
+    /// Adds `time` to a call.
+    #[inline(always)]
+    pub(crate) fn with_call_time(self, time: Nanos) -> Self {
+        match self {
+            Self::Call | Self::CallWhenReady => Self::TimedCall {
+                time,
+                waits_for_capacity: self.waits_for_capacity(),
+            },
+            _ => self,
+        }
+    }
+
     /// Returns the request whose caller must be told that its accepted reply was refused with `error`. An
     /// oversized reply is reported where its size is checked.
     pub(crate) fn find_unanswered_request(self, error: SendError) -> Option<MessageId> {
@@ -119,7 +146,8 @@ pub(crate) enum Command {
     Requeue(MessageHeader, Arc<PeerIdentity>),
     DiscardReply(MessageId),
     Confirm(MessageId),
-    /// Starts or stops keeping the messages of this message's sender in the engine.
+    /// Starts or stops keeping the messages of this request's sender in the engine. An earlier request of
+    /// that sender stops it too.
     SetSenderBlocked(MessageId, bool),
     ReportOversizedReply(MessageId),
     Cancel(Target, u64),

@@ -37,7 +37,7 @@ impl Charge {
     }
 
     /// Returns whether this is a reply to the request of `reply`, or to an earlier one of its subflow.
-    fn is_reply_up_to(self, reply: Self) -> bool {
+    pub(super) fn is_reply_up_to(self, reply: Self) -> bool {
         self.is_reply
             && self.sender_index == reply.sender_index
             && reply.request_number.wrapping_sub(self.request_number) as i32 >= 0
@@ -103,6 +103,18 @@ impl Budget {
         }
         let usage = self.get_usage(target, list_charges);
         !self.accepts_any_reply(usage)
+    }
+
+    /// Returns whether `target` has room for any reply that precedes all of its open ones.
+    pub(super) fn accepts_earliest_reply<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+        &mut self,
+        target: &Target,
+        list_charges: impl FnOnce() -> Charges,
+    ) -> bool {
+        let usage = self.get_usage(target, list_charges);
+        [0, self.limits.max_message_bytes]
+            .into_iter()
+            .all(|length| usage.has_room_for_earliest_reply(&self.total, &self.limits, length))
     }
 
     #[inline(always)]

@@ -387,7 +387,6 @@ fn three_callers_with_unread_replies_leave_another_several_open_replies() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-out-of-order-reply-deadlocks-caller.md")]
 fn long_first_request_is_received_although_later_replies_fill_the_budget() {
     let (network, mut config) = (MemoryNetwork::new(), Config::default());
     let limits = &mut config.limits;
@@ -419,17 +418,10 @@ fn long_first_request_is_received_although_later_replies_fill_the_budget() {
             request_count += 1;
         }
     }
-    assert!(request_count >= 4, "only {request_count} requests arrived");
-    assert_eq!(
-        request_count, 5,
-        "journal/bug-out-of-order-reply-deadlocks-caller.md"
-    );
+    assert_eq!(request_count, 5);
 }
 
 #[test]
-#[should_panic(
-    expected = "journal/bug-when-ready-refused-with-two-destinations.md: Failure { reason: Backpressure"
-)]
 fn waiting_sends_to_one_peer_by_address_and_by_id_all_succeed() {
     let mut config = Config::default();
     (config.max_engines, config.limits.short_messages_per_peer) = (Some(1), 1);
@@ -452,8 +444,5 @@ fn waiting_sends_to_one_peer_by_address_and_by_id_all_succeed() {
     drop(server.reply(&request, b"").unwrap());
     call.wait().unwrap();
     spawn_echo_server(&server);
-    thread
-        .join()
-        .unwrap()
-        .expect("journal/bug-when-ready-refused-with-two-destinations.md");
+    thread.join().unwrap().unwrap();
 }

@@ -30,19 +30,22 @@ impl Engine {
         }
     }
 
+    /// Fails the calls of the held replies. The peer may be alive, and repeats its other messages if it
+    /// resumes the session.
     pub(crate) fn discard_held_messages(&mut self, index: u32, reason: FailureReason) {
         if let Some(subflow) = self.data.subflows.get_mut(index) {
             let budget = &mut self.delivery.receive_budget;
-            let messages = subflow.held.take_all(budget);
-            for held in &messages {
-                subflow.refuse_message(held.message.id, Refusal::LeaseExpired, budget);
+            for held in subflow.held.take_all(budget) {
+                let refused = match held.ticket.is_none() && reason != FailureReason::Closed {
+                    true => subflow.drop_message(self.polled_at, held, budget),
+                    false => Some(held),
+                };
+                if let Some(held) = refused {
+                    subflow.refuse_message(held.message.id, Refusal::LeaseExpired, budget);
+                    (self.delivery.events)
+                        .report_failures(held.into_failure(reason), &mut self.counters);
+                }
             }
-            self.delivery.events.report_failures(
-                messages
-                    .into_iter()
-                    .filter_map(|held| held.into_failure(reason)),
-                &mut self.counters,
-            );
         }
     }
 

@@ -37,6 +37,20 @@ impl Engine {
         self.delivery.accepts_delay = accepts_delay;
     }
 
+    /// Sets whether only the total limits refuse later sends and calls. It is for a layer that has
+    /// admitted them by destination, and cannot tell which destinations are one peer.
+    #[inline]
+    pub fn set_skips_peer_limit(&mut self, skips_peer_limit: bool) {
+        self.delivery.send_budget.skips_peer_limit = skips_peer_limit;
+    }
+
+    /// Sets when the application made the following calls, for a layer whose queues can reorder them.
+    /// With `None`, it is when the engine accepts them. Replies to earlier calls get receive memory first.
+    #[inline]
+    pub fn set_call_time(&mut self, time: Option<Nanos>) {
+        self.delivery.call_time = time;
+    }
+
     /// Queues a one-way message.
     #[inline(always)]
     pub fn send(
@@ -217,6 +231,7 @@ impl Engine {
             session,
             is_for_address: matches!(destination, Destination::Address(_)),
             accepted_at: now,
+            called_at: self.delivery.call_time.unwrap_or(now),
             deadline: now.saturating_add(options.timeout_ns),
             is_fail_fast: self.is_fail_fast && !is_reply,
             is_refusable: is_refusable && subflow.is_none(),

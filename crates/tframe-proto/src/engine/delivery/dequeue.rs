@@ -330,6 +330,20 @@ impl Engine {
         self.delivery.events.order_inbound(now, sender_index);
     }
 
+    /// Starts or stops watching for a queued request that its sender made before `request`, for whose reply
+    /// the application has no capacity. That of an earlier request may have.
+    pub fn set_withheld_request(&mut self, request: MessageId, is_withheld: bool) {
+        self.delivery
+            .events
+            .set_withheld_request(request, is_withheld);
+    }
+
+    /// Returns the index of a sender that has such an earlier request, and is no longer watched.
+    #[inline]
+    pub fn take_earlier_sender(&mut self) -> Option<u32> {
+        self.delivery.events.earlier_senders.pop()
+    }
+
     /// Returns how many one-way messages and requests are queued, paused or not.
     #[inline]
     pub fn count_queued_messages(&self) -> usize {

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Nanos;
-use crate::event::{Event, FailureReason, PathKind};
+use crate::event::{Event, FailureReason, MessageId, MessageKind, PathKind};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
@@ -39,6 +39,10 @@ pub struct EventQueues {
     peer_event_count: usize,
     /// The peers that may have cancellations in `inbound`.
     cancelling_peers: FxHashSet<u32>,
+    /// By peer, the number of the request of `set_withheld_request`.
+    withheld_requests: FxHashMap<u32, u64>,
+    /// The peers that have queued an earlier request than that.
+    pub earlier_senders: Vec<u32>,
     /// The span in which the endpoint was created, and so the parent of its peer events.
     pub span: tracing::Span,
 }
@@ -49,6 +53,11 @@ fn get_event_length(event: &Event) -> usize {
     } else {
         0
     }
+}
+
+fn is_request_before(event: &Event, number: u64) -> bool {
+    matches!(event, Event::Message(message)
+        if matches!(message.kind, MessageKind::Request { .. }) && message.id.number < number)
 }
 
 impl EventQueues {
@@ -63,6 +72,8 @@ impl EventQueues {
             is_long_delivery_paused: false,
             peer_event_count: 0,
             cancelling_peers: FxHashSet::default(),
+            withheld_requests: FxHashMap::default(),
+            earlier_senders: Vec::new(),
             span: tracing::Span::current(),
         }
     }
@@ -113,7 +124,27 @@ impl EventQueues {
         }
     }
 
+    /// See `Engine::set_withheld_request`.
+    pub fn set_withheld_request(&mut self, request: MessageId, is_withheld: bool) {
+        let peer_index = request.get_sender_index();
+        self.withheld_requests.remove(&peer_index);
+        self.earlier_senders.retain(|&index| index != peer_index);
+        if !is_withheld {
+            return;
+        }
+        let has_earlier_request = [&self.inbound, &self.postponed]
+            .into_iter()
+            .flat_map(|queue| queue.iter_messages_of(peer_index))
+            .any(|event| is_request_before(event, request.number));
+        if has_earlier_request {
+            self.earlier_senders.push(peer_index);
+        } else {
+            self.withheld_requests.insert(peer_index, request.number);
+        }
+    }
+
     pub fn reset_sender(&mut self, peer_index: u32) {
+        self.withheld_requests.remove(&peer_index);
         self.inbound.reset_peer(peer_index);
         self.postponed.reset_peer(peer_index);
     }
@@ -228,6 +259,13 @@ impl EventQueues {
                 return self.push_outcome(event, None);
             }
             self.cancelling_peers.insert(peer_index);
+        }
+        if !self.withheld_requests.is_empty()
+            && let Some(&number) = self.withheld_requests.get(&peer_index)
+            && is_request_before(&event, number)
+        {
+            self.withheld_requests.remove(&peer_index);
+            self.earlier_senders.push(peer_index);
         }
         budget.add_message(get_event_length(&event));
         self.inbound.push(peer_index, times, event);

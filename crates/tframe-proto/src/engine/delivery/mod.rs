@@ -16,6 +16,8 @@ pub(super) struct DeliveryQueue {
     pub receive_budget: ReceiveBudget,
     /// See `Engine::set_accepts_delay`.
     pub accepts_delay: bool,
+    /// See `Engine::set_call_time`.
+    pub call_time: Option<Nanos>,
     /// Whether a dequeued cancellation may have passed its request in the queue.
     may_have_cancelled_requests: bool,
 }
@@ -24,6 +26,7 @@ impl DeliveryQueue {
     pub fn new(engine_index: usize, config: &Config) -> Self {
         Self {
             accepts_delay: false,
+            call_time: None,
             may_have_cancelled_requests: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),

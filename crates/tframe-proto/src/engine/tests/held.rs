@@ -274,9 +274,63 @@ fn calls_accepted_out_of_order_complete_without_a_server_pause() {
     await_calls_in_order([1, 0], false);
 }
 
-/// A known issue: see journal/bug-out-of-order-reply-deadlocks-caller.md.
 #[test]
-#[should_panic(expected = "call 0 has no reply 1 s before its timeout")]
 fn calls_accepted_out_of_order_complete_after_a_server_pause() {
     await_calls_in_order([1, 0], true);
+}
+
+/// The application makes 100 calls in the order of their tags, and the engine accepts them in reverse.
+#[test]
+fn reply_to_the_applications_first_call_passes_those_accepted_before_it() {
+    let mut pair = create_small_pair();
+    for tag in (0..100).rev() {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        pair.engines[0].set_call_time(Some(tag));
+        (pair.engines[0].call(pair.now, get_address(1).into(), b"call".into(), options)).unwrap();
+        pair.run(MILLISECOND);
+    }
+    pair.defers_receipts = true;
+    let payload = create_payload(0, LONG_BYTES);
+    for request in take_messages(&mut pair, 1) {
+        let options = SendOptions::default();
+        (pair.engines[1].reply(pair.now, request.id, payload[..].into(), options)).unwrap();
+        pair.run(MILLISECOND);
+    }
+    let mut unread = Vec::new();
+    for tag in 0..100 {
+        pair.run(10 * MILLISECOND);
+        unread.extend(take_messages(&mut pair, 0));
+        let reply = unread
+            .iter()
+            .find(|reply| reply.kind == MessageKind::Reply { tag });
+        let reply = reply.unwrap_or_else(|| panic!("call {tag} has no reply"));
+        pair.engines[0].confirm(pair.now, reply.id);
+    }
+}
+
+#[test]
+fn failed_dial_fails_no_held_message_of_a_sender_that_returns() {
+    for length in [100, LONG_BYTES] {
+        let mut pair = create_small_pair();
+        queue_messages(&mut pair, 3, length, 5 * SECOND);
+        // The receipt of the first message is lost.
+        pair.engines[1].set_delivery_paused(false);
+        pair.events[1].extend(pair.engines[1].poll_event(pair.now));
+        pair.engines[1].set_delivery_paused(true);
+        pair.run_disconnected(400 * MILLISECOND);
+        pair.engines[1].set_delivery_paused(false);
+        pair.run_disconnected(10 * MILLISECOND);
+        assert!(pair.engines[1].has_held_messages());
+        pair.engines[1].fail_all_messages(0, FailureReason::Unreachable);
+        assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
+        pair.run(2 * SECOND);
+
+        assert_eq!(pair.list_confirmed_tags().len(), 3);
+        let payloads = pair.list_payloads(1);
+        assert_eq!(payloads.len(), 3);
+        assert!((0..3).all(|tag| payloads.contains(&&create_payload(tag, length)[..])));
+    }
 }

@@ -51,10 +51,7 @@ impl AttachedPoller {
         let admission = self.sends.table.check_capacity(&target, charge);
         // A handle has admitted this send, and does not count the expired ones that the daemon still has.
         let is_deferred = admission == Err(SendError::Backpressure)
-            && matches!(
-                operation,
-                Operation::SendWhenReady | Operation::CallWhenReady
-            )
+            && operation.waits_for_capacity()
             && self.sends.defer_behind_expired();
         if let (Err(error), false) = (admission, is_deferred) {
             self.counters.messages_refused += u64::from(error == SendError::Backpressure);

@@ -419,7 +419,7 @@ impl Channel {
             .insert(target.clone(), charge, Progress::Pending(None));
         let now = read_clock();
         let command = Command::Submit {
-            operation,
+            operation: operation.with_call_time(now),
             target,
             tag,
             deadline: now + timeout_ns,
