@@ -1,28 +1,39 @@
-# A late reply to an early call waits behind unread replies (partly open)
+# A late reply to an early call waited behind unread replies
 
-**Found by** a model-run review of [the fix for ordered calls](bug-calls-awaited-in-order-stall.md). A caller awaited 100 calls with 4 MiB replies in order, the first handler took 100 ms, and all 100 failed.
+**Found by** a model-run review of [the fix for ordered calls](bug-calls-awaited-in-order-stall.md). A caller that awaited its calls in order waited until their timeout, in three ways.
 
-**Cause.** A reply holds its server's budget until the caller dequeues it. The replies to later calls filled that budget, so the first reply waited for capacity while the caller waited for it.
+## The first reply is late
+
+Of 100 calls with 4 MiB replies, the first handler took 100 ms, and all failed. A reply holds its server's budget until the caller dequeues it, and the replies to later calls had filled that budget.
 
 **Fix.** A reply whose request precedes those of all open replies to its peer has twice the peer's limit, within the same total. All three layers apply that rule. The handles first compared the numbers of
-different subflows, which refused the first of 20,000 short replies.
-
-**Open.** If the first *request* arrives late, as a long one among short ones does, `recv` withholds it while the budget is full, and the calls still wait for their timeout. The engine would have to tell the handle
-that a paused sender has an earlier request. That was not attempted. Replies in descending order can also fill the doubled limit.
-
-A related case also remains: 24,000 calls with 40 KB replies to four servers, of which one pauses for 3.5 s while the caller's receive memory is full. Its replies are dropped, later ones take their memory, and they
-return one at a time through the reserve. With two engines, two traces showed a stall until the timeout. A call's order is the time at which an engine accepted it, which can differ from the application's order, so
-the awaited reply counts as later than one in memory. Of eight runs, two passed and two failed 99% of the calls. aa69945 fails 9 to 13% of them with or without the pause; without it, four of four runs now pass.
-
-Its expected failure is `calls_accepted_out_of_order_complete_after_a_server_pause`, in virtual time. One engine accepts the first two of 200 calls in swapped order, which models two engines. After the pause, reply 1
-takes the reserve, and call 0 still has no reply 13 s into its timeout of 14 s. The controls `calls_awaited_in_order_complete_after_a_server_pause` (no swap) and
-`calls_accepted_out_of_order_complete_without_a_server_pause` pass.
-
-**Failed attempt.** The repeated reply to the engine's oldest open call was allowed the first half of the reserve, whatever the orders of the unread replies. The test then passed, but the 24,000 calls on four cores
-passed only 3 of 9 runs, against 4 of 8 without the change, so it was reverted. Those failures were not traced. A fix must therefore also be measured with that workload, and on four cores: on eight, all runs passed
-(16 with the change, 6 without). Giving the engines the application's order of calls was not attempted.
+different subflows, which refused the first of 20,000 short replies. Replies in descending order can still fill the doubled limit.
 
 **Cost.** A refused reply searches the open sends up to the first earlier reply.
 
-**Test.** `reply_to_the_first_call_passes_a_budget_that_later_replies_fill` and `replies_to_ever_earlier_requests_have_twice_the_peers_limit`, and
-`only_a_reply_on_the_same_subflow_counts_as_earlier`. `long_first_request_is_received_although_later_replies_fill_the_budget` is the expected failure.
+**Tests.** `reply_to_the_first_call_passes_a_budget_that_later_replies_fill`, `replies_to_ever_earlier_requests_have_twice_the_peers_limit` and `only_a_reply_on_the_same_subflow_counts_as_earlier`.
+
+## The first request is late
+
+Short requests overtook a long first one, and `recv` withheld it because the budget was full.
+
+**Fix.** `recv` returns a request whose reply the rule above would accept. A handle that blocks a caller names the earliest request that it could not answer, and the engine ends the block when it has an earlier
+one. The handle ends it when the replies before that request are confirmed. It remembers one such reply, so that it does not search its sends at each completion.
+
+**Cost.** Each block scans the caller's queue once.
+
+**Test.** `long_first_request_is_received_although_later_replies_fill_the_budget`.
+
+## The caller's engines reorder its calls
+
+Of 24,000 calls with 40 KB replies to four servers, 99% failed in two of eight runs when one server paused for 3.5 s. Its replies were dropped, later ones took their memory, and they returned one at a time through
+the reserve. A call's order was the time at which an engine accepted it, and a session took its first call for its oldest. With two engines both can be wrong, so the awaited reply counted as later than one in memory.
+
+**Failed attempt.** Only the repeated reply to the engine's oldest open call was allowed more of the reserve. The test passed, but the workload passed 3 of 9 runs on four cores, against 4 of 8 before.
+
+**Fix.** A handle passes the time of each call to the engine, and a session searches as far as its calls are out of order. The reserve admits a reply while the *earlier* replies in memory are below half of it, which
+replaces two conditions and tolerates a small difference between the order of calls and that of their awaiting. The workload passed 6 of 6 runs on four cores. The three changes were not measured apart.
+
+**Cost.** 8 bytes per open send, and a sum over the earlier replies while the receive limit is exceeded.
+
+**Tests.** `calls_accepted_out_of_order_complete_after_a_server_pause` and `reply_to_the_applications_first_call_passes_those_accepted_before_it`.

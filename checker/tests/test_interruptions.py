@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
 from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, PORT, SYN_ONLY
@@ -138,7 +137,6 @@ def test_responder_that_cannot_dial_falls_back(lab: Lab) -> None:
     cluster.check_promises()
 
 
-@expect_failure("backend-change-fails-sends-to-paused-client", is_race=True)
 def test_backend_change_fails_no_message_to_a_paused_client(lab: Lab) -> None:
     """The client's redial reaches a closed port before the server's dial reaches the client."""
     network, cluster = lab.create_network(3), lab.cluster
@@ -163,4 +161,4 @@ def test_backend_change_fails_no_message_to_a_paused_client(lab: Lab) -> None:
     network.clear_rules("outage")
     cluster.check_promises(allow_failures=True)
     failure_count = sum(cluster.record.outcomes[index].event != "confirmed" for index in indices)
-    require_promise(not failure_count, f"{failure_count} messages to the client failed")
+    assert not failure_count, f"{failure_count} messages to the client failed"
