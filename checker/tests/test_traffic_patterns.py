@@ -210,9 +210,7 @@ def test_client_that_cannot_be_dialled_is_reached_again(lab: Lab, fault: str, ve
     cluster.check_promises(allow_failures=True)
 
 
-@pytest.mark.parametrize(
-    "duration_s", [3, pytest.param(LONG_FAULT_S, marks=expect_failure("full-table-ends-established-flow"))]
-)
+@pytest.mark.parametrize("duration_s", [3, LONG_FAULT_S])
 def test_full_firewall_table_fails_only_new_pairs(lab: Lab, duration_s: int) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     client, server, newcomer = cluster.start_processes(network.hosts)

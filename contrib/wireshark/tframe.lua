@@ -55,6 +55,8 @@ local frame_layouts = {
         "segment_size", "nonce", "echoed_nonce",
     },
     [129] = { "ResolvedRange", "body_length", "number", "count" },
+    [130] = { "TestTable", "body_length", "token" },
+    [131] = { "TableResult", "body_length", "token", "answered" },
 }
 local extension_layout = { "Extension", "data" }
 

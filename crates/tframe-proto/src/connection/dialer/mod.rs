@@ -73,6 +73,8 @@ pub enum DialPurpose {
 pub enum DialTest {
     /// Whether a SYN passes the firewall's table.
     Table,
+    /// The same, for the peer's `TestTable` frame with this token.
+    Requested(u64),
     /// Whether the peer of a stalled flow sends its offer promptly.
     Stall,
 }

@@ -107,6 +107,7 @@ impl Registry {
             remote: answer.clone(),
             is_initiator: true,
         };
+        self.forget_other_owner(sent.recipient_address, answer.incarnation);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
     }

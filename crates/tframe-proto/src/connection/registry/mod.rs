@@ -11,6 +11,7 @@ mod extras;
 #[cfg(test)]
 mod model;
 mod peers;
+mod table_proof;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -52,6 +53,8 @@ pub enum Notice {
     BindClaim,
     /// The proof of the subflow's address expires soon.
     RenewClaim,
+    /// Send a `TestTable` frame.
+    TestTable { token: u64 },
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
 }
@@ -92,6 +95,8 @@ struct Entry {
     /// Whether a dial has waited for a claim of `address` since the last connection.
     has_awaited_claim: bool,
     has_reconnected: bool,
+    /// The peer's `TestTable` frames are ignored before this time.
+    next_table_test_at: Nanos,
     /// The address whose messages the subflow carries, or dials for if it has no connection.
     address: Option<SocketAddr>,
     /// When the latest hello was admitted, unless a handshake has had a final verdict since.
@@ -353,6 +358,7 @@ impl Registry {
 
     fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
         self.retire_extras(id);
+        self.forget_ownership(id);
         let entry = &mut self.entries[id.index as usize];
         entry.has_awaited_claim = false;
         let previous = std::mem::replace(&mut entry.connection, connection);

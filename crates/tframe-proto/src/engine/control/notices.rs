@@ -48,6 +48,7 @@ impl Engine {
                 subflow.session.request_echo(now)
             }
             Notice::Reroute => self.reroute_messages(now, id),
+            Notice::TestTable { token } => subflow.session.push_control(Frame::TestTable { token }),
             Notice::BindClaim => self.bind_claim(now, id),
             Notice::RenewClaim => _ = self.renew_claim(now, id),
             Notice::Redial => {

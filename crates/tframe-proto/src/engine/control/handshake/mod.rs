@@ -194,7 +194,9 @@ impl Engine {
             return;
         };
         handshake.handle_connected(now, parameters);
-        let cause = if let DialPurpose::Test(DialTest::Table) = dial.plan.purpose {
+        let cause = if let DialPurpose::Test(DialTest::Table | DialTest::Requested(_)) =
+            dial.plan.purpose
+        {
             return self.fail_handshake(now, index, DialFailure::EphemeralPort);
         } else if !handshake.can_frame() {
             return;
