@@ -8,7 +8,6 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from tframe_checker.filters import InjectStraySegments
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor
@@ -153,7 +152,7 @@ def test_stray_resets_and_data_cost_at_most_a_resend(lab: Lab, sequence_range: i
 def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     lab: Lab, host_index: int, is_paused: bool
 ) -> None:
-    """Every peer of the client knows both. A paused client loses only its name, as to any successor."""
+    """Every peer of the client knows both."""
     network, cluster = lab.create_network(3), lab.cluster
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
@@ -168,39 +167,18 @@ def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
             session = RawSession(connection)
             session.run_handshake(pair.client.name, incarnation=incarnation)
             session.send_record(encode_frame(MISSING, 1, len(indices)))
-            if not is_paused:
-                indices.append(cluster.send(pair.server, pair.to_client, 100))
+            indices.append(cluster.send(pair.server, pair.to_client, 100))
             received += session.read_until_idle(0.1)
         cluster.run_for(0.1)
     assert received, "no handshake reached its verdict"
     assert [index for index in indices if base64.b64decode(encode_payload(index, 100)) in received] == []
-    assert any(event.get("change") == "restarted" for event in pair.server.events) == is_paused
+    assert not any(event.get("change") == "restarted" for event in pair.server.events)
     if is_paused:
         pair.client.resume()
         assert lab.wait_for_confirmation(pair.client, pair.to_server) < 1
     lab.check_delivery(pair.server, pair.to_client, pair.client)
     lab.check_delivery(pair.client, pair.to_server, pair.server)
-    cluster.check_promises(allow_failures=is_paused)
-
-
-@expect_failure("impostor-replaces-paused-peer")
-def test_paused_peer_keeps_its_name_against_its_own_incarnation(lab: Lab) -> None:
-    network, cluster = lab.create_network(3), lab.cluster
-    pair = lab.start_pair(network)
-    lab.connect_pair(pair)
-    pair.client.stop()
-    for _ in range(8):
-        with network.hosts[2].namespace.enter():
-            connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
-        with connection, suppress(ConnectionError):
-            session = RawSession(connection)
-            incarnation = int(str(pair.client.incarnation.identifier), 16)
-            session.run_handshake(pair.client.name, incarnation=incarnation)
-            session.read_until_idle(0.1)
-        cluster.run_for(0.1)
-    pair.client.resume()
-    changes = [event.get("change") for event in pair.server.events]
-    require_promise("restarted" not in changes, f"the server has accepted the impostor: {changes}")
+    cluster.check_promises()
 
 
 def test_false_claim_of_another_port_is_ignored(lab: Lab) -> None:

@@ -45,6 +45,9 @@ pub(super) trait Program: Send {
 
     /// Returns whether the program has nothing more to send and awaits no outcome.
     fn is_done(&self) -> bool;
+
+    /// Called before the engines of an ending process are dropped. They transmit nothing more.
+    fn handle_exit(&mut self, _now: Nanos, _cores: &mut [Core]) {}
 }
 
 /// Something done to a process from outside.
@@ -306,6 +309,7 @@ impl<P: Program> Endpoint<P> {
             Control::Start(incarnation) => self.start_process(now, incarnation),
             Control::Kill | Control::PowerOff => {
                 self.totals.counters = self.get_counters();
+                self.program.handle_exit(now, &mut self.cores);
                 self.cores.clear();
                 self.flow_owners.clear();
                 self.kernel.close_all(now, control == Control::Kill, nic);

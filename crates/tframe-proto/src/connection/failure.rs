@@ -46,6 +46,18 @@ impl DialFailure {
         )
     }
 
+    /// Returns whether the expected peer may listen at the address, and has not completed the handshake
+    /// because it is paused, busy or needs another kind of connection.
+    pub fn has_unidentified_listener(self) -> bool {
+        self.has_next_step()
+            || matches!(
+                self,
+                Self::Lost(
+                    PathLoss::Stalled | PathLoss::Revoked | PathLoss::Rejected(Rejection::Retry)
+                )
+            )
+    }
+
     /// Returns the reason with which all messages fail, if waiting for another dial is useless.
     pub fn get_fatal_reason(self) -> Option<FailureReason> {
         match self {

@@ -176,6 +176,26 @@ enum Fence {
     Addresses([SocketAddr; 2]),
 }
 
+/// The dials that test a [`FenceMatch::StatedAddress`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FenceCheck {
+    pub incarnation: u64,
+    pub address: SocketAddr,
+    pub started_at: Nanos,
+    /// A handshake from this time on causes another dial.
+    pub next_dial_at: Nanos,
+    /// Whether the peer has answered at `address`, or `None` if no endpoint has.
+    pub is_owner: Option<bool>,
+}
+
+/// Why a peer may be the successor of a fenced one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FenceMatch {
+    /// It only states this address, at which another endpoint may answer.
+    StatedAddress(SocketAddr),
+    Conclusive,
+}
+
 /// A peer that has reported a successor of this process. It outlives the engine that learned of it.
 #[derive(Clone, Debug, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FencedPeer {
@@ -344,10 +364,17 @@ impl LocalIdentity {
             )))
     }
 
+    pub fn is_address_fenced(&self, address: SocketAddr) -> bool {
+        self.fences.contains_key(&Fence::Addresses([address; 2]))
+    }
+
     /// A clone that was already running beside the reporting peer is not its successor.
-    pub fn is_successor_fenced(&self, hellos: &HelloPair, peer: &Incarnation) -> bool {
-        is_default_name(&hellos.remote.name, peer.id)
-            && iter_address_keys(peer.location, hellos.get_dialled_address()).any(|addresses| {
+    pub fn match_successor(&self, hellos: &HelloPair, peer: &Incarnation) -> Option<FenceMatch> {
+        if !is_default_name(&hellos.remote.name, peer.id) {
+            return None;
+        }
+        iter_address_keys(peer.location, hellos.get_dialled_address())
+            .filter(|&addresses| {
                 // Every clone states these, so the lease's margin would match each one after a while.
                 let is_private = addresses == peer.location.addresses
                     && peer.location.get_dial_address().is_none();
@@ -359,6 +386,13 @@ impl LocalIdentity {
                 (self.fences.get(&Fence::Addresses(addresses)))
                     .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
             })
+            .map(
+                |addresses| match hellos.is_initiator || addresses == peer.location.addresses {
+                    true => FenceMatch::Conclusive,
+                    false => FenceMatch::StatedAddress(addresses[0]),
+                },
+            )
+            .max()
     }
 }
 

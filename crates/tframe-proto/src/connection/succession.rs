@@ -72,6 +72,10 @@ impl Succession {
             incumbent.location = candidate.location;
             return Decision::Incumbent;
         }
+        // This is no successor, so one of the two is an impostor. Silence does not show which.
+        if incumbent.id == candidate.id && reachability != Reachability::Forgotten {
+            return Decision::NameInUse;
+        }
         // After a slow handshake the candidate may have stopped, and the incumbent be its successor.
         if candidate.start.answered_at >= candidate.start.asked_at + LEASE_NS {
             return Decision::Wait;
@@ -139,8 +143,7 @@ impl Succession {
 
     /// Returns `None` if drift could account for the difference in age.
     ///
-    /// Returns `Equal` if the candidate has the incumbent's identifier and not its secret. Then
-    /// either may be the impostor, and the one that answers keeps the name.
+    /// Returns `Equal` if the candidate has the incumbent's identifier and not its secret.
     fn order_candidate(
         &self,
         candidate: &Incarnation,
@@ -272,19 +275,29 @@ mod tests {
 
     #[test]
     fn incumbent_that_answers_keeps_its_name() {
+        let (mut succession, candidate) =
+            (create_succession(), create_incarnation(2, 2, 60 * SECOND));
+        assert_eq!(
+            succession.evaluate_candidate(NOW, candidate, Connected),
+            Decision::Challenge
+        );
+        assert!(succession.get_lease().extend(NOW + LEASE_NS));
+        let decision = succession.evaluate_candidate(NOW + LEASE_NS, candidate, Connected);
+        assert_eq!(decision, Decision::NameInUse);
+    }
+
+    #[test]
+    fn silent_incumbent_keeps_its_name_against_its_own_identifier() {
         let impostor = Incarnation {
             secret: Secret(99),
             ..create_incarnation(1, 1, 50 * SECOND)
         };
-        for candidate in [create_incarnation(2, 2, 60 * SECOND), impostor] {
+        for reachability in [Connected, Disconnected] {
             let mut succession = create_succession();
-            assert_eq!(
-                succession.evaluate_candidate(NOW, candidate, Connected),
-                Decision::Challenge
-            );
-            assert!(succession.get_lease().extend(NOW + LEASE_NS));
-            let decision = succession.evaluate_candidate(NOW + LEASE_NS, candidate, Connected);
-            assert_eq!(decision, Decision::NameInUse);
+            for now in [NOW, NOW + LEASE_NS] {
+                let decision = succession.evaluate_candidate(now, impostor, reachability);
+                assert_eq!(decision, Decision::NameInUse);
+            }
         }
     }
 

@@ -129,6 +129,68 @@ fn superseded_sender_stays_refused_by_a_restarted_receiver_that_had_dialled_it()
     }
 }
 
+/// Starts a default-named process on `host`, which advertises `PUBLIC_HOST` and dials from there.
+fn start_translated_process(network: &mut Network, host: u8) -> usize {
+    let index = network.start_process_with("", host, |config| {
+        config.advertised_address = Some(get_address(PUBLIC_HOST))
+    });
+    network.processes[index].source_address = get_address(PUBLIC_HOST);
+    index
+}
+
+#[test]
+fn peer_that_advertises_a_fenced_address_is_accepted_only_if_another_endpoint_answers_there() {
+    for owner in ["receiver", "newcomer", "nobody"] {
+        let mut network = Network::default();
+        let receiver = start_translated_process(&mut network, 1);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        let predecessor = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        let newcomer = start_translated_process(&mut network, 9);
+        let (listener, expected) = match owner {
+            "receiver" => (Some(receiver), Ok(())),
+            "newcomer" => (Some(newcomer), Err(FailureReason::Rejected)),
+            _ => (None, Err(FailureReason::Rejected)),
+        };
+        network.forwarded_address = listener.map(|index| (get_address(PUBLIC_HOST), index));
+        let outcome = network.send_message(newcomer, get_address(2).into(), 2 * SECOND);
+        assert_eq!(outcome, expected, "owner {owner}");
+        network.kill_process(receiver);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), newcomer));
+        network.run_for(SECOND);
+        let outcome = network.send_to_host(predecessor, PUBLIC_HOST);
+        assert_eq!(outcome, Err(FailureReason::Rejected), "owner {owner}");
+    }
+}
+
+#[test]
+fn fence_covers_the_load_balancer_of_a_receiver_that_was_last_dialled_at_its_own_address() {
+    let mut network = Network::default();
+    let receiver = network.start_process("", 1);
+    let name = tframe_proto::format_default_name(get_address(1), 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    network.processes[predecessor].listener_address = None;
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+    network.run_for(SECOND);
+    network.forwarded_address = None;
+    let now = network.now;
+    network.processes[predecessor].engine.reconnect_all(now);
+    assert_eq!(
+        network.send_message(predecessor, Destination::Name(&name), SECOND),
+        Ok(())
+    );
+    supersede_shard(&mut network, predecessor, 1);
+    network.kill_process(receiver);
+    let restarted = network.start_process("", 9);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), restarted));
+    assert_eq!(
+        network.send_to_host(predecessor, PUBLIC_HOST),
+        Err(FailureReason::Rejected)
+    );
+}
+
 /// Lets a successor of `predecessor` reach `receiver_host`, and kills it.
 fn supersede_shard(network: &mut Network, predecessor: usize, receiver_host: u8) {
     let successor = network.start_process_with("shard", 3, |config| config.fencing_token = Some(1));

@@ -224,6 +224,29 @@ fn backend_is_dialled_at_its_own_address_when_the_load_balancer_selects_another(
 }
 
 #[test]
+fn paused_backend_gives_peer_restarted_only_if_it_exits() {
+    for (pause_ms, is_killed) in [(1500, false), (15_000, false), (1500, true)] {
+        let mut network = Network::default();
+        let [client, backend, _] = start_balanced_client(&mut network);
+        network.processes[backend].is_running = false;
+        let tag = (network.start_send(client, Destination::Name("a"), 20 * SECOND)).unwrap();
+        network.run_for(pause_ms * MILLISECOND);
+        network.processes[backend].is_running = true;
+        let (mut expected, start) = (Ok(()), network.now);
+        if is_killed {
+            network.kill_process(backend);
+            expected = Err(FailureReason::PeerRestarted);
+        }
+        assert_eq!(
+            network.wait_for_outcome(client, tag),
+            expected,
+            "pause of {pause_ms} ms"
+        );
+        assert!(network.now < start + SECOND);
+    }
+}
+
+#[test]
 fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_again() {
     let mut network = Network::default();
     let [client, backend, _] = start_balanced_client(&mut network);

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tframe_fabric::{LOAD_BALANCER_ADDRESS, SERVICE_PORT};
 use tframe_proto::{
     Config, Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, Nanos,
-    PathKind, Payload, PeerEvent, SendError, SendOptions,
+    PathKind, Payload, PeerEvent, PeerIdentity, SendError, SendOptions,
 };
 
 use super::plan::{Plan, draw_log_uniform};
@@ -193,6 +193,18 @@ impl<'a> FaultProgram<'a> {
             Observation::Resolved {
                 id: tag as usize,
                 outcome,
+            },
+        );
+    }
+
+    fn record_peer_event(&mut self, now: Nanos, peer: &PeerIdentity, event: PeerEvent) {
+        let (name, incarnation) = (peer.name.clone(), peer.incarnation);
+        self.record(
+            now,
+            Observation::PeerChanged {
+                name,
+                incarnation,
+                event,
             },
         );
     }
@@ -452,17 +464,7 @@ impl Program for FaultProgram<'_> {
                 }) => self.record_outcome(core.now, tag, Outcome::Failed(reason, delivery)),
                 Some(Event::Peer {
                     identity, event, ..
-                }) => {
-                    let (name, incarnation) = (identity.name.clone(), identity.incarnation);
-                    self.record(
-                        core.now,
-                        Observation::PeerChanged {
-                            name,
-                            incarnation,
-                            event,
-                        },
-                    );
-                }
+                }) => self.record_peer_event(core.now, &identity, event),
                 Some(Event::Cancelled(request)) => {
                     if let Some(id) = self.unanswered_requests.remove(&request) {
                         self.record(core.now, Observation::Cancelled { id });
@@ -496,6 +498,20 @@ impl Program for FaultProgram<'_> {
             self.delayed.clear();
             self.assigned = Default::default();
             self.unresolved_count = 0;
+        }
+    }
+
+    /// Records the unread peer events, so that the checker knows every peer that the process has accepted.
+    fn handle_exit(&mut self, now: Nanos, cores: &mut [Core]) {
+        for core in cores {
+            while let Some(event) = core.engine.poll_event_deferred(core.read_clock()) {
+                if let Event::Peer {
+                    identity, event, ..
+                } = event
+                {
+                    self.record_peer_event(now, &identity, event);
+                }
+            }
         }
     }
 

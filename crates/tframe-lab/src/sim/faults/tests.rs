@@ -156,6 +156,12 @@ fn stream_with_a_corrupted_record_length_is_replaced() {
     }
 }
 
+/// See `journal/bug-pause-inflates-round-trip.md`.
+#[test]
+fn pause_delays_no_retransmission() {
+    assert_no_violation(21_013_204);
+}
+
 /// See `journal/bug-fence-covers-false-address.md`.
 #[test]
 fn fence_excludes_an_address_that_the_peer_only_advertises() {
@@ -166,7 +172,6 @@ fn fence_excludes_an_address_that_the_peer_only_advertises() {
 
 /// See `journal/bug-fence-covers-false-address.md`.
 #[test]
-#[should_panic(expected = "host 4 received nothing from host 1")]
 fn fence_excludes_a_peer_that_falsely_advertises_its_address() {
     assert_no_violation(136_480);
 }

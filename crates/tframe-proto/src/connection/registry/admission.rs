@@ -107,6 +107,7 @@ impl Registry {
             remote: answer.clone(),
             is_initiator: true,
         };
+        self.finish_fence_checks(sent.recipient_address, answer.incarnation);
         self.forget_other_owner(sent.recipient_address, answer.incarnation);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
@@ -125,6 +126,7 @@ impl Registry {
             remote: self.local.build_hello(address, 0),
             is_initiator: true,
         };
+        self.finish_fence_checks(address, hellos.local.incarnation);
         let mut admission = self.assign_subflow(hellos, Some(dialer), engine)?;
         let Admission {
             hellos,

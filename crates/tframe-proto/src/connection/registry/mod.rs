@@ -8,6 +8,7 @@ mod admission;
 mod claim_index;
 mod claims;
 mod extras;
+mod fence_checks;
 #[cfg(test)]
 mod model;
 mod peers;
@@ -26,7 +27,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 pub use verdict::{Acceptance, Completion, Verdict};
 
-use super::local::LocalIdentity;
+use super::local::{FenceCheck, LocalIdentity};
 use super::secret::SecretGenerator;
 use crate::Nanos;
 use crate::config::Config;
@@ -55,6 +56,8 @@ pub enum Notice {
     RenewClaim,
     /// Send a `TestTable` frame.
     TestTable { token: u64 },
+    /// Dial this address, which the peer states, to find out who answers there.
+    VerifyAddress(SocketAddr),
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
 }
@@ -125,6 +128,8 @@ pub struct Registry {
     disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
     /// The keys of the latest hellos that this endpoint has received from itself.
     own_hello_keys: VecDeque<u64>,
+    /// Latest first.
+    fence_checks: VecDeque<FenceCheck>,
     eviction_count: usize,
     /// Connections with `protects_name`.
     protected_count: usize,
@@ -149,6 +154,7 @@ impl Registry {
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
             own_hello_keys: VecDeque::new(),
+            fence_checks: VecDeque::new(),
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,

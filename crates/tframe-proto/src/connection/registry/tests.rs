@@ -370,7 +370,7 @@ fn predecessor_stays_refused_after_eviction_and_after_the_receivers_restart() {
 #[test]
 fn name_and_incarnation_alone_do_not_resume_a_session() {
     let (mut client, mut server) = create_pair();
-    let [_, id] = client.connect(NOW, &mut server).unwrap();
+    client.connect(NOW, &mut server).unwrap();
     let mut impostor = Node::with_config("client", 1, 1, |config| config.seed = 99);
     let [_, admission] = impostor
         .clone()
@@ -379,9 +379,21 @@ fn name_and_incarnation_alone_do_not_resume_a_session() {
     assert!(admission.hellos.local.credentials.unwrap().is_masked);
     assert_eq!(
         impostor.connect(NOW + SECOND, &mut server),
-        Err(Rejection::Retry)
+        Err(Rejection::Denied)
     );
-    assert_eq!(server.notices, [(id, Notice::Challenge)]);
+    assert_eq!(server.notices, []);
+}
+
+#[test]
+fn default_name_has_no_successor() {
+    let (mut client, mut server) = (Node::new("", 1, 1), Node::new("server", 2, 2));
+    client.connect(NOW, &mut server).unwrap();
+    let name = format_default_name(client.address, 1);
+    let mut impostor = Node::with_config(&name, 3, 3, |config| config.fencing_token = Some(1));
+    assert_eq!(
+        impostor.connect(NOW + SECOND, &mut server),
+        Err(Rejection::Denied)
+    );
 }
 
 #[test]

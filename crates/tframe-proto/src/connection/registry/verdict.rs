@@ -209,9 +209,7 @@ impl Registry {
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
-        if self.local.is_successor_fenced(hellos, &candidate) {
-            return Err(Rejection::Denied);
-        }
+        self.check_fences(now, admission, &candidate, notices)?;
         let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
         for (id, entry) in self.iter_accepted(admission.peer) {
             subflows.push(id);
@@ -228,6 +226,10 @@ impl Registry {
             .map(|incumbent| incumbent.id);
         if hellos.select_subflow().is_extra() && incumbent_id != Some(candidate.id) {
             return Err(Rejection::Retry);
+        }
+        // A default name has no successor.
+        if incumbent_id.is_some_and(|id| id != candidate.id && is_default_name(&peer.name, id)) {
+            return Err(Rejection::Denied);
         }
         match peer
             .succession
@@ -317,7 +319,9 @@ impl Registry {
         let stated = hellos.get_remote_location().get_dial_address();
         let token = hellos
             .derive_claim_token()
-            .filter(|_| bind.answers_probes && self.has_device);
+            .filter(|_| bind.answers_probes && self.has_device)
+            // Only a dial is compared with the fences.
+            .filter(|_| !stated.is_some_and(|address| self.local.is_address_fenced(address)));
         let claim = (stated.zip(token)).map(|(address, token)| Claim::Remote(address, token));
         self.set_connection(
             id,

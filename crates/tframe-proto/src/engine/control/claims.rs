@@ -313,12 +313,20 @@ impl Engine {
             .address
             .filter(|_| is_used && expiry <= now + CLAIM_RENEWAL_NS)?;
         self.start_claim_probe(now, address);
-        let verifier =
-            self.group
-                .with_registry(|registry| match registry.expects_claim_answer(address) {
-                    true => None,
-                    false => registry.add_unaddressed_subflow(self.index),
-                })?;
+        match self
+            .group
+            .with_registry(|registry| registry.expects_claim_answer(address))
+        {
+            true => None,
+            false => self.verify_address(now, address),
+        }
+    }
+
+    /// Dials `address` without a message, so that the registry learns who answers there.
+    pub(super) fn verify_address(&mut self, now: Nanos, address: SocketAddr) -> Option<()> {
+        let verifier = self
+            .group
+            .with_registry(|registry| registry.add_unaddressed_subflow(self.index))?;
         self.create_subflow(now, verifier);
         let dialer = &mut self.data.subflows.find(verifier)?.dialer;
         dialer.address = Some(address);

@@ -266,12 +266,13 @@ impl Engine {
         }
         let failure = match result {
             DialResult::Failed(failure)
-                if address_state == AddressState::TryingAlternate && !failure.has_next_step() =>
+                if address_state == AddressState::TryingAlternate
+                    && !failure.has_unidentified_listener() =>
             {
                 return self.abandon_address(now, id);
             }
             _ if address_state == AddressState::CheckingRefusal
-                && !matches!(result, DialResult::Failed(failure) if failure.has_next_step()) =>
+                && !matches!(result, DialResult::Failed(failure) if failure.has_unidentified_listener()) =>
             {
                 subflow.dialer.confirm_refusal();
                 PathLoss::Refused.into()

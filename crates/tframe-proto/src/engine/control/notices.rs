@@ -51,6 +51,7 @@ impl Engine {
             Notice::TestTable { token } => subflow.session.push_control(Frame::TestTable { token }),
             Notice::BindClaim => self.bind_claim(now, id),
             Notice::RenewClaim => _ = self.renew_claim(now, id),
+            Notice::VerifyAddress(address) => _ = self.verify_address(now, address),
             Notice::Redial => {
                 subflow.dialer.skip_backoff(now);
                 if subflow.dialer.is_queued() {

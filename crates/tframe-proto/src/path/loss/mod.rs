@@ -56,6 +56,8 @@ pub struct Sender {
     retransmitted_bytes: u64,
     /// When an overtaken span leaves its reordering window.
     loss_check_at: Nanos,
+    /// When a round-trip sample last exceeded its limit.
+    sample_limited_at: Nanos,
     scoreboard: Scoreboard,
     timer: ProbeTimer,
     /// Allocated at the first reordering, loss or congestion mark.
@@ -85,6 +87,7 @@ impl Sender {
             recovery_end: 0,
             retransmitted_bytes: 0,
             loss_check_at: Nanos::MAX,
+            sample_limited_at: 0,
             scoreboard: Scoreboard::default(),
             timer: ProbeTimer::new(probe_allowance_ns),
             recovery: None,
@@ -304,6 +307,13 @@ impl Sender {
         let sample = elapsed.saturating_sub(ack_policy.get_fixed_delay());
         // Without a limit, a pause of either process would postpone the detection of the next stall.
         let max_sample = 2 * self.timer.compute_base_timeout(&self.rtt);
+        if sample > max_sample {
+            // One pause delays all acknowledgments in flight, and each would multiply the limit.
+            if sent_at < self.sample_limited_at {
+                return;
+            }
+            self.sample_limited_at = now;
+        }
         if ack_policy <= AckPolicy::Prompt || sample > self.rtt.get_smoothed() {
             self.rtt.add_sample(sample.min(max_sample));
         }

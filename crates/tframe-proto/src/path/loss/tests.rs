@@ -364,6 +364,29 @@ fn a_pause_of_this_process_is_no_round_trip() {
 }
 
 #[test]
+fn acknowledgments_that_wait_for_a_pause_count_as_one_late_round_trip() {
+    let mut pair = FlowPair::new(RTT_NS, true);
+    let resume_at = 2 * SECOND;
+    for _ in 0..20 {
+        transfer_segments(&mut pair, [4, 0], |_, _| Some(RTT_NS / 2));
+    }
+    for _ in 0..10 {
+        pair.unsent_counts = [1, 0];
+        let end = pair.now + MILLISECOND;
+        pair.run_until(end, |now, side, _| {
+            Some(if side == 0 {
+                RTT_NS / 2
+            } else {
+                resume_at - now
+            })
+        })
+        .unwrap();
+    }
+    pair.now = resume_at;
+    assert_eq!(measure_stall(&mut pair), STALL_NS);
+}
+
+#[test]
 fn a_pause_of_this_process_does_not_count_towards_a_stall() {
     let mut pair = FlowPair::new(RTT_NS, true);
     pair.unsent_counts = [1, 0];

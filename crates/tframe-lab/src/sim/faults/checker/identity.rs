@@ -145,9 +145,9 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns whether no handshake distinguishes `peer` from a successor of `receiver`: both have
-    /// default names and state the same addresses, and `peer` is not certainly the older one.
-    fn resembles_successor(&self, receiver: u64, peer: &Lifetime) -> bool {
+    /// Returns whether `process` cannot distinguish `peer` from a successor of `receiver`: both have
+    /// default names and state the same addresses, and `peer` may have started after those two met.
+    fn resembles_successor(&self, process: &Lifetime, receiver: u64, peer: &Lifetime) -> bool {
         let receiver = self.get_lifetime(receiver);
         let get_addresses = |process: &Lifetime| {
             let endpoint = &self.plan.endpoints[process.endpoint];
@@ -155,9 +155,14 @@ impl Checker<'_> {
             (endpoint.filter.container.filter(|_| has_default_name))
                 .map(|container| (container.private, endpoint.advertised_address))
         };
-        let drift_ns = self.plan.recovery_time.saturating_sub(peer.start) / 50;
+        // The documented drift is 2% at an advertised address, and 0.05% between private ones.
+        let drift_divisor = match self.plan.endpoints[peer.endpoint].advertised_address {
+            Some(_) => 50,
+            None => 2000,
+        };
+        let drift_ns = self.plan.recovery_time.saturating_sub(peer.start) / drift_divisor;
         get_addresses(peer).is_some_and(|addresses| get_addresses(receiver) == Some(addresses))
-            && peer.start + drift_ns >= receiver.ready
+            && peer.start + drift_ns >= receiver.ready.max(process.start)
     }
 
     fn get_last_lifetime(&self, host: usize) -> &Lifetime<'_> {
@@ -172,15 +177,6 @@ impl Checker<'_> {
     fn list_superseding_receivers(&self, process: &Lifetime) -> impl Iterator<Item = u64> {
         (self.acceptances.iter())
             .filter(|acceptance| self.get_lifetime(acceptance.sender).supersedes(process))
-            .chain(self.fences.iter().filter(|fence| {
-                // An application may exit before it sees the acceptance.
-                let receiver = self.get_lifetime(fence.receiver);
-                fence.sender == process.incarnation
-                    && (receiver.exit <= fence.time
-                        || self.absences.iter().any(|(other, span)| {
-                            *other == receiver.endpoint && span.contains(&fence.time)
-                        }))
-            }))
             .map(|contact| contact.receiver)
     }
 
@@ -192,13 +188,31 @@ impl Checker<'_> {
             .any(|(process, peer)| {
                 self.list_superseding_receivers(process).any(|receiver| {
                     self.continues_endpoint(receiver, peer.incarnation)
-                        || self.resembles_successor(receiver, peer)
+                        || (self.is_fence_reported(process.incarnation, receiver)
+                            && self.resembles_successor(process, receiver, peer))
                 })
             })
     }
 
-    /// A process that probes a receiver which has superseded it must have been told so.
+    /// A process that probes a receiver which has superseded it must have been told so, and only such
+    /// a receiver may tell it so.
     pub(super) fn check_fence_reports(&mut self) {
+        for fence in &self.fences {
+            let [process, peer] = [fence.sender, fence.receiver].map(|id| self.get_lifetime(id));
+            if !self
+                .list_superseding_receivers(process)
+                .any(|receiver| receiver == fence.receiver)
+            {
+                let detail = format!(
+                    "host {} has superseded host {} without accepting a successor",
+                    peer.endpoint, process.endpoint
+                );
+                self.violations.push(Violation {
+                    promise: Promise::Fence,
+                    detail,
+                });
+            }
+        }
         for (source, destination) in self.plan.list_final_pairs() {
             let [process, peer] = [source, destination].map(|host| self.get_last_lifetime(host));
             if self
