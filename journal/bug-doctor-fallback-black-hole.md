@@ -5,4 +5,4 @@
 - **Cause:** Only the framing check sent a long probe.
 - **Fix:** Both checks call `send_long_probe`. If only the long one fails, the check fails and names the MTU. On such a path `doctor` takes 3 s longer.
 - **Test:** `test_doctor_finds_a_black_hole_on_kernel_tcp`.
-- **Later find.** The long probe travels one way, so a black hole on the return path goes unseen. The verdict now names the direction, and a warning about reduced segments asks for the check at the peer.
+- **Later find:** [the return path](bug-doctor-misses-return-black-hole.md).

@@ -4,7 +4,7 @@
 
 **Cause.** It kept only 16,384 policies, and reading the others needs `CAP_NET_ADMIN`.
 
-**Fix.** It keeps 262,144, and still scans at most 16,384. With more than that, the bug remains.
+**Fix.** An embedded endpoint keeps all, and still scans at most 16,384. The daemon, which can read them again, keeps 262,144 per client.
 
 **Cost.** Memory in proportion to the policies; not measured.
 

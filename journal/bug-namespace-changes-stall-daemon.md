@@ -10,4 +10,4 @@
 
 **Test.** `engines_of_one_thread_share_a_quarter_of_its_time`, and `ipsec_change_names_the_affected_peers` in `crates/tframe-io/tests/kernel/ports.rs`.
 
-**Remains.** Repeated changes of an exemption that matches every flow still cost the product of flows and policies.
+**Later find.** Changes of an exemption that matches every flow still cost the product of flows and policies. With 600 and 16,000, another client's send failed as `unreachable` after 5 s. The daemon now compares in slices of 0.5 ms, and drops that client's framed packets until the last. The send took 0.36 s (`test_changes_of_an_ipsec_exemption_fail_no_send_of_another_client`).

@@ -12,4 +12,4 @@
 
 **Test.** `test_congested_route_of_one_client_fails_no_send_of_another` in `checker/tests/test_resources.py`, and `stalled_bytes_are_exempt_until_they_leave`.
 
-**Remains.** Without `CAP_NET_ADMIN` in the initial user namespace, the kernel limits the buffer to twice `net.core.wmem_max`, and a full one still stops the device.
+**Remains** [in a user namespace](bug-slow-route-stops-device-in-user-namespace.md).

@@ -10,8 +10,10 @@ from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
 from tframe_checker.lab import Lab
-from tframe_checker.load import Destination
-from tframe_checker.network import PORT, Host
+from tframe_checker.load import Destination, by_address
+from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
+from tframe_checker.payload import MAX_BYTES
+from tframe_checker.record import CONFIRMED_FRAMED, PENDING
 
 CONNECTIONS_PER_USER = 512
 
@@ -197,6 +199,34 @@ def test_device_is_closed_with_its_last_client(lab: Lab) -> None:
         lambda: not host.namespace.run_command("ss --packet --all --no-header"), 10, "closed packet sockets"
     )
     assert daemon.get_status()["devices"] == []
+
+
+def test_changes_of_an_ipsec_exemption_fail_no_send_of_another_client(lab: Lab) -> None:
+    """Each change makes the daemon compare all flows of the pod with all its policies."""
+    cluster, network = lab.cluster, lab.create_network()
+    daemon, pair = start_attached_pair(lab, network)
+    pod, server = network.create_nat_container(daemon.host, is_forwarded=False), pair.server
+    network.set_rules(
+        "aliases", f"ip daddr 10.99.0.0/16 dnat to {server.host.address}", hook=DESTINATION_NAT_HOOK
+    )
+    pod.namespace.run_ip(
+        *(
+            f"xfrm policy add dst 10.100.{index // 256}.{index % 256} dir out action block"
+            for index in range(16_000)
+        )
+    )
+    client = daemon.start_client("pod", host=pod)
+    for index in range(600):
+        destination = by_address(server)._replace(to=f"10.99.{index // 200}.{index % 200 + 1}:{PORT}")
+        assert cluster.send_and_wait(client, destination).event == "confirmed"
+    index = cluster.send(pair.server, pair.to_client, MAX_BYTES)
+
+    def repeat_change() -> bool:
+        pod.namespace.run_ip("xfrm policy update dst 10.99.0.0/16 dir out action allow")
+        return cluster.record.outcomes[index] is not PENDING
+
+    cluster.wait_until(repeat_change, 30, "outcome")
+    assert cluster.record.outcomes[index] == CONFIRMED_FRAMED
 
 
 def test_slow_device_delays_only_its_own_clients(lab: Lab) -> None:

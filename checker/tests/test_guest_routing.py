@@ -1,5 +1,6 @@
 """GRE tunnels and VRFs, which need a distribution's kernel modules."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -143,3 +144,28 @@ def test_no_packet_leaves_a_vrf(lab: Lab, kernel: Path, mode: str) -> None:
     assert lab.cluster.send_and_wait(pair.client, by_address(local), 9000, TIMEOUT_MS).event == "confirmed"
     guests.check_no_bypass()
     lab.check_undelivered(guests.denied_indices)
+
+
+def test_handshake_in_a_vrf_needs_no_capability(lab: Lab, kernel: Path) -> None:
+    guests = GuestPair.create(lab, kernel)
+    guests.run_commands("""mount -t cgroup2 none /sys/fs/cgroup
+        ip link add red type vrf table 7; ip link set red up; ip link set eth1 master red
+        ip address add {own} dev eth1; ip route add {peer} dev eth1 vrf red""")
+    pair = guests.start_endpoints("drop_capabilities = true", IN_VRF)
+    guests.check_delivery(pair, CONFIRMED_FRAMED)
+
+    def has_silent_handshake() -> bool:
+        """A handshake that a slow guest abandons also ends with a RST."""
+        guests.run_commands("""nft flush ruleset; nft 'table ip resets {{ chain rules {{
+            type filter hook postrouting priority 0; oifname eth1 tcp flags == syn counter;
+            oifname eth1 tcp flags == rst | ack tcp window != 0 counter; }}; }}'""")
+        lab.cluster.run_pipe_command(pair.client, command="reconnect")
+        outcome = lab.cluster.send_and_wait(pair.client, pair.to_server, 100, TIMEOUT_MS)
+        # The second rule counts the RSTs of kernel sockets, which have a window.
+        counts = [
+            re.findall(r"packets (\d+)", guest.run_command("nft list ruleset")) for guest in guests.guests
+        ]
+        syn_counts, reset_counts = zip(*counts, strict=True)
+        return outcome == CONFIRMED_FRAMED and syn_counts != ("0", "0") and reset_counts == ("0", "0")
+
+    lab.cluster.wait_until(has_silent_handshake, 30, "handshake without a RST")

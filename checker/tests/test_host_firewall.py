@@ -3,9 +3,11 @@
 import re
 import socket
 import struct
+from functools import partial
 
 import pytest
 from test_host_policy import set_firewall_rule
+from test_routing_policy import TwoLinks
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
@@ -15,6 +17,8 @@ from tframe_checker.load import by_address
 from tframe_checker.network import HOST_INTERFACE, PORT, SYN_ONLY, Host, Network
 from tframe_checker.record import CONFIRMED_FRAMED
 from tframe_checker.segment import SYN
+
+CHANGE_USER = ["env", "TFRAME_USER_ID=65534"]
 
 
 def send_ping(source: Host, destination: Host) -> None:
@@ -74,21 +78,72 @@ def test_restart_is_detected_behind_an_output_chain_that_drops_stray_resets(lab:
     cluster.check_promises(allow_failures=True)
 
 
-@expect_failure("probe-passes-rule-on-user")
-def test_probe_follows_a_firewall_rule_on_the_current_user(lab: Lab) -> None:
+@pytest.mark.parametrize("mode", ["embedded", "attached"])
+def test_probe_follows_a_firewall_rule_on_the_current_user(lab: Lab, mode: str) -> None:
     network, cluster, config = lab.create_network(), lab.cluster, APPLICATIONS["endpoint"]
     host = network.hosts[0]
     set_firewall_rule("output", "meta skuid 65534 ct state new drop", host, True)
     count_packets(network, "syns", f"ip saddr {host.address} {SYN_ONLY}")
-    server = cluster.start_process("server", host, config=config, wrapper=["env", "TFRAME_USER_ID=65534"])
+    server_config = f'{config}\ndaemon = "{Daemon(lab, host).socket_path}"' if mode == "attached" else config
+    server = cluster.start_process("server", host, config=server_config, wrapper=CHANGE_USER)
     client = cluster.start_process("client", network.hosts[1], config=config)
     assert cluster.send_and_wait(client, by_address(server)).event == "confirmed"
     cluster.send_and_wait(server, by_address(client), timeout_ms=1000)
-    syn_count = network.get_hit_count("syns")
-    require_promise(syn_count == 0, f"{syn_count} SYNs passed the rule")
+    assert network.get_hit_count("syns") == 0
+    set_firewall_rule("output", "", host, False)
+    assert cluster.send_and_wait(server, by_address(client)).event == "confirmed"
 
 
-@pytest.mark.parametrize("zone", [0, pytest.param(5, marks=expect_failure("conntrack-zone-keeps-entry"))])
+@pytest.mark.parametrize(
+    "can_set_user", [True, pytest.param(False, marks=expect_failure("probe-passes-rule-on-user"))]
+)
+def test_daemons_probe_has_the_user_of_its_client(lab: Lab, can_set_user: bool) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    host = network.hosts[0]
+    set_firewall_rule("output", f"meta skuid != 65534 {SYN_ONLY} counter name hits", host, True)
+    daemon = Daemon(lab, host, wrapper="" if can_set_user else "setpriv --bounding-set=-setuid")
+    # The capability lets the user reach the program and its configuration.
+    wrapper = "setpriv --reuid=65534 --inh-caps=+dac_read_search --ambient-caps=+dac_read_search"
+    config = f'daemon = "{daemon.socket_path}"'
+    server = cluster.start_process("server", host, config=config, wrapper=wrapper.split())
+    client = cluster.start_process("client", network.hosts[1])
+    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
+    # A probe has no option other than timestamps.
+    network.set_rules("no_dials", f"ip saddr {host.address} {SYN_ONLY} tcp option maxseg exists drop")
+    assert cluster.send_and_wait(server, by_address(client)) == CONFIRMED_FRAMED
+    syn_count = host.namespace.get_hit_count("host")
+    require_promise(syn_count == 0, f"{syn_count} SYNs had another user")
+
+
+@pytest.mark.parametrize(
+    ("family", "zone"),
+    [
+        ("ip", 0),
+        ("ip", 5),
+        ("ip6", 0),
+        pytest.param("ip6", 5, marks=expect_failure("conntrack-zone-keeps-entry")),
+    ],
+)
+def test_handshake_leaves_no_established_entry_on_either_host(lab: Lab, family: str, zone: int) -> None:
+    """The rule that rejects the packets which end the entry must not reset the flow."""
+    links = TwoLinks(lab, family, lab.create_network().hosts)
+    for index, host in enumerate(links.hosts, 1):
+        host.namespace.run_nft(f"""table {family} zones {{
+            chain incoming {{ type filter hook prerouting priority raw; iifname public ct zone set {zone}; }}
+            chain outgoing {{ type filter hook output priority raw; oifname public ct zone set {zone}; }}
+            chain state {{ type filter hook input priority 0; ct state established accept; }}
+            chain source {{ type filter hook output priority 0;
+                oifname public {family} saddr != {links.format_address(1, index)} reject with tcp reset; }}
+        }}""")
+    pair = links.start_pair()
+    for _ in range(3):
+        assert lab.cluster.send_and_wait(pair.client, pair.to_server) == CONFIRMED_FRAMED
+    for host in links.hosts:
+        entries = host.namespace.run_command(f"conntrack --dump -f {'ipv4' if family == 'ip' else 'ipv6'}")
+        require_promise("ESTABLISHED" not in entries, entries)
+
+
+@pytest.mark.parametrize("zone", [0, 5])
 def test_handshake_leaves_no_established_entry(lab: Lab, zone: int) -> None:
     """A rule that accepts established connections would pass a later SYN with the entry's ports."""
     network = lab.create_network()
@@ -111,3 +166,35 @@ def test_attached_endpoint_frames_behind_a_rule_that_resets(lab: Lab) -> None:
     )
     outcomes = {lab.cluster.send_and_wait(client, by_address(server)) for _ in range(20)}
     assert outcomes == {CONFIRMED_FRAMED}
+
+
+def test_handshake_on_a_link_local_address_needs_no_capability(lab: Lab) -> None:
+    """Such a socket is bound to its interface, as one in a VRF is."""
+    cluster, hosts = lab.cluster, lab.create_network().hosts
+    hosts[0].namespace.run_ip(
+        f"link add direct index 50 type veth peer name direct index 50 netns {hosts[1].namespace.path}"
+    )
+    for host in hosts:
+        host.namespace.set_sysctl("net.ipv6.conf.direct.disable_ipv6", 0)
+        host.namespace.run_ip(f"address add fe80::{host.index + 1}/64 dev direct nodad", "link set direct up")
+        host.namespace.run_nft("""table ip6 resets { chain rules {
+            type filter hook postrouting priority 0; oifname direct tcp flags == rst | ack counter; }; }""")
+    for host in hosts:
+        cluster.wait_until(
+            partial(host.namespace.run_command, "ip -6 route show table local type multicast dev direct"),
+            10,
+            "link",
+        )
+    client, server = (
+        cluster.start_process(
+            f"node{host.index}",
+            host,
+            bound_address=f"[fe80::{host.index + 1}%50]",
+            config="drop_capabilities = true",
+        )
+        for host in hosts
+    )
+    destination = by_address(server)._replace(to=f"[fe80::2%50]:{PORT}")
+    assert cluster.send_and_wait(client, destination) == CONFIRMED_FRAMED
+    for host in hosts:
+        assert "packets 0 " in host.namespace.run_command("nft list table ip6 resets")

@@ -77,6 +77,17 @@ def test_later_sends_avoid_an_address_that_does_not_answer(lab: Lab) -> None:
     cluster.check_promises(allow_failures=True)
 
 
+def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    for port, host in enumerate(network.hosts[1:], PORT):
+        network.set_rules(f"port{port}", f"tcp dport {port} ip daddr != {host.address} drop")
+        server = cluster.start_process(f"server{port}", host, port=port)
+        lab.check_delivery(client, by_address(server)._replace(to=f"server.example:{port}"), server)
+    cluster.check_promises()
+
+
 def test_forced_tcp_applies_to_every_address_of_a_name(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])

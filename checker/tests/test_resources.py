@@ -1,14 +1,20 @@
 """Flows, devices and listeners are released, and one client's load stays its own."""
 
+import sys
 import time
 
+import pytest
+
+from tframe_checker import deny_socket_option
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import PORT
 from tframe_checker.payload import MAX_BYTES
 from tframe_checker.record import CONFIRMED_FRAMED
+
+SO_SNDBUFFORCE = 32
 
 
 def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
@@ -37,12 +43,21 @@ def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
     cluster.check_promises()
 
 
-def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "can_force_buffer",
+    [
+        True,
+        pytest.param(False, marks=expect_failure("slow-route-stops-device-in-user-namespace", is_race=True)),
+    ],
+)
+def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab, can_force_buffer: bool) -> None:
+    """In a user namespace, the kernel refuses SO_SNDBUFFORCE."""
     network, cluster = lab.create_network(3), lab.cluster
     host, sink_host = network.hosts[0], network.hosts[2]
     _, gateway = network.add_second_interface(host)
     host.namespace.run_ip(f"route add {sink_host.address} via {gateway}")
-    daemon = Daemon(lab, host)
+    wrapper = f"{sys.executable} -P {deny_socket_option.__file__} {SO_SNDBUFFORCE}"
+    daemon = Daemon(lab, host, wrapper="" if can_force_buffer else wrapper)
     bulk_sender, client = daemon.start_client("bulk"), daemon.start_client("client", PORT + 1)
     server = cluster.start_process("server", network.hosts[1])
     sinks = [cluster.spawn_process(f"sink{port}", sink_host, port=port) for port in range(7000, 7048)]

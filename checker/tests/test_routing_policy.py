@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import by_address, by_name
 from tframe_checker.network import PORT, Host
@@ -316,7 +316,6 @@ def test_unrelated_change_ends_no_handshake(lab: Lab, kind: str) -> None:
     assert cluster.record.outcomes[index] == expected
 
 
-@expect_failure("routes-still-bypassed")
 @pytest.mark.parametrize("case", ["tos", "translated_address"])
 def test_route_that_no_rule_reveals_applies_to_a_flow(lab: Lab, case: str) -> None:
     links = TwoLinks(lab, "ip", lab.create_network().hosts)
@@ -331,7 +330,6 @@ def test_route_that_no_rule_reveals_applies_to_a_flow(lab: Lab, case: str) -> No
     require_promise(outcome.event == "failed", f"{outcome} on a prohibited route")
 
 
-@expect_failure("routes-still-bypassed")
 def test_rule_that_denies_incoming_packets_applies_to_a_flow(lab: Lab) -> None:
     pair = lab.start_pair(lab.create_network())
     lab.connect_pair(pair)
@@ -344,3 +342,55 @@ def test_rule_that_denies_incoming_packets_applies_to_a_flow(lab: Lab) -> None:
     lab.cluster.run_for(0.5)
     outcome = lab.cluster.send_and_wait(pair.client, pair.to_server)
     require_promise(outcome.event == "failed", f"{outcome} from a prohibited source")
+
+
+def test_route_with_tos_keeps_a_new_connection_in_the_kernel(lab: Lab) -> None:
+    links = TwoLinks(lab, "ip", lab.create_network().hosts)
+    links.add_output_rule("route", f"tcp dport {PORT} ip dscp set 4")
+    route = f"{links.server_ip} tos 0x10 via {links.format_address(2, 2)}"
+    links.run_ip(f"route add {route}")
+    pair = links.start_pair()
+    links.check_private_delivery(pair, CONFIRMED_TCP)
+    links.run_ip(f"route delete {route}")
+    lab.cluster.run_pipe_command(pair.client, command="reconnect")
+    links.wait_for_path(pair, CONFIRMED_FRAMED)
+
+
+def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLinks) -> None:
+    pair = links.start_pair()
+    links.use_service_address(pair)
+    links.wait_for_path(pair, CONFIRMED_FRAMED)
+    links.add_output_rule("filter", "tcp flags syn drop")
+    denial = "rule add priority 10 iif public from {} prohibit"
+    links.run_ip(
+        "rule add priority 100 table local",
+        "rule delete priority 0",
+        denial.format(links.format_address(1, 3)),
+    )
+    links.lab.cluster.run_for(0.3)
+    assert links.lab.cluster.send_and_wait(pair.server, pair.to_client) == CONFIRMED_FRAMED
+    assert links.lab.cluster.send_and_wait(pair.client, pair.to_server) == CONFIRMED_FRAMED
+    links.run_ip(denial.format(links.server_ip))
+    links.lab.cluster.run_for(1)
+    links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
+
+
+def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab) -> None:
+    """With so many marks, each flow takes a slice of its own."""
+    network, cluster = lab.create_network(), lab.cluster
+    namespace = network.hosts[0].namespace
+    namespace.run_ip(*(f"rule add fwmark {mark} table 7" for mark in range(1, 60)))
+    namespace.run_nft("table ip marks { chain rules { type route hook output priority 0; mark set 5; }; }")
+    client = cluster.spawn_process("client", network.hosts[0])
+    servers = [
+        cluster.spawn_process(f"server{port}", network.hosts[1], port=port) for port in range(7000, 7008)
+    ]
+    cluster.wait_for_ready(client, *servers)
+    assert {cluster.send_and_wait(client, by_address(server)) for server in servers} == {CONFIRMED_FRAMED}
+    cluster.run_for(0.1)
+    client.stop()
+    namespace.run_ip("route add prohibit default table 7")
+    indices = [cluster.send(client, by_address(server), 100, 1000) for server in servers]
+    cluster.run_for(0.05)
+    client.resume()
+    lab.check_undelivered(indices)

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.network import TAGGED, Host, Network
 
@@ -43,6 +44,15 @@ def test_doctor_finds_a_black_hole_on_kernel_tcp(lab: Lab) -> None:
     mode, findings = run_doctor(lab, network.hosts[0], f"{server.address} --tcp-only")
     assert (mode, findings["kernel tcp"]["verdict"]) == (None, "failure")
     assert "MTU" in findings["kernel tcp"]["fix"]
+
+
+@expect_failure("doctor-misses-return-black-hole")
+def test_doctor_finds_a_black_hole_on_the_return_path(lab: Lab) -> None:
+    network = lab.create_network()
+    network.set_rules("black_hole", f"ip daddr {network.hosts[0].address} meta length > 1400 drop")
+    server = lab.cluster.start_process("server", network.hosts[1])
+    finding = run_doctor(lab, network.hosts[0], f"{server.address} --tcp-only")[1]["kernel tcp"]
+    require_promise(finding["verdict"] == "failure", finding["detail"])
 
 
 @pytest.mark.parametrize(("limit", "expected_detail"), [(100_000, "chunk frames"), (4000, "not tested")])

@@ -19,6 +19,9 @@ from .process import PipeProcess
 from .promises import find_violations, format_violations
 from .record import PENDING, Incarnation, Outcome, Record, Violation
 
+# Limits the embedded endpoints that start or exit at once. Each holds the RTNL lock of all namespaces for
+# an RCU grace period, so a long queue of them would stall the binds and restarts of concurrent tests.
+MAX_CONCURRENT_PROCESSES = 8
 TICK_S = 0.002
 # For up to 20 processes. With more it grows in proportion, so that sampling does not delay the reads.
 SAMPLE_INTERVAL_S = 0.1
@@ -72,6 +75,8 @@ class Cluster:
         self._thread.start()
 
     def spawn_process(self, name: str, host: Host, **options: Unpack[ProcessOptions]) -> PipeProcess:
+        if "daemon" not in options.get("config", ""):
+            self._limit_concurrent_starts()
         stem = self.output_directory / f"{len(self.processes)}-{name}"
         port, config = options.get("port", PORT), options.get("config", "")
         incarnation = Incarnation(
@@ -109,6 +114,14 @@ class Cluster:
             self.processes.append(process)
             self._open_processes.append(process)
         return process
+
+    def _limit_concurrent_starts(self) -> None:
+        def has_capacity() -> bool:
+            recent = self.processes[-MAX_CONCURRENT_PROCESSES:]
+            return sum(each.has_output and not each.is_ready for each in recent) < MAX_CONCURRENT_PROCESSES
+
+        if not has_capacity():
+            self.wait_until(has_capacity, 10, "ready line")
 
     def start_process(self, name: str, host: Host, **options: Unpack[ProcessOptions]) -> PipeProcess:
         process = self.spawn_process(name, host, **options)
@@ -259,8 +272,10 @@ class Cluster:
     def close(self) -> None:
         self._is_running = False
         self._thread.join()
-        # An exit waits for RCU grace periods, so all processes exit at once.
-        for process in self.processes:
+        # An exit waits for RCU grace periods, so several processes exit at once.
+        for index, process in enumerate(self.processes):
+            if index >= MAX_CONCURRENT_PROCESSES:
+                self.processes[index - MAX_CONCURRENT_PROCESSES].child.wait()
             process.child.kill()
         for process in self.processes:
             process.kill()

@@ -43,8 +43,8 @@ def move_address_to_tap(host: Host) -> None:
 
 
 class Daemon:
-    def __init__(self, lab: Lab, host: Host, config: str = "", options: str = "") -> None:
-        self.lab, self.host, self._options = lab, host, options
+    def __init__(self, lab: Lab, host: Host, config: str = "", options: str = "", wrapper: str = "") -> None:
+        self.lab, self.host, self._options, self._wrapper = lab, host, options, wrapper
         self.directory = Path(lab.resources.enter_context(tempfile.TemporaryDirectory()))
         self.directory.chmod(0o755)
         self.socket_path = self.directory / "daemon.sock"
@@ -55,7 +55,7 @@ class Daemon:
     def start(self) -> None:
         self.start_count += 1
         self.is_running = True
-        command = f"{self.lab.cluster.binary} daemon --socket {self.socket_path}"
+        command = f"{self._wrapper} {self.lab.cluster.binary} daemon --socket {self.socket_path}"
         command += f" --config {self.directory}/daemon.toml {self._options}"
         self.log_path = self.lab.output_directory / f"daemon{self.host.index}-{self.start_count}.log"
         self.child = self.lab.start_program(self.host.namespace, command.split(), self.log_path.name)

@@ -12,6 +12,7 @@ use tframe_proto::wire::OFFER_PREFIX;
 
 use crate::headers::{self, ETHERNET_HEADER_BYTES, tcp};
 use crate::interface::Interface;
+use crate::netlink::{MESSAGE_TYPE_OFFSET, ROUTE_TOS_OFFSET};
 
 /// Keeps jumps below 256 instructions.
 const MAX_LISTED_INTERFACES: usize = 96;
@@ -160,8 +161,7 @@ pub(crate) fn build_dial_filter() -> Vec<SockFilter> {
 
 /// Returns the filter of an rtnetlink socket that ignores each route whose type and table are not local.
 pub(crate) fn build_local_change_filter() -> Vec<SockFilter> {
-    // The offsets of `nlmsg_type`, `rtm_table` and `rtm_type`. A filter loads the first as big-endian.
-    const MESSAGE_TYPE_OFFSET: usize = 4;
+    // The offsets of `rtm_table` and `rtm_type`. A filter loads the message type as big-endian.
     const TABLE_OFFSET: usize = 20;
     const ROUTE_TYPE_OFFSET: usize = 23;
     Program::default()
@@ -172,6 +172,14 @@ pub(crate) fn build_local_change_filter() -> Vec<SockFilter> {
         .jump(BPF_JEQ, libc::RT_TABLE_LOCAL, Accept, NEXT)
         .load(BPF_B, ROUTE_TYPE_OFFSET)
         .require_equal(libc::RTN_LOCAL)
+        .assemble()
+}
+
+/// Returns the filter of an rtnetlink socket that ignores each route without a `tos`.
+pub(crate) fn build_tos_route_filter() -> Vec<SockFilter> {
+    Program::default()
+        .load(BPF_B, ROUTE_TOS_OFFSET)
+        .jump(BPF_JEQ, 0_u8, Reject, Accept)
         .assemble()
 }
 

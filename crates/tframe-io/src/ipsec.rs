@@ -39,7 +39,8 @@ const HEADER_BYTES: usize = 16;
 const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
 /// An engine scans the policies for each connection. With more, every connection counts as covered.
 const MAX_POLICIES: usize = 16_384;
-/// Up to this many are kept, because reading them again needs `CAP_NET_ADMIN`.
+/// The daemon keeps this many for a client. An embedded endpoint keeps all, because reading them again
+/// needs `CAP_NET_ADMIN`.
 const MAX_STORED_POLICIES: usize = 16 * MAX_POLICIES;
 const MAX_RECENT_CHANGES: usize = 64;
 
@@ -122,6 +123,8 @@ struct Table {
     policies: BTreeMap<[u8; 4], Policy>,
     /// Set from a lost notification until the next dump ends. Every connection then counts as covered.
     is_incomplete: bool,
+    /// Whether `MAX_STORED_POLICIES` applies.
+    is_limited: bool,
     /// Whether a policy was left out for `MAX_STORED_POLICIES`. A removal then causes a dump.
     is_truncated: bool,
     /// Whether notifications are left for the next `read_changes`.
@@ -166,7 +169,7 @@ impl Table {
         self.record_change(info);
         if !matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
             self.is_dump_due |= self.is_truncated;
-        } else if self.policies.len() < MAX_STORED_POLICIES {
+        } else if !self.is_limited || self.policies.len() < MAX_STORED_POLICIES {
             self.policies.insert(index, Policy::parse(body)?);
         } else {
             self.is_truncated = true;
@@ -219,7 +222,7 @@ pub struct IpsecPolicies {
 impl IpsecPolicies {
     /// Reads the policies, which takes `CAP_NET_ADMIN`; following their changes does not. Returns
     /// `None` if the kernel has no IPsec.
-    pub(crate) fn open() -> io::Result<Option<Self>> {
+    pub(crate) fn open(is_in_daemon: bool) -> io::Result<Option<Self>> {
         let socket = match netlink_sys::Socket::new(libc::NETLINK_XFRM) {
             Err(error) if error.raw_os_error() == Some(libc::EPROTONOSUPPORT) => return Ok(None),
             result => result?,
@@ -231,7 +234,10 @@ impl IpsecPolicies {
         socket.add_membership(EXPIRE_GROUP)?;
         let policies = Self {
             socket,
-            table: Mutex::default(),
+            table: Mutex::new(Table {
+                is_limited: is_in_daemon,
+                ..Table::default()
+            }),
         };
         policies.request_dump(&mut policies.lock_table())?;
         policies.read_changes();
@@ -364,8 +370,8 @@ mod tests {
     #[test]
     fn flush_of_too_many_policies_needs_no_dump() {
         let (mut table, mut info) = (Table::default(), [0; POLICY_INFO_BYTES]);
-        for index in 0..=MAX_POLICIES as u32 {
-            assert!(!table.is_uncertain());
+        for index in 0..=MAX_STORED_POLICIES as u32 {
+            assert_eq!(table.is_uncertain(), index > MAX_POLICIES as u32);
             info[offset::INDEX..][..4].copy_from_slice(&index.to_ne_bytes());
             table.apply_message(NEW_POLICY, &info);
         }

@@ -6,11 +6,15 @@ use std::net::IpAddr;
 use netlink_packet_core::{
     Emitable, NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
 };
+use netlink_packet_route::route::RouteMessage;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const HEADER_BYTES: usize = 16;
+/// The offsets of `nlmsg_type` and `rtm_tos` in a message.
+pub(crate) const MESSAGE_TYPE_OFFSET: usize = 4;
+pub(crate) const ROUTE_TOS_OFFSET: usize = 19;
 /// Datagrams read from a notification socket at a time. The owner of a namespace can produce them forever.
 pub(crate) const MAX_NOTIFICATIONS: usize = 1024;
 
@@ -39,7 +43,27 @@ impl Netlink {
         message: RouteNetlinkMessage,
         visit_reply: impl FnMut(RouteNetlinkMessage),
     ) -> io::Result<()> {
-        self.exchange(message, NLM_F_DUMP, visit_reply)
+        self.exchange(message, NLM_F_DUMP, |_| true, visit_reply)
+    }
+
+    /// Like [`visit_dump`](Self::visit_dump), for the IPv4 routes that have a `tos`. The others are not
+    /// decoded, because a host can have millions.
+    pub(crate) fn visit_tos_routes(
+        &self,
+        visit_reply: impl FnMut(RouteNetlinkMessage),
+    ) -> io::Result<()> {
+        let mut request = RouteMessage::default();
+        request.header.address_family = AddressFamily::Inet;
+        let is_relevant = |message: &[u8]| {
+            message[MESSAGE_TYPE_OFFSET..][..2] != libc::RTM_NEWROUTE.to_ne_bytes()
+                || message.get(ROUTE_TOS_OFFSET) != Some(&0)
+        };
+        self.exchange(
+            RouteNetlinkMessage::GetRoute(request),
+            NLM_F_DUMP,
+            is_relevant,
+            visit_reply,
+        )
     }
 
     /// Sends `message` and returns the replies that precede its acknowledgement.
@@ -49,7 +73,12 @@ impl Netlink {
         flags: u16,
     ) -> io::Result<Vec<RouteNetlinkMessage>> {
         let mut replies = Vec::new();
-        self.exchange(message, flags | NLM_F_ACK, |reply| replies.push(reply))?;
+        self.exchange(
+            message,
+            flags | NLM_F_ACK,
+            |_| true,
+            |reply| replies.push(reply),
+        )?;
         Ok(replies)
     }
 
@@ -57,6 +86,7 @@ impl Netlink {
         &self,
         message: RouteNetlinkMessage,
         flags: u16,
+        is_relevant: fn(&[u8]) -> bool,
         mut visit_reply: impl FnMut(RouteNetlinkMessage),
     ) -> io::Result<()> {
         let mut header = NetlinkHeader::default();
@@ -67,8 +97,9 @@ impl Netlink {
             .map_err(io::Error::other)?;
         self.0.send(&request, 0)?;
         loop {
-            for payload in parse_messages(&self.0.recv_from_full()?.0) {
-                match payload {
+            let (datagram, _) = self.0.recv_from_full()?;
+            for message in split_messages(&datagram).filter(|message| is_relevant(message)) {
+                match parse_message(message) {
                     Some(NetlinkPayload::InnerMessage(reply)) => visit_reply(reply),
                     Some(NetlinkPayload::Error(error)) if !error.is_ack() => {
                         return Err(error.to_io());
@@ -107,15 +138,23 @@ pub(crate) fn discard_notifications(socket: &Socket) {
 
 /// Splits a datagram into messages. One that cannot be decoded yields `None`.
 pub(crate) fn parse_messages(
-    mut datagram: &[u8],
+    datagram: &[u8],
 ) -> impl Iterator<Item = Option<NetlinkPayload<RouteNetlinkMessage>>> {
+    split_messages(datagram).map(parse_message)
+}
+
+fn parse_message(bytes: &[u8]) -> Option<NetlinkPayload<RouteNetlinkMessage>> {
+    Some(NetlinkMessage::deserialize(bytes).ok()?.payload)
+}
+
+fn split_messages(mut datagram: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let length = (u32::from_ne_bytes(*datagram.first_chunk()?) as usize).max(HEADER_BYTES);
-        let message = NetlinkMessage::deserialize(datagram.get(..length)?);
+        let message = datagram.get(..length)?;
         datagram = datagram
             .get(length.next_multiple_of(4)..)
             .unwrap_or_default();
-        Some(message.ok().map(|message| message.payload))
+        Some(message)
     })
 }
 

@@ -2,6 +2,7 @@
 
 mod address;
 mod adopted;
+mod host_packets;
 mod raw;
 mod sequence;
 
@@ -22,7 +23,7 @@ pub use self::sequence::SequenceReader;
 use crate::error::{Context, Error};
 use crate::ipsec::IpsecPolicies;
 use crate::route::PolicyRoutes;
-use crate::{KernelStream, filter, stream, sys};
+use crate::{filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
 /// A killed process holds its port until the kernel has released its memory.
@@ -109,13 +110,13 @@ impl Ports {
             .collect::<Result<_, Error>>()?;
         let can_frame = is_filtered && dial_port_count > 0;
         let ipsec_policies = if can_frame {
-            IpsecPolicies::open().context("read the IPsec policies")?
+            IpsecPolicies::open(false).context("read the IPsec policies")?
         } else {
             None
         };
         Ok(Self {
             raw_sockets: can_frame
-                .then(|| RawSockets::open(replace_port(address, port)))
+                .then(|| RawSockets::open(replace_port(address, port), &listener))
                 .flatten(),
             policy_routes: can_frame
                 .then(|| PolicyRoutes::open(address))
@@ -219,12 +220,7 @@ impl Ports {
         if rustix::fs::fstat(&successor)?.st_uid == rustix::fs::fstat(listener)?.st_uid {
             return Ok(());
         }
-        // Unlike a filter, a minimum hop limit needs no capability. Framed packets start at 64.
-        let (level, name) = match self.address {
-            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MINTTL),
-            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT),
-        };
-        sys::set_option(&successor, level, name, 255)?;
+        stream::ignore_remote_packets(&successor, self.address)?;
         successor.set_reuse_address(true)?;
         successor.set_reuse_port(true)?;
         // Unlike closing, this also takes effect while a forked child holds the socket.
@@ -279,45 +275,13 @@ impl Ports {
         if let Some(routes) = &self.policy_routes {
             routes.inspect_stream(stream, remote, &mut parameters);
         }
+        if let Some(sockets) = &self.raw_sockets {
+            sockets.check_zone(stream);
+            if parameters.local_port != self.address.port() {
+                sockets.record_dial(remote);
+            }
+        }
         Ok(parameters)
-    }
-
-    /// Closes a stream whose SYN to `remote` got no answer, and frees its firewall entries. The
-    /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
-    pub fn abandon_connect(&self, stream: KernelStream, remote: SocketAddr) {
-        // The other holder of a shared socket can connect it elsewhere, and bind it to another address.
-        let reset = stream
-            .local_addr()
-            .ok()
-            .filter(|local| {
-                local.ip() == self.address.ip() && stream::is_connecting(&stream, remote)
-            })
-            .map(|local| {
-                let sequence = match &self.sequence_reader {
-                    Some(reader) => reader.take_sequence(&stream),
-                    None if stream.is_shared() => None,
-                    None => stream::read_send_sequence(&stream).ok(),
-                };
-                // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
-                stream::build_syn_reset(local, remote, sequence.unwrap_or(0))
-            });
-        if let Some(routes) = &self.policy_routes {
-            routes.record_user(&stream);
-        }
-        stream::close_stream(stream, tframe_proto::CloseMode::Reset);
-        if let Some(reset) = reset {
-            self.send_through_host(&reset);
-        }
-    }
-
-    /// Sends a TCP/IP packet through the host's firewall, on the route of a connection with its
-    /// addresses and ports. It is dropped if a raw socket cannot reach that route.
-    pub fn send_through_host(&self, packet: &[u8]) {
-        if let (Some(sockets), Some(routes)) = (&self.raw_sockets, &self.policy_routes)
-            && let Some(next_hop) = routes.find_raw_destination(packet)
-        {
-            sockets.send_packet(next_hop, packet);
-        }
     }
 
     /// Returns the routing rules, if they can affect this endpoint's flows.

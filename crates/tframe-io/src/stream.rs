@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use internet_checksum::Checksum;
@@ -20,6 +21,9 @@ const MAX_RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 const SO_BUF_LOCK: libc::c_int = 72;
 /// An interface index that the kernel does not assign.
 const ABSENT_INTERFACE_INDEX: u32 = i32::MAX as u32;
+
+pub(crate) const DEFAULT_HOP_LIMIT: u8 = 64;
+pub(crate) const MAX_HOP_LIMIT: u8 = 255;
 
 /// The leading fields of the kernel's `tcp_info`.
 #[repr(C)]
@@ -86,18 +90,43 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
     })
 }
 
+/// Leaves the packets of `stream` without a route. This needs `CAP_NET_RAW` only if the socket is bound
+/// to an interface already, as in a VRF or on a link-local address.
+pub(crate) fn remove_route(stream: &TcpStream) -> io::Result<()> {
+    sys::set_option(
+        stream,
+        libc::SOL_SOCKET,
+        libc::SO_BINDTOIFINDEX,
+        ABSENT_INTERFACE_INDEX,
+    )
+}
+
+/// Makes a TCP socket of `address` ignore every packet with a lower hop limit than [`MAX_HOP_LIMIT`],
+/// and so every framed one. Unlike a filter, this needs no capability.
+pub(crate) fn ignore_remote_packets(socket: impl AsFd, address: SocketAddr) -> io::Result<()> {
+    let (level, name) = match address {
+        SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MINTTL),
+        SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MINHOPCOUNT),
+    };
+    sys::set_option(socket, level, name, libc::c_int::from(MAX_HOP_LIMIT))
+}
+
+/// Returns the count of bytes that the kernel has received in order, modulo 2^32.
+pub(crate) fn read_received_bytes(stream: &TcpStream) -> io::Result<u32> {
+    /// The index of `tcpi_bytes_received` in `tcp_info`, taken as 64-bit words.
+    const INDEX: usize = 16;
+    // SAFETY: Every bit pattern is a valid array of integers.
+    let info: [u64; INDEX + 1] =
+        unsafe { sys::get_option(stream, libc::IPPROTO_TCP, libc::TCP_INFO)? };
+    Ok(info[INDEX] as u32)
+}
+
 /// Closes an established connection.
 pub fn close_stream(stream: impl Borrow<TcpStream>, mode: CloseMode) {
     let stream = stream.borrow();
     if mode == CloseMode::Silent {
-        // This leaves the RST without a route, and needs no capability. After a failure the peer receives
-        // the RST, and the handshake is repeated.
-        let _ = sys::set_option(
-            stream,
-            libc::SOL_SOCKET,
-            libc::SO_BINDTOIFINDEX,
-            ABSENT_INTERFACE_INDEX,
-        );
+        // After a failure the peer receives the RST, and the handshake is repeated.
+        let _ = remove_route(stream);
     }
     if mode != CloseMode::Orderly {
         // This cannot fail on a TCP socket.
@@ -144,27 +173,28 @@ pub(crate) fn read_send_sequence(stream: &TcpStream) -> io::Result<u32> {
     sequence
 }
 
-/// Returns the IP packet that withdraws an unanswered SYN from the firewalls on its path.
-pub(crate) fn build_syn_reset(
+/// Returns the IP packet of a RST without ACK.
+pub(crate) fn build_reset(
     source: SocketAddr,
     destination: SocketAddr,
     sequence: u32,
+    hop_limit: u8,
+    options: &[u8],
 ) -> Vec<u8> {
-    const HOP_LIMIT: u8 = 64;
-    const TCP_LENGTH: u8 = tcp::OPTIONS as u8;
+    let tcp_length = (tcp::OPTIONS + options.len()) as u8;
     let list_octets = |address: SocketAddr| match address.ip() {
         IpAddr::V4(ip) => ip.octets().to_vec(),
         IpAddr::V6(ip) => ip.octets().to_vec(),
     };
     let addresses = [source, destination].map(list_octets).concat();
-    let mut segment = [0; tcp::OPTIONS];
+    let mut segment = [&[0; tcp::OPTIONS], options].concat();
     segment[tcp::SOURCE_PORT..][..2].copy_from_slice(&source.port().to_be_bytes());
     segment[tcp::DESTINATION_PORT..][..2].copy_from_slice(&destination.port().to_be_bytes());
     segment[tcp::SEQUENCE..][..4].copy_from_slice(&sequence.to_be_bytes());
-    segment[tcp::DATA_OFFSET] = TCP_LENGTH << 2;
+    segment[tcp::DATA_OFFSET] = tcp_length << 2;
     segment[tcp::FLAGS] = tcp::RST;
     let mut checksum = Checksum::new();
-    for bytes in [&addresses[..], &[0, PROTOCOL_TCP, 0, TCP_LENGTH], &segment] {
+    for bytes in [&addresses[..], &[0, PROTOCOL_TCP, 0, tcp_length], &segment] {
         checksum.add_bytes(bytes);
     }
     segment[tcp::CHECKSUM..][..2].copy_from_slice(&checksum.checksum());
@@ -179,13 +209,13 @@ pub(crate) fn build_syn_reset(
             0,
             0,
             0,
-            HOP_LIMIT,
+            hop_limit,
             PROTOCOL_TCP,
             0,
             0,
         ]
     } else {
-        &[0x60, 0, 0, 0, 0, TCP_LENGTH, PROTOCOL_TCP, HOP_LIMIT]
+        &[0x60, 0, 0, 0, 0, tcp_length, PROTOCOL_TCP, hop_limit]
     };
     [fields, &addresses, &segment].concat()
 }

@@ -105,6 +105,8 @@ pub struct FlowOrigin {
     pub user_id: u32,
     /// The driver's digest of the packet marks that had no route, and so are not the connection's.
     pub denial_digest: u32,
+    /// The socket's peer, which is not the flow's if the host translates it.
+    pub socket_remote: Option<SocketAddr>,
     /// Whether the host's NAT gave the flow other addresses than the socket had. The engine sets it.
     pub is_translated: bool,
 }
@@ -134,6 +136,18 @@ pub enum CloseMode {
     Reset,
     /// Without a packet to the peer, because a flow continues the connection.
     Silent,
+}
+
+/// The argument of [`Action::EndTracking`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrackerClose {
+    /// Packets for the endpoint's own address, which end the entry of the host's connection tracker.
+    pub packets: Vec<Vec<u8>>,
+    /// If this directly follows a [`CloseMode::Silent`], the sequence number of the first byte that the
+    /// stream has received.
+    pub stream_sequence: Option<u32>,
+    /// Whether that stream had another peer address than its flow.
+    pub is_remote_translated: bool,
 }
 
 /// A socket operation for the driver to carry out.
@@ -170,9 +184,8 @@ pub enum Action {
         /// The whole packet.
         packet: Vec<u8>,
     },
-    /// Send these packets to the endpoint's own address through the host, unless it tracks no connection.
-    /// Only with `has_raw_sockets`.
-    EndTracking(Vec<Vec<u8>>),
+    /// End the host's state of a connection that a flow continues. Only with `has_raw_sockets`.
+    EndTracking(TrackerClose),
     /// From now on, pass each claim probe that the host delivers to the endpoint's port to
     /// `handle_host_probe`. Only with `has_raw_sockets`.
     ReceiveProbes,

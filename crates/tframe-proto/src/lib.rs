@@ -35,7 +35,7 @@ pub use congestion::{CongestionControl, Link, LinkMemory, Tuning};
 pub use connection::{FencedPeer, derive_incarnation, format_default_name};
 pub use driver::{
     Action, Class, CloseMode, FlowOrigin, Output, Packet, PacketPayload, ReceivedPacket, StreamId,
-    TcpParameters,
+    TcpParameters, TrackerClose,
 };
 pub use engine::{DialledPeer, Engine, Handler, MessageView, Replier};
 pub use event::{

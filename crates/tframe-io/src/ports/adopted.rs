@@ -178,9 +178,9 @@ impl Ports {
             .listener
             .attach_filter(&filter::build_listener_filter())?;
         ports.is_filtered = true;
-        ports.raw_sockets = RawSockets::open(address);
+        ports.raw_sockets = RawSockets::open(address, &ports.listener);
         ports.policy_routes = Some(PolicyRoutes::open(address)?);
-        ports.ipsec_policies = IpsecPolicies::open()?;
+        ports.ipsec_policies = IpsecPolicies::open(true)?;
         ports.address_watch = Some(AddressWatch::open(address)?);
         Ok(ports)
     }

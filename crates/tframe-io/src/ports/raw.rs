@@ -1,16 +1,48 @@
 //! Raw IP sockets, for the few packets that must pass the host's firewall, NAT and connection tracker.
 
 use std::fs::File;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
 
+use rustc_hash::FxHashSet;
 use rustix::net::RecvFlags;
-use socket2::{Domain, Socket};
+use rustix::thread::CapabilitySet;
+use socket2::{Domain, SockRef, Socket};
 
 use super::replace_port;
-use crate::{filter, sys};
+use crate::{PolicyRoutes, filter, headers, sys};
+
+const MAX_DIALLED_ADDRESSES: usize = 65_536;
+/// Every interface is a member.
+const ALL_HOSTS_GROUP: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 1);
+
+/// Makes firewall rules see `user_id` in the sockets of `open`. Without `CAP_SETUID` they see this process's.
+fn run_as_user<T>(user_id: u32, open: impl FnOnce() -> T) -> T {
+    static CREDENTIAL_CHANGE: Mutex<()> = Mutex::new(());
+    // A seccomp filter may forbid the calls below.
+    if user_id == rustix::process::geteuid().as_raw()
+        || !rustix::thread::capabilities(None)
+            .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SETUID))
+    {
+        return open();
+    }
+    // The kernel disables the process's core dumps at each change.
+    let (_guard, dumpable) = (
+        CREDENTIAL_CHANGE.lock(),
+        rustix::process::dumpable_behavior(),
+    );
+    // SAFETY: The call affects only this thread's credentials.
+    let previous_user_id = unsafe { libc::setfsuid(user_id) };
+    let result = open();
+    // SAFETY: As above.
+    unsafe { libc::setfsuid(previous_user_id as u32) };
+    _ = dumpable.and_then(rustix::process::set_dumpable_behavior);
+    result
+}
 
 /// An endpoint's raw sockets. The descriptor is readable when a claim probe has arrived.
 pub struct RawSockets {
@@ -23,11 +55,18 @@ pub struct RawSockets {
     is_receiving: AtomicBool,
     /// The count of the connection tracker's entries in the sockets' namespace.
     entry_count: Option<File>,
+    /// Whether a stream had no entry in the tracker's default zone.
+    has_other_zones: AtomicBool,
+    /// The user for whom `sender` was opened.
+    user_id: u32,
+    /// The destinations to which the host's firewall has let a stream connect.
+    dialled_addresses: Mutex<FxHashSet<(IpAddr, u16)>>,
 }
 
 impl RawSockets {
-    /// Returns `None` without `CAP_NET_RAW`.
-    pub(super) fn open(endpoint: SocketAddr) -> Option<Self> {
+    /// Opens the sockets for the owner of `listener`. Returns `None` without `CAP_NET_RAW`.
+    pub(super) fn open(endpoint: SocketAddr, listener: &Socket) -> Option<Self> {
+        let user_id = rustix::fs::fstat(listener).ok()?.st_uid;
         let address = replace_port(endpoint, 0);
         let open_socket = |protocol, address: SocketAddr| {
             let socket = sys::open_raw_socket(Domain::for_address(address), protocol).ok()?;
@@ -44,9 +83,16 @@ impl RawSockets {
         let receiver = open_socket(libc::IPPROTO_TCP, (multicast, 0).into())?;
         // Packets that arrived before the filter was attached may be for any port.
         while rustix::net::recv(&receiver, &mut [0; 1], RecvFlags::DONTWAIT).is_ok() {}
+        let sender = run_as_user(user_id, || open_socket(libc::IPPROTO_RAW, address))?;
+        // Routing rules see the current owner instead, and `PolicyRoutes` queries them for this process.
+        _ = rustix::fs::fchown(&sender, Some(rustix::process::geteuid()), None);
+        _ = sender.set_multicast_loop_v4(false);
         Some(Self {
             address,
-            sender: open_socket(libc::IPPROTO_RAW, address)?,
+            sender,
+            has_other_zones: AtomicBool::new(false),
+            user_id,
+            dialled_addresses: Mutex::default(),
             receiver,
             is_receiving: AtomicBool::new(false),
             entry_count: File::open("/proc/sys/net/netfilter/nf_conntrack_count").ok(),
@@ -61,18 +107,83 @@ impl RawSockets {
         let _ = self.sender.send_to(packet, &destination.into());
     }
 
-    /// Sends IP packets to the endpoint's own address, unless the host is known to track no connection.
-    pub fn send_to_tracker(&self, packets: &[Vec<u8>]) {
+    /// Returns false if the host is known to track no connection.
+    fn may_have_entries(&self) -> bool {
         let mut first_digit = [0];
         let result = self
             .entry_count
             .as_ref()
             .map(|file| file.read_exact_at(&mut first_digit, 0));
-        if !matches!((result, first_digit), (Some(Ok(())), [b'0'])) {
-            packets
-                .iter()
-                .for_each(|packet| self.send_packet(self.address.ip(), packet));
+        !matches!((result, first_digit), (Some(Ok(())), [b'0']))
+    }
+
+    /// Notes whether the tracker may keep the entry of `stream` in another zone than the default one.
+    pub(super) fn check_zone(&self, stream: &TcpStream) {
+        // The option searches only the default zone.
+        if self.address.is_ipv4()
+            && (SockRef::from(stream).original_dst_v4())
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+            && self.may_have_entries()
+        {
+            self.has_other_zones.store(true, Ordering::Relaxed);
         }
+    }
+
+    /// Shows IP packets to the host's connection tracker. None leaves the host.
+    pub(super) fn send_to_tracker(&self, packets: &[Vec<u8>], routes: &PolicyRoutes) {
+        if !self.may_have_entries() {
+            return;
+        }
+        (packets.iter()).for_each(|packet| self.send_packet(self.address.ip(), packet));
+        if self.has_other_zones.load(Ordering::Relaxed)
+            && let Some((remote, local)) =
+                packets.first().and_then(|first| headers::parse_flow(first))
+            && let Some(interface_index) = routes.find_interface(local.port(), remote)
+        {
+            (packets.iter()).for_each(|packet| self.send_to_zone(interface_index, packet));
+        }
+    }
+
+    /// Passes an IPv4 packet through the output chain as one of an interface, whose zone it then gets.
+    /// The kernel discards it afterwards, because it has a multicast route and a time to live of 0.
+    fn send_to_zone(&self, interface_index: u32, packet: &[u8]) {
+        static INTERFACE_SELECTION: Mutex<()> = Mutex::new(());
+        const TIME_TO_LIVE_OFFSET: usize = 8;
+        let mut packet = packet.to_vec();
+        packet[TIME_TO_LIVE_OFFSET] = 0;
+        // The tracker verifies no outgoing packet's checksum. A `reject` rule does, and then answers nothing.
+        packet[headers::IPV4.header_bytes + headers::tcp::CHECKSUM] ^= 1;
+        let _guard = INTERFACE_SELECTION.lock();
+        let selection = libc::ip_mreqn {
+            imr_multiaddr: libc::in_addr { s_addr: 0 },
+            imr_address: libc::in_addr { s_addr: 0 },
+            imr_ifindex: interface_index as libc::c_int,
+        };
+        if sys::set_option(
+            &self.sender,
+            libc::IPPROTO_IP,
+            libc::IP_MULTICAST_IF,
+            selection,
+        )
+        .is_ok()
+        {
+            self.send_packet(ALL_HOSTS_GROUP.into(), &packet);
+        }
+    }
+
+    pub(super) fn record_dial(&self, remote: SocketAddr) {
+        let mut addresses = (self.dialled_addresses.lock()).unwrap_or_else(PoisonError::into_inner);
+        if addresses.len() >= MAX_DIALLED_ADDRESSES {
+            addresses.clear();
+        }
+        addresses.insert((remote.ip(), remote.port()));
+    }
+
+    /// Returns whether a SYN to `remote` would pass no firewall rule that denies it to `user_id`.
+    pub(super) fn may_probe(&self, user_id: Option<u32>, remote: SocketAddr) -> bool {
+        let addresses = (self.dialled_addresses.lock()).unwrap_or_else(PoisonError::into_inner);
+        user_id.is_none_or(|user_id| user_id == self.user_id)
+            || addresses.contains(&(remote.ip(), remote.port()))
     }
 
     /// Starts to receive claim probes. Returns whether this is the first call.

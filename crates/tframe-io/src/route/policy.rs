@@ -5,6 +5,7 @@
 //! the kernel. A thread reads the rules, because their number is unbounded and a dump can wait for the
 //! kernel's RTNL lock.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::io::{self, PipeReader, PipeWriter};
 use std::net::{IpAddr, SocketAddr, TcpStream};
@@ -17,10 +18,13 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use tframe_proto::{FlowOrigin, TcpParameters};
 
 use super::query::{Route, RouteQuery, SocketOwner};
-use super::rules::{Labels, Rules};
+use super::rules::{Labels, Rules, dump_route_tos_values};
 use super::{Destination, RETRY_INTERVAL};
 use crate::interface::{LOOPBACK_INDEX, get_bound_interface};
 use crate::netlink::{self, Netlink, discard_notifications};
+
+/// The kernel gives no user this ID.
+const UNKNOWN_USER: u32 = u32::MAX;
 
 struct State {
     netlink: Netlink,
@@ -32,8 +36,12 @@ struct Shared {
     address: SocketAddr,
     state: Mutex<State>,
     rule_notifications: netlink_sys::Socket,
-    /// It has no group while no rule has a condition.
+    /// Of the IPv4 routes with a `tos`, which count as rules.
+    tos_notifications: netlink_sys::Socket,
+    /// It has no group while no rule has a condition and no flow is translated.
     route_notifications: netlink_sys::Socket,
+    /// See `follow_all_routes`.
+    has_translated_flows: AtomicBool,
     /// Set from before the thread reads notifications until `generation` reflects them.
     is_updating: AtomicBool,
     generation: AtomicU64,
@@ -46,10 +54,10 @@ struct Shared {
 pub struct PolicyRoutes {
     shared: Arc<Shared>,
     owner: SocketOwner,
-    /// The user of the latest stream. In the daemon, that is the client's.
+    /// The user of the latest stream, or `UNKNOWN_USER`. In the daemon, that is the client's.
     stream_user_id: AtomicU32,
-    /// The thread exits when this is closed.
-    _stop_writer: PipeWriter,
+    /// The thread exits when this is closed. A byte wakes it.
+    stop_writer: PipeWriter,
 }
 
 impl Shared {
@@ -57,18 +65,30 @@ impl Shared {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn has_unread_rules(&self) -> bool {
+        netlink::is_readable(&self.rule_notifications)
+            || netlink::is_readable(&self.tos_notifications)
+    }
+
     /// Runs until `stop_reader` hangs up.
-    fn follow_changes(&self, dump_socket: &Netlink, stop_reader: &PipeReader) {
+    fn follow_changes(
+        &self,
+        dump_socket: &Netlink,
+        stop_reader: &PipeReader,
+        tos_values: BTreeSet<u8>,
+    ) {
         crate::thread::apply_confinement();
         let route_group = match self.address {
             SocketAddr::V4(_) => libc::RTNLGRP_IPV4_ROUTE,
             SocketAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
         };
         let (route_notifications, mut is_dump_due) = (&self.route_notifications, false);
+        let mut tos_values = Some(tos_values);
         loop {
             // Without conditions, the device's own resolver follows every route that matters.
-            let has_conditions =
-                (self.lock_state().rules.as_ref()).is_none_or(Rules::has_conditions);
+            let has_conditions = (self.lock_state().rules.as_ref())
+                .is_none_or(Rules::has_conditions)
+                || self.has_translated_flows.load(Ordering::Relaxed);
             for group in [route_group, libc::RTNLGRP_LINK, libc::RTNLGRP_NEXTHOP] {
                 // These groups exist, and need no capability.
                 _ = match has_conditions {
@@ -85,21 +105,30 @@ impl Shared {
             let mut watched = [
                 stop_reader.as_fd(),
                 self.rule_notifications.as_fd(),
+                self.tos_notifications.as_fd(),
                 route_notifications.as_fd(),
             ]
             .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
             let timeout = RETRY_INTERVAL.try_into().ok().filter(|_| is_dump_due);
             _ = poll(&mut watched, timeout.as_ref());
-            if !watched[0].revents().is_empty() {
+            if !watched[0].revents().is_empty() && rustix::io::read(stop_reader, &mut [0]) == Ok(0)
+            {
                 return;
             }
             self.is_updating.store(true, Ordering::SeqCst);
             discard_notifications(route_notifications);
-            if is_dump_due || !watched[1].revents().is_empty() {
+            tos_values.take_if(|_| !watched[2].revents().is_empty());
+            if is_dump_due || tos_values.is_none() || !watched[1].revents().is_empty() {
                 self.lock_state().rules = None;
                 discard_notifications(&self.rule_notifications);
-                let rules = Rules::dump(dump_socket, self.address.ip());
-                is_dump_due = rules.is_err();
+                let ip = self.address.ip();
+                tos_values = tos_values.or_else(|| {
+                    discard_notifications(&self.tos_notifications);
+                    dump_route_tos_values(dump_socket, ip).ok()
+                });
+                let rules = (tos_values.as_ref())
+                    .and_then(|values| Rules::dump(dump_socket, ip, values).ok());
+                is_dump_due = rules.is_none();
                 self.lock_state().rules = Some(rules.unwrap_or_default());
             }
         }
@@ -113,14 +142,23 @@ impl PolicyRoutes {
             SocketAddr::V4(_) => libc::RTNLGRP_IPV4_RULE,
             SocketAddr::V6(_) => libc::RTNLGRP_IPV6_RULE,
         }])?;
+        let tos_notifications = netlink::open_notifications(match address {
+            SocketAddr::V4(_) => &[libc::RTNLGRP_IPV4_ROUTE],
+            SocketAddr::V6(_) => &[],
+        })?;
+        socket2::SockRef::from(&tos_notifications)
+            .attach_filter(&crate::filter::build_tos_route_filter())?;
         let dump_socket = Netlink::open()?;
+        let tos_values = dump_route_tos_values(&dump_socket, address.ip())?;
         let shared = Arc::new(Shared {
             address,
             state: Mutex::new(State {
                 netlink: Netlink::open()?,
-                rules: Some(Rules::dump(&dump_socket, address.ip())?),
+                rules: Some(Rules::dump(&dump_socket, address.ip(), &tos_values)?),
             }),
             rule_notifications,
+            tos_notifications,
+            has_translated_flows: AtomicBool::new(false),
             route_notifications: netlink::open_notifications(&[])?,
             is_updating: AtomicBool::new(false),
             generation: AtomicU64::new(0),
@@ -129,13 +167,40 @@ impl PolicyRoutes {
         let ((stop_reader, stop_writer), owner) = (io::pipe()?, SocketOwner::read_current()?);
         let thread_state = shared.clone();
         let thread = std::thread::Builder::new().name("tframe-rules".into());
-        thread.spawn(move || thread_state.follow_changes(&dump_socket, &stop_reader))?;
+        thread
+            .spawn(move || thread_state.follow_changes(&dump_socket, &stop_reader, tos_values))?;
         Ok(Self {
             shared,
             owner,
-            stream_user_id: owner.user_id.into(),
-            _stop_writer: stop_writer,
+            stream_user_id: UNKNOWN_USER.into(),
+            stop_writer,
         })
+    }
+
+    /// From now on, every change of a route increases the generation. A device follows only the route of
+    /// a flow's own address, and not that of the address which the host has translated to it.
+    pub(crate) fn follow_all_routes(&self) {
+        if !self
+            .shared
+            .has_translated_flows
+            .swap(true, Ordering::Relaxed)
+        {
+            // The pipe is empty, and its reader open.
+            _ = rustix::io::write(&self.stop_writer, &[0]);
+        }
+    }
+
+    /// Returns the interface of a flow's packets, unless they stay on the host or are encapsulated.
+    pub(crate) fn find_interface(&self, local_port: u16, remote: SocketAddr) -> Option<u32> {
+        let query = self.build_query(local_port, remote);
+        query
+            .find_route(&self.shared.lock_state().netlink)?
+            .get_interface()
+    }
+
+    /// Returns the user of the latest stream.
+    pub(crate) fn get_stream_user(&self) -> Option<u32> {
+        Some(self.stream_user_id.load(Ordering::Relaxed)).filter(|&id| id != UNKNOWN_USER)
     }
 
     /// Returns a number that increases whenever [`may_divert_flow`](Self::may_divert_flow) may have
@@ -146,7 +211,7 @@ impl PolicyRoutes {
 
     /// Returns whether [`get_generation`](Self::get_generation) reflects every change so far.
     pub fn is_current(&self) -> bool {
-        !netlink::is_readable(&self.shared.rule_notifications)
+        !self.shared.has_unread_rules()
             && !netlink::is_readable(&self.shared.route_notifications)
             && !self.shared.is_updating.load(Ordering::SeqCst)
     }
@@ -154,7 +219,7 @@ impl PolicyRoutes {
     /// Returns `None` if the rules have changed and the thread has not read them yet.
     fn apply_rules<T>(&self, apply: impl FnOnce(&Netlink, &Rules) -> T) -> Option<T> {
         let state = self.shared.lock_state();
-        let is_current = !netlink::is_readable(&self.shared.rule_notifications);
+        let is_current = !self.shared.has_unread_rules();
         let rules = state.rules.as_ref().filter(|_| is_current)?;
         Some(apply(&state.netlink, rules))
     }
@@ -180,7 +245,7 @@ impl PolicyRoutes {
     pub(crate) fn find_raw_destination(&self, packet: &[u8]) -> Option<IpAddr> {
         let destination = Destination::from_headers(packet)?;
         let query = RouteQuery::new(self.shared.address, self.owner, destination);
-        let user_id = self.stream_user_id.load(Ordering::Relaxed);
+        let user_id = self.get_stream_user().unwrap_or(self.owner.user_id);
         self.apply_rules(|netlink, rules| {
             let is_diverted = self.is_user_relevant(rules, user_id)
                 && RouteQuery { user_id, ..query }.find_route(netlink) != query.find_route(netlink);
@@ -220,6 +285,7 @@ impl PolicyRoutes {
                 Some(FlowOrigin {
                     user_id,
                     denial_digest: self.compare_routes(netlink, rules, query, user_id)?,
+                    socket_remote: Some(remote),
                     is_translated: false,
                 })
             })?
@@ -233,15 +299,24 @@ impl PolicyRoutes {
     pub fn may_divert_flow(&self, local_port: u16, remote: SocketAddr, origin: FlowOrigin) -> bool {
         let query = self.build_query(local_port, remote);
         self.apply_rules(|netlink, rules| {
-            (origin.is_translated && self.has_variants(rules, origin.user_id))
+            // If the flow has no route either, the link may be down, which a connection outlives.
+            let is_denied = |socket_remote| {
+                self.build_query(local_port, socket_remote)
+                    .find_route(netlink)
+                    .is_none()
+                    && query.find_route(netlink).is_some()
+            };
+            (origin.is_translated
+                && (self.has_variants(rules, origin.user_id)
+                    || origin.socket_remote.is_some_and(is_denied)))
                 || (self.compare_routes(netlink, rules, query, origin.user_id))
                     .is_none_or(|digest| ![0, origin.denial_digest].contains(&digest))
         }) == Some(true)
     }
 
     /// Compares the route of a flow's `query` with those that a connection of `user_id` can take.
-    /// Returns `None` if one differs. Otherwise returns a digest of the labels that have no route, which
-    /// an established connection cannot have, or 0 if there are none.
+    /// Returns `None` if one differs. Otherwise returns a digest of the denials, which cannot apply to an
+    /// established connection, or 0 if there are none.
     fn compare_routes(
         &self,
         netlink: &Netlink,
@@ -249,7 +324,7 @@ impl PolicyRoutes {
         query: RouteQuery,
         user_id: u32,
     ) -> Option<u32> {
-        if !self.has_variants(rules, user_id) {
+        if !self.has_variants(rules, user_id) && !rules.has_input_rules {
             return Some(0);
         }
         rules.classes.first()?;
@@ -269,9 +344,15 @@ impl PolicyRoutes {
                 Some(_) => return None,
             }
         }
-        Some(match denied_classes.is_empty() {
+        // The device does not report where packets arrive, so this assumes a symmetric route.
+        let is_input_denied = rules.has_input_rules
+            && (flow_route.and_then(Route::get_interface))
+                .is_some_and(|index| !query.accepts_answer(netlink, index));
+        Some(match denied_classes.is_empty() && !is_input_denied {
             true => 0,
-            false => FxBuildHasher.hash_one((rules.digest, denied_classes)) as u32 | 1,
+            false => {
+                FxBuildHasher.hash_one((rules.digest, denied_classes, is_input_denied)) as u32 | 1
+            }
         })
     }
 }

@@ -24,6 +24,16 @@ pub(super) enum Route {
     },
 }
 
+impl Route {
+    /// Returns the interface through which the packet leaves the host as it is.
+    pub(super) fn get_interface(self) -> Option<u32> {
+        match self {
+            Self::Neighbour((index, _)) if index != LOOPBACK_INDEX => Some(index),
+            _ => None,
+        }
+    }
+}
+
 /// The routing properties of the sockets that the process opens at one time.
 #[derive(Clone, Copy)]
 pub(super) struct SocketOwner {
@@ -100,6 +110,22 @@ impl RouteQuery {
 
     /// Returns `None` if the kernel would not send the packet.
     pub(super) fn find_route(self, netlink: &Netlink) -> Option<Route> {
+        self.request_route(netlink, RouteAttribute::Oif(self.interface_index))
+    }
+
+    /// Returns whether the kernel would deliver the answer to the packet if it arrived on an interface.
+    pub(super) fn accepts_answer(self, netlink: &Netlink, interface_index: u32) -> bool {
+        let answer = Self {
+            source: self.destination,
+            destination: self.source,
+            ports: [self.ports[1], self.ports[0]],
+            ..self
+        };
+        let route = answer.request_route(netlink, RouteAttribute::Iif(interface_index));
+        matches!(route, Some(Route::Neighbour((LOOPBACK_INDEX, _))))
+    }
+
+    fn request_route(self, netlink: &Netlink, interface: RouteAttribute) -> Option<Route> {
         let mut query = RouteMessage::default();
         let prefix_length = if self.destination.is_ipv4() { 32 } else { 128 };
         query.header.address_family = netlink::get_family(self.destination);
@@ -113,7 +139,7 @@ impl RouteQuery {
         query.attributes = vec![
             RouteAttribute::Destination(self.destination.into()),
             RouteAttribute::Source(self.source.into()),
-            RouteAttribute::Oif(self.interface_index),
+            interface,
             RouteAttribute::Mark(self.labels.mark),
             RouteAttribute::Uid(self.user_id),
             RouteAttribute::IpProtocol(self.protocol),

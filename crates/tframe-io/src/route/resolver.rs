@@ -45,7 +45,7 @@ impl Tables {
     fn dump(netlink: &Netlink, source: SocketAddr) -> io::Result<Self> {
         let mut tables = Self {
             interfaces: Interface::dump(netlink)?,
-            rules: Rules::dump(netlink, source.ip())?,
+            rules: Rules::dump(netlink, source.ip(), &Default::default())?,
             ..Self::default()
         };
         for reply in netlink.dump(RouteNetlinkMessage::GetNeighbour(

@@ -53,21 +53,32 @@ pub(super) struct Rules {
     /// Changes with the meaning of `classes`.
     pub(super) digest: u64,
     pub(super) has_users: bool,
+    /// Whether a rule precedes the local table, and so can deny incoming packets.
+    pub(super) has_input_rules: bool,
     has_ports: bool,
     protocols: Vec<IpProtocol>,
 }
 
 impl Rules {
     /// Reads the rules for the family of `address`. This can wait for the kernel's RTNL lock.
-    pub(super) fn dump(netlink: &Netlink, address: IpAddr) -> io::Result<Self> {
+    /// Each of `route_tos_values` counts as a rule on that value.
+    pub(super) fn dump(
+        netlink: &Netlink,
+        address: IpAddr,
+        route_tos_values: &BTreeSet<u8>,
+    ) -> io::Result<Self> {
         let mut request = RuleMessage::default();
         request.header.family = netlink::get_family(address);
         let (mut rules, mut tests) = (Self::default(), BTreeSet::new());
+        for &tos in route_tos_values {
+            tests.extend(build_tos_tests(Test::default(), tos));
+        }
         let (mut rule_count, mut has_flow_labels) = (0, false);
         netlink.visit_dump(RouteNetlinkMessage::GetRule(request), |message| {
             let RouteNetlinkMessage::NewRule(rule) = message else {
                 return;
             };
+            rules.has_input_rules |= rule_count == 0 && !is_local_lookup(&rule);
             rule_count += 1;
             // The kernel omits a mark of 0.
             let [mut value, mut mask] = Test::default();
@@ -93,19 +104,9 @@ impl Rules {
             if tests.len() > MAX_TESTS {
                 return;
             }
-            if rule.header.tos == 0 {
-                tests.insert([value, mask]);
-                return;
-            }
-            value.traffic_class = rule.header.tos;
-            for traffic_class in TRAFFIC_CLASS_MASKS {
-                tests.insert([
-                    value,
-                    Labels {
-                        traffic_class,
-                        ..mask
-                    },
-                ]);
+            match rule.header.tos {
+                0 => tests.extend([[value, mask]]),
+                tos => tests.extend(build_tos_tests([value, mask], tos)),
             }
         })?;
         // The kernel chooses each connection's flow label at random.
@@ -118,9 +119,9 @@ impl Rules {
         Ok(rules)
     }
 
-    /// Returns whether a rule tests labels or users.
+    /// Returns whether a rule tests labels or users, or applies to incoming packets.
     pub(super) fn has_conditions(&self) -> bool {
-        self.classes.len() != 1 || self.has_users
+        self.classes.len() != 1 || self.has_users || self.has_input_rules
     }
 
     /// Returns whether a rule can give a raw socket's packet another route than a connection's.
@@ -141,6 +142,53 @@ impl Rules {
             .filter(|_| is_unused(&libc::IPPROTO_RAW))
             .map(|protocol| (protocol as u8).into())
     }
+}
+
+/// Returns the `tos` values of the routes for the family of `address`.
+pub(super) fn dump_route_tos_values(
+    netlink: &Netlink,
+    address: IpAddr,
+) -> io::Result<BTreeSet<u8>> {
+    let mut values = BTreeSet::new();
+    if address.is_ipv4() {
+        netlink.visit_tos_routes(|message| {
+            if let RouteNetlinkMessage::NewRoute(route) = message {
+                values.insert(route.header.tos);
+            }
+        })?;
+    }
+    Ok(values)
+}
+
+/// Adds a comparison with `tos` to a test, under each mask that the kernel may use.
+fn build_tos_tests([mut value, mask]: Test, tos: u8) -> [Test; 2] {
+    value.traffic_class = tos;
+    TRAFFIC_CLASS_MASKS.map(|traffic_class| {
+        [
+            value,
+            Labels {
+                traffic_class,
+                ..mask
+            },
+        ]
+    })
+}
+
+/// Returns whether `rule` sends every packet to the local table, as the kernel's first rule does.
+fn is_local_lookup(rule: &RuleMessage) -> bool {
+    let is_unconditional = rule.attributes.iter().all(|attribute| {
+        matches!(
+            attribute,
+            RuleAttribute::Table(_)
+                | RuleAttribute::Priority(_)
+                | RuleAttribute::Protocol(_)
+                | RuleAttribute::SuppressPrefixLen(u32::MAX)
+        )
+    });
+    let header = &rule.header;
+    is_unconditional
+        && (header.table, header.tos) == (libc::RT_TABLE_LOCAL, 0)
+        && header.flags.is_empty()
 }
 
 /// Returns labels for each possible combination of results of `tests`, among them the default labels.

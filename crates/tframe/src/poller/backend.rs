@@ -218,8 +218,12 @@ impl Platform for Backend {
             Action::Close { stream, .. } | Action::Transfer { stream, .. } => {
                 streams.release(stream, action)
             }
-            Action::SendThroughHost { packet } => streams.get_ports().send_through_host(&packet),
-            Action::EndTracking(packets) => streams.end_tracking(&packets),
+            Action::SendThroughHost { packet } => {
+                if let Err(destination) = streams.get_ports().send_through_host(&packet) {
+                    engine.handle_withheld_probe(now, destination);
+                }
+            }
+            Action::EndTracking(close) => streams.end_tracking(&close),
             Action::ReceiveProbes => streams.receive_probes(),
             Action::Steer { .. } => unreachable!("the driver passes Steer to the device"),
         }

@@ -16,7 +16,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::net::{RecvFlags, SendFlags};
 use tframe_io::{KernelStream, Ports};
-use tframe_proto::{Action, Engine, Nanos, StreamId};
+use tframe_proto::{Action, CloseMode, Engine, Nanos, StreamId, TrackerClose};
 
 use super::signal::{self, Signal};
 
@@ -80,6 +80,8 @@ pub(crate) struct Streams {
     next_listener_poll: Nanos,
     accept_resume_time: Nanos,
     policy: policy::PolicyChecks,
+    /// Kept from a silent close until the action that follows it.
+    replaced_stream: Option<KernelStream>,
     /// Present in the daemon.
     delegated: Option<delegated::DelegatedDials>,
 }
@@ -121,6 +123,7 @@ impl Streams {
             next_listener_poll: 0,
             accept_resume_time: Nanos::MAX,
             policy: Default::default(),
+            replaced_stream: None,
             delegated: None,
         })
     }
@@ -368,15 +371,20 @@ impl Streams {
                 queue.streams.lock().push((id, socket));
                 queue.signal.raise(signal::STREAM);
             }
+            (
+                Action::Close {
+                    mode: CloseMode::Silent,
+                    ..
+                },
+                _,
+            ) => self.replaced_stream = self.ports.close_silently(socket),
             (Action::Close { mode, .. }, _) => tframe_io::close_stream(socket, mode),
             _ => {}
         }
     }
 
-    pub(super) fn end_tracking(&self, packets: &[Vec<u8>]) {
-        if let Some(sockets) = self.ports.get_raw_sockets() {
-            sockets.send_to_tracker(packets);
-        }
+    pub(super) fn end_tracking(&mut self, close: &TrackerClose) {
+        self.ports.end_tracking(close, self.replaced_stream.take());
     }
 
     pub(super) fn receive_probes(&self) {

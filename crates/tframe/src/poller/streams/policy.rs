@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use tframe_io::Device;
 use tframe_proto::{Engine, FlowOrigin, Nanos};
 
-use super::Streams;
+use super::{IPSEC_KEY, Streams};
 use crate::driver::PacketVerdict;
 use crate::poller::signal;
 use crate::read_clock;
@@ -35,11 +35,17 @@ thread_local! {
 #[derive(Default)]
 pub(super) struct PolicyChecks {
     ipsec_generation: u64,
+    /// The flows that are still to be compared with the IPsec policies. Until then, all are suspended.
+    unchecked_ipsec_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
     is_address_absent: bool,
     next_check_at: Nanos,
     transmitted_at: Nanos,
     hold_deadline: Nanos,
     route_generation: u64,
+    /// The generation of the last comparison that has ended, and the one that packets wait for.
+    finished_generation: u64,
+    required_generation: u64,
+    last_slice_at: Nanos,
     /// The flows whose routes are still to be compared.
     unchecked_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
     /// When `enforce_routes` is due.
@@ -60,7 +66,7 @@ impl PolicyChecks {
 
 impl Streams {
     /// Checks the bound address and the IPsec policies, unless that was done within `CHECK_INTERVAL_NS`.
-    /// Returns whether the host has the address.
+    /// Returns whether packets may pass.
     #[inline]
     pub(in crate::poller) fn refresh_policy(&mut self, now: Nanos, engine: &mut Engine) -> bool {
         if now >= self.policy.next_check_at {
@@ -68,7 +74,7 @@ impl Streams {
             self.policy.is_address_absent = !self.ports.has_local_address();
             self.enforce_ipsec(now, engine);
         }
-        !self.policy.is_address_absent
+        !self.policy.is_address_absent && self.policy.unchecked_ipsec_flows.is_empty()
     }
 
     /// Precedes each transmission to `device`.
@@ -95,7 +101,7 @@ impl Streams {
         PacketVerdict::Send
     }
 
-    /// Returns whether the comparison with the current rules has begun, or waits only for an earlier one.
+    /// Returns whether all flows have been compared with the rules that may date from a pause.
     #[cold]
     fn apply_missed_rules(&mut self, now: Nanos, engine: &mut Engine) -> bool {
         let Some(routes) = self.ports.get_policy_routes() else {
@@ -106,7 +112,9 @@ impl Streams {
         }
         let generation = routes.get_generation();
         self.enforce_routes(now, engine);
-        self.policy.route_generation >= generation || !self.policy.unchecked_flows.is_empty()
+        let checks = &self.policy;
+        (checks.route_generation >= generation || !checks.unchecked_flows.is_empty())
+            && checks.finished_generation >= checks.required_generation
     }
 
     /// Ends the flows that a new IPsec policy covers.
@@ -116,28 +124,43 @@ impl Streams {
             return;
         };
         let generation = policies.read_changes();
-        let previous_generation = std::mem::replace(&mut self.policy.ipsec_generation, generation);
-        if previous_generation == generation {
+        let flows = &mut self.policy.unchecked_ipsec_flows;
+        if flows.is_empty() && self.policy.ipsec_generation == generation {
             return;
         }
-        let changed_subnets = policies.list_changed_subnets(previous_generation);
+        // A policy may cover the address before the translation.
         let has_any_policy = policies.has_any_policy();
-        let is_covered = |&(local_port, remote, origin): &(u16, SocketAddr, FlowOrigin)| {
-            let is_affected = (changed_subnets.as_ref())
-                .is_none_or(|subnets| subnets.iter().any(|subnet| subnet.contains(&remote.ip())));
-            // A policy may cover the address before the translation.
-            (origin.is_translated && has_any_policy)
-                || (is_affected && self.ports.has_ipsec_policy(local_port, remote))
-        };
-        let flows = engine.list_flows(now).into_iter().filter(is_covered);
-        revoke_flows(
-            now,
-            engine,
-            &flows.map(|(port, remote, _)| (port, remote)).collect(),
-        );
-        // Only one engine reads each notification.
-        for queue in self.transfer_queues.iter() {
-            queue.signal.raise(signal::STREAM);
+        let is_doubtful = |origin: &FlowOrigin| origin.is_translated && has_any_policy;
+        if flows.is_empty() {
+            let previous = std::mem::replace(&mut self.policy.ipsec_generation, generation);
+            *flows = engine.list_flows(now);
+            if let Some(subnets) = policies.list_changed_subnets(previous) {
+                flows.retain(|(_, remote, origin)| {
+                    is_doubtful(origin)
+                        || subnets.iter().any(|subnet| subnet.contains(&remote.ip()))
+                });
+            }
+            // Only one engine reads each notification.
+            for queue in self.transfer_queues.iter() {
+                queue.signal.raise(signal::STREAM);
+            }
+        }
+        // An embedded engine delays no other user, and could pass an unchecked flow to another engine.
+        let deadline = self.delegated.as_ref().map(|_| read_clock() + SLICE_NS);
+        let mut covered_flows = FxHashSet::default();
+        while let Some((local_port, remote, origin)) = flows.pop() {
+            if is_doubtful(&origin) || self.ports.has_ipsec_policy(local_port, remote) {
+                covered_flows.insert((local_port, remote));
+            }
+            if deadline.is_some_and(|deadline| read_clock() >= deadline) {
+                break;
+            }
+        }
+        revoke_flows(now, engine, &covered_flows);
+        if !flows.is_empty() && !self.ready.contains(&IPSEC_KEY) {
+            self.ready.push_back(IPSEC_KEY);
+        } else if flows.is_empty() && self.policy.ipsec_generation != generation {
+            self.enforce_ipsec(now, engine);
         }
     }
 
@@ -152,6 +175,10 @@ impl Streams {
         };
         if is_finished(checks) || now < checks.reserve_slice(now) {
             return;
+        }
+        // Packets do not wait for the comparisons that follow each other while routes keep changing.
+        if now >= std::mem::replace(&mut checks.last_slice_at, now) + PAUSE_NS {
+            checks.required_generation = generation;
         }
         // Unlike the clock, the CPU time excludes a pause of the process.
         let (deadline, start_cpu_ns) = (read_clock() + SLICE_NS, read_cpu_time());
@@ -173,6 +200,9 @@ impl Streams {
             }
         }
         revoke_flows(now, engine, &diverted_flows);
+        if checks.unchecked_flows.is_empty() {
+            checks.finished_generation = checks.route_generation;
+        }
         (checks.slice_at, checks.last_slice_ns) = (None, read_cpu_time() - start_cpu_ns);
         if !is_finished(checks) {
             checks.reserve_slice(read_clock());

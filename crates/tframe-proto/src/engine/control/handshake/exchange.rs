@@ -3,14 +3,14 @@
 use std::collections::hash_map;
 
 use super::table::{Entry, Opening};
-use crate::connection::{Binding, DialFailure, DialPurpose, Step, build_tracker_close};
+use crate::connection::{Binding, DialFailure, DialPurpose, Step};
 use crate::engine::{Engine, Route};
 use crate::path::{Cursor, FlowKey, PathLoss};
 use crate::wire::frame::{Frame, Rejection};
 use crate::wire::hello::{Bind, Hello};
 use crate::wire::offer::Offer;
 use crate::wire::packet::{SYN, Segment};
-use crate::{Action, CloseMode, Nanos};
+use crate::{CloseMode, Nanos};
 
 impl Engine {
     /// Shows a segment of kernel TCP to the handshake whose nonce it echoes. Returns whether there
@@ -213,8 +213,7 @@ impl Engine {
                     opening.released_stream = Some(stream.get_id());
                     self.close_stream(&stream, CloseMode::Silent);
                     if self.config.has_raw_sockets {
-                        let packets = build_tracker_close(&setup, self.config.address.ip());
-                        self.control.actions.push_back(Action::EndTracking(packets));
+                        self.end_stream_tracking(&stream, &setup);
                     }
                 }
                 Some(Step::Finish(bind)) => {

@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use super::table::Entry;
-use crate::connection::build_flow_tracker_close;
+use crate::connection::{build_flow_tracker_close, build_tracker_close};
 use crate::engine::Engine;
-use crate::path::Path;
-use crate::{Action, FlowOrigin, Nanos};
+use crate::path::{FlowSetup, Path, Stream};
+use crate::{Action, FlowOrigin, Nanos, TrackerClose};
 
 impl Engine {
     /// Returns the local port, the remote address and the origin of each flow, and then of each
@@ -39,7 +39,33 @@ impl Engine {
         let is_initiator = path.is_initiator();
         if let Some(flow) = path.get_flow_mut().filter(|_| self.config.has_raw_sockets) {
             let packets = build_flow_tracker_close(flow, is_initiator, self.config.address.ip());
-            self.control.actions.push_back(Action::EndTracking(packets));
+            self.control
+                .actions
+                .push_back(Action::EndTracking(TrackerClose {
+                    packets,
+                    stream_sequence: None,
+                    is_remote_translated: false,
+                }));
         }
+    }
+
+    /// Like [`end_flow_tracking`](Self::end_flow_tracking), for the stream that a flow continues.
+    pub(super) fn end_stream_tracking(&mut self, stream: &Stream, setup: &FlowSetup) {
+        let received_bytes = stream.get_read_position() as u32;
+        self.control
+            .actions
+            .push_back(Action::EndTracking(TrackerClose {
+                packets: build_tracker_close(setup, self.config.address.ip()),
+                stream_sequence: Some(setup.remote_sequence.wrapping_sub(received_bytes)),
+                is_remote_translated: stream.get_key().get_remote() != setup.key.get_remote(),
+            }));
+    }
+
+    /// Reports that the driver may not send a probe to `address`. Messages that wait for it cause a dial.
+    pub fn handle_withheld_probe(&mut self, now: Nanos, address: SocketAddr) {
+        let notices = self.group.with_registry(|registry| {
+            (registry.expects_claim_answer(address)).then(|| registry.abandon_claim_probe(address))
+        });
+        self.route_notices(now, notices.unwrap_or_default());
     }
 }
