@@ -6,11 +6,8 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 | Remainder | Evidence |
 | --- | --- |
-| In `pipe`, a silent first address of a host name takes a send's whole timeout. `doctor` sends its long probes in one direction only | Reproduced |
-| A slow route still stops a daemon's device in a user namespace. After a pause, only 0.5 ms of flows are compared with a new rule on marks or users before sending. Repeated changes of an IPsec exemption that matches all flows stall a daemon's worker. With `drop_capabilities`, over 262,144 IPsec policies end framing | Read in the code |
 | With three engines, one preemption can let a message pass its cancellation. A peer that is forced to TCP by name is framed until it connects after a reattachment | Read in the code |
 | A firewall that briefly resets a draining initiator's dial ends the drain, and the peer gets `unknown`. | Seen in model-run tests, not traced |
-| A rolling restart of DPDK daemons gave `unknown` outcomes in 1 of 36 runs, while its threads waited 7 s for the kernel's RTNL lock | The holder was not found |
 | Recovery of 3,600 sessions took 1.17 to 2.12 s, and wall-clock overload by 200 senders had a goodput of 0 to 0.2 | Not measured since aa69945; [silent-connections.md](silent-connections.md), [overload.md](overload.md) |
 | The promises on recovery, firewall entries, addresses and incarnations are narrower than in early versions | Not examined. [promise-limits-load.md](promise-limits-load.md) covers those on load |
 
