@@ -10,7 +10,7 @@ Fixed for IPv4, and open for IPv6.
 
 **Cost.** One system call per handshake, and five more on a host with zones or `notrack`.
 
-**Open.** IPv6 discards only packets whose own destination is multicast.
+**Open.** IPv6 discards only packets whose own destination is multicast. A build routed them to a reserved link-local address that no neighbour has. That closed the entry, but when the resolution failed, the host sent the peer two ICMPv6 errors about the live flow. A middlebox may end the flow for those, and hosts with `notrack` would send them too, so it was not kept.
 
 **Avoiding it.** Assign zones by address, or run `conntrack -D -s PEER` after adding a rule.
 

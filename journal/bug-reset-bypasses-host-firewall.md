@@ -10,11 +10,20 @@ Fixed for the output chain, and open for a rule in the input chain alone.
 
 **Cost.** One system call per answer. An output chain that drops INVALID packets drops the RST, so the peer notices a restart only when its flow stalls; a test checks that this takes less than a second.
 
-**Open.** If only the input chain denies a host, that host still gets a RST without payload. These designs were rejected by reasoning:
+**Open.** If only the input chain denies a host, that host still gets a RST without payload.
 
-| Design | Why not |
+**Failed attempt.** A build answered only the pings and stray segments that a raw socket received after the input chain. It passed the test below. But the tcx bypass, or a chain that drops segments of unknown connections, then hid every restart until the peer's flow stalled. Three restarts each, with 100 sends/s:
+
+| The restarted server | First confirmation | `unknown` outcomes |
+|---|---|---|
+| As released, in all four settings | 9 to 13 ms | 3 |
+| The attempt, without `CAP_BPF` and without such a chain | 16 to 26 ms | 5 |
+| The attempt, with either or both | 411 to 422 ms | 123 |
+
+That is worse than a RST without payload, so it was not kept. A bypass that passed unknown flows would not help behind the chain.
+
+| Design that was not built | Why not |
 |---|---|
-| Answer only what a raw socket receives after the input chain | A stateful input chain drops a stray segment as INVALID, so every restart behind one would cost a stall. Without `CAP_BPF` the socket would also get every packet of every flow |
 | Send a copy to the host's own address | It arrives on `lo`, which nearly every rule set accepts first |
 | Answer only addresses that have connected | A restarted endpoint knows none, and that is the case for which the RST exists |
 
