@@ -29,7 +29,6 @@ def require_no_fallback(lab: Lab) -> None:
     require_promise(not tcp_count, f"{tcp_count} messages were confirmed on kernel TCP")
 
 
-@expect_failure("framing-never-resumes-behind-hashing-balancer", is_race=True)
 def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab) -> None:
     network, cluster = lab.create_network(5), lab.cluster
     backends = cluster.start_processes(network.hosts[1:])
@@ -47,6 +46,23 @@ def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab)
     network.clear_rules("block")
     require_framing(lab, clients, service, 10)
     cluster.check_promises()
+
+
+@expect_failure("framing-never-resumes-behind-hashing-balancer")
+def test_framing_resumes_if_only_the_streams_port_selects_its_backend(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    client, first, second = cluster.start_processes(network.hosts)
+    to_first, to_second = (f"ip daddr 10.88.100.1 dnat to {each.host.address}" for each in (first, second))
+    network.set_rules("balancer", to_first, hook=DESTINATION_NAT_HOOK)
+    service = Destination(f"10.88.100.1:{PORT}", Ownership(first.address, second.address))
+    network.set_rules("block", f"{FRAMED} drop")
+    assert cluster.send_and_wait(client, service) == CONFIRMED_TCP
+    sockets = client.host.namespace.run_command("ss --no-header --tcp --numeric state established")
+    port = sockets.split()[2].rpartition(":")[2]
+    network.set_rules("balancer", f"tcp sport {port} {to_first}", to_second, hook=DESTINATION_NAT_HOOK)
+    # The entry of an earlier probe must not keep its port at the first backend.
+    network.set_rules("block", f"ip daddr {first.host.address} tcp sport != {port} drop")
+    require_framing(lab, [client], service, 5)
 
 
 def test_daemon_frames_after_its_address_moves_from_a_bridge_to_the_port(lab: Lab) -> None:
@@ -74,7 +90,6 @@ def test_daemon_frames_after_its_address_moves_from_a_bridge_to_the_port(lab: La
     cluster.check_promises()
 
 
-@expect_failure("reused-tuple-refused", is_race=True)
 def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     key = "ip saddr . tcp sport . tcp dport"
@@ -127,7 +142,6 @@ def test_outages_on_a_lossy_link_cause_no_fallback(lab: Lab) -> None:
     require_no_fallback(lab)
 
 
-@expect_failure("two-rebindings-cause-fallback")
 def test_two_rebindings_during_a_long_message_cause_no_fallback(lab: Lab) -> None:
     """The message needs 3.7 s, and each rebinding restarts it."""
     network, cluster = lab.create_network(), lab.cluster

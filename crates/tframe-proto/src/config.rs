@@ -77,6 +77,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// The length of `dial_ports` for which the dial policy is designed.
+    pub const DIAL_PORT_COUNT: usize = 32;
+
+    /// Returns the `dial_ports` that open connections. The last eighth is left to claim probes and pings,
+    /// whose half-open firewall entries would make a dial fail.
+    pub(crate) fn get_connection_ports(&self) -> &[u16] {
+        &self.dial_ports[..self.dial_ports.len() - self.dial_ports.len() / 8]
+    }
+
     /// Returns the settings of a TCP-only endpoint with one engine on a link of unknown rate.
     pub fn new(name: String, address: SocketAddr, incarnation: u64, seed: u64) -> Self {
         Self {

@@ -119,7 +119,7 @@ pub const DRAINING_KEEPALIVE_NS: Nanos = 100 * MILLISECOND;
 /// A draining engine checks its sessions at this interval.
 pub const DRAIN_CHECK_NS: Nanos = MILLISECOND;
 /// The shortest idle timeout of a firewall that flows must survive.
-const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
+pub const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
 const _: () = assert!(KEEPALIVE_NS + ECHO_TIMEOUT_NS < RESPONDER_KEEPALIVE_NS);
 const _: () = assert!(2 * RESPONDER_KEEPALIVE_NS < FIREWALL_IDLE_NS);
 // A flow reports its stall, with the cause, before the session gives up on the echo.
@@ -260,10 +260,6 @@ pub const UNAVAILABLE_NS: Nanos = SECOND;
 const _: () = assert!(MAX_DIAL_BACKOFF_NS + MAX_FIRST_CONNECT_TIMEOUT_NS < UNAVAILABLE_NS);
 /// A firewall may keep the entry of an unanswered SYN for this long. Linux conntrack does for 120 s.
 pub const HALF_OPEN_ENTRY_NS: Nanos = 130 * SECOND;
-/// Once half of the dial ports may have such an entry, probes change port at this interval.
-/// They rotate over four ports, so each stays unused for the firewall timeout.
-pub const FRESH_PORT_INTERVAL_NS: Nanos = 10 * SECOND;
-const _: () = assert!(3 * FRESH_PORT_INTERVAL_NS >= FIREWALL_IDLE_NS);
 /// During a burst of dials, one side of a new pair waits for the other's connection until the burst
 /// ends, within this range.
 pub const MIN_YIELD_NS: Nanos = 20 * MILLISECOND;

@@ -19,7 +19,7 @@ use crate::poller::streams::{Streams, TransferQueue};
 use crate::poller::{EmbeddedPoller, PollerKind};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
-pub(crate) const DIAL_PORT_COUNT: usize = 8;
+pub(crate) const DIAL_PORT_COUNT: usize = tframe_proto::Config::DIAL_PORT_COUNT;
 
 /// The reassembly buffers of all the process's endpoints.
 pub(crate) static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);

@@ -22,7 +22,9 @@ use super::queueing::Queueing;
 use crate::device_filter::reaches_device;
 
 pub(super) const MAX_ENGINES: usize = 24;
-const DIAL_PORT_COUNT: usize = 8;
+/// Only this many dial ports advance an endpoint's generator, so that a seed's other draws do not depend
+/// on `Config::DIAL_PORT_COUNT`.
+const SEEDED_PORT_COUNT: usize = 8;
 const EPHEMERAL_PORTS: Range<u16> = 32768..60992;
 
 /// The application of a simulated endpoint. It outlives the endpoint's incarnations.
@@ -77,6 +79,16 @@ pub(super) struct PortAllocator {
 }
 
 impl PortAllocator {
+    /// Extends `ports` to `count` distinct ones.
+    fn fill_ports(&mut self, ports: &mut Vec<u16>, count: usize) {
+        while ports.len() < count {
+            let port = self.draw_port();
+            if !ports.contains(&port) {
+                ports.push(port);
+            }
+        }
+    }
+
     pub fn draw_port(&mut self) -> u16 {
         std::iter::repeat_with(|| self.rng.u16(EPHEMERAL_PORTS))
             .find(|&port| get_port_owner(port, self.endpoint_count) == self.index)
@@ -325,12 +337,13 @@ impl<P: Program> Endpoint<P> {
         config.incarnation = incarnation;
         config.seed = self.ports.rng.u64(..);
         self.program.configure(&mut config);
-        while config.dial_ports.len() < DIAL_PORT_COUNT {
-            let port = self.ports.draw_port();
-            if !config.dial_ports.contains(&port) {
-                config.dial_ports.push(port);
-            }
-        }
+        self.ports
+            .fill_ports(&mut config.dial_ports, SEEDED_PORT_COUNT);
+        let mut further_ports = PortAllocator {
+            rng: Rng::with_seed(config.seed),
+            ..self.ports
+        };
+        further_ports.fill_ports(&mut config.dial_ports, Config::DIAL_PORT_COUNT);
         self.kernel.bind(config.address.port(), &config.dial_ports);
         let now = now + self.setup.clock_offset_ns;
         let create_core = |engine| {

@@ -9,7 +9,7 @@ use crate::timeouts::{
     FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, REDIAL_NS, TAG_PENALTY_NS,
 };
 use crate::wire::frame::Rejection;
-use crate::{Nanos, PathKind};
+use crate::{Config, Nanos, PathKind};
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
@@ -34,6 +34,8 @@ pub struct FallbackPolicy {
     early_failure_count: u8,
     /// Probes that have failed on the current stream.
     failed_probe_count: u8,
+    /// Further probes, which have reached another endpoint.
+    misrouted_probe_count: u8,
     /// When the evidence against framing lapses.
     fallback_until: Nanos,
     /// A flow has been rejected for forced TCP, so dials propose none before this time.
@@ -87,7 +89,7 @@ impl FallbackPolicy {
     }
 
     pub(super) fn handle_path_opened(&mut self, kind: PathKind, is_initiator: bool) {
-        self.failed_probe_count = 0;
+        (self.failed_probe_count, self.misrouted_probe_count) = (0, 0);
         self.is_replacement = std::mem::take(&mut self.is_flow_failure_unexplained);
         let size_index = std::mem::take(&mut self.size_index);
         if kind == PathKind::Framed {
@@ -181,8 +183,13 @@ impl FallbackPolicy {
         false
     }
 
-    pub(super) fn handle_probe_failed(&mut self) {
+    /// Probes that reach another endpoint cause no backoff until each dial port has been tried.
+    pub(super) fn handle_probe_failed(&mut self, is_misrouted: bool) {
         self.size_index = 0;
-        self.failed_probe_count = self.failed_probe_count.saturating_add(1);
+        if is_misrouted && usize::from(self.misrouted_probe_count) < Config::DIAL_PORT_COUNT {
+            self.misrouted_probe_count += 1;
+        } else {
+            self.failed_probe_count = self.failed_probe_count.saturating_add(1);
+        }
     }
 }

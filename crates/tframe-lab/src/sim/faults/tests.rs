@@ -103,16 +103,15 @@ fn assert_no_violation(seed: u64) {
 
 /// See `journal/bug-stale-probe-ports.md`.
 #[test]
-#[should_panic(expected = "FallbackInTime")]
 fn duplicated_packets_delay_no_message_for_a_second() {
     assert_no_violation(9_195_583);
 }
 
 /// See `journal/bug-stale-probe-ports.md`.
 #[test]
-#[should_panic(expected = "FramingResumes")]
 fn framing_resumes_after_lasting_loss_behind_half_open_entries() {
     use FaultKind::*;
+    assert_no_violation(20_030_400);
     assert_no_violation(20_040_824);
     let options = FaultOptions {
         only: vec![
@@ -178,7 +177,6 @@ fn fence_excludes_a_peer_that_falsely_advertises_its_address() {
 
 /// See `journal/bug-half-open-socket-delays-proof.md`.
 #[test]
-#[should_panic(expected = "ReconnectInTime")]
 fn half_open_socket_delays_no_reconnection() {
     assert_no_violation(20_150_800);
 }

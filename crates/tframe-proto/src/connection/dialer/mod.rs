@@ -1,6 +1,7 @@
 //! When to dial a peer, from which port, and whether to try framing.
 
 mod availability;
+mod late_block;
 mod ports;
 mod probes;
 mod redial;
@@ -11,6 +12,7 @@ use std::net::SocketAddr;
 
 use self::availability::Availability;
 pub use self::availability::MessageFailure;
+use self::late_block::LateBlockDetector;
 pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
 use self::probes::ProbeGate;
@@ -32,6 +34,9 @@ use crate::timeouts::{
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind};
+
+/// A subflow starts on one of this many dial ports, because packet filters compare the ports in order.
+const INITIAL_PORT_COUNT: usize = 8;
 
 /// The wait for a SYN-ACK to a dial port, once a nearby peer has answered an ephemeral one.
 const PORT_SEARCH_TIMEOUT_NS: Nanos = CONNECT_TIMEOUT_NS / 2;
@@ -105,6 +110,8 @@ pub struct PathSummary {
     pub has_bad_records: bool,
     /// Whether it ended during the transfer of a long message that the previous loss had restarted.
     pub has_restarted_transfers: bool,
+    /// The bytes that a flow has carried in both directions.
+    pub delivered_bytes: u64,
 }
 
 impl From<&crate::path::Path> for PathSummary {
@@ -119,6 +126,7 @@ impl From<&crate::path::Path> for PathSummary {
                 .get_flow()
                 .is_some_and(|flow| flow.has_received_bad_record()),
             has_restarted_transfers: false,
+            delivered_bytes: path.get_flow().map_or(0, |flow| flow.get_delivered_bytes()),
         }
     }
 }
@@ -137,6 +145,7 @@ pub struct Dialer {
     pub probe_gate: ProbeGate,
     /// The transfers that the last loss of a path restarted.
     pub restarted_transfers: TransferMark,
+    late_block: LateBlockDetector,
     ports: PortSelector,
     availability: Availability,
     /// Dials in a row whose SYN got no answer.
@@ -179,7 +188,8 @@ impl Dialer {
             redial: RedialPolicy::default(),
             probe_gate: ProbeGate::default(),
             restarted_transfers: TransferMark::default(),
-            ports: PortSelector::new(random.usize(..1 << 16)),
+            late_block: LateBlockDetector::default(),
+            ports: PortSelector::new(random.usize(..1 << 16) % INITIAL_PORT_COUNT),
             availability: Availability::default(),
             dialled_at: now,
             handshake_rtt_ns: 0,
@@ -391,8 +401,8 @@ impl Dialer {
     }
 
     /// Shares what is known of the dial ports with the other subflows to `address`.
-    pub fn share_port_marks(&mut self, address: SocketAddr, table: &mut PortMarkTable) {
-        self.ports.set_marks(table.get_marks(address));
+    pub fn share_port_marks(&mut self, now: Nanos, address: SocketAddr, table: &mut PortMarkTable) {
+        self.ports.set_marks(table.get_marks(now, address));
     }
 
     /// Plans a dial. `is_free` says which dial ports have no connection to the address.
@@ -502,8 +512,13 @@ impl Dialer {
             // Packets arrived and were of no use, which neither a pause nor a partition explains.
             let is_damaged = path.has_bad_records
                 || (loss == PathLoss::Stalled && now < path.received_at + STALL_NS / 2);
-            let is_unusable = path.has_restarted_transfers
-                || (is_damaged && now < path.opened_at + STALL_NS + STALL_NS / 4);
+            let is_blocked_late = (self.late_block).record_loss(
+                loss,
+                path.delivered_bytes,
+                path.has_restarted_transfers,
+            );
+            let is_unusable =
+                is_blocked_late || (is_damaged && now < path.opened_at + STALL_NS + STALL_NS / 4);
             if is_unusable && loss != PathLoss::TagsFailed {
                 self.fallback.handle_unusable_flow();
             }
@@ -514,6 +529,8 @@ impl Dialer {
         }
         self.redial
             .handle_path_lost(now, loss, path.is_initiator, self.is_behind_nat);
+        self.ports
+            .set_restart_expected(matches!(loss, PathLoss::Finished | PathLoss::Forgotten));
         // The next connection must be new to every connection tracker.
         if matches!(loss, PathLoss::Displaced | PathLoss::Revoked)
             || (loss == PathLoss::Rejected(Rejection::Retry) && !is_early)
@@ -577,7 +594,10 @@ impl Dialer {
                 .handle_dial_failed(now, failure, rtt_ns > DISTANT_PEER_RTT_NS);
         let is_newly_reachable =
             failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
+        let is_retry = failure == PathLoss::Rejected(Rejection::Retry).into();
         match failure {
+            _ if is_retry && has_path => self.ports.handle_misrouted_probe(),
+            _ if is_retry => self.ports.handle_retry(now),
             DialFailure::Lost(PathLoss::Stalled) => self.ports.handle_stall(),
             DialFailure::Unanswered => self.ports.handle_unanswered(now),
             DialFailure::EphemeralPort => {
@@ -600,10 +620,14 @@ impl Dialer {
         if has_path {
             if !has_smaller_size && !is_newly_reachable {
                 self.ports.finish_series();
-                self.fallback.handle_probe_failed();
+                self.fallback.handle_probe_failed(is_retry);
                 self.schedule_probe(now, random);
             }
             return None;
+        }
+        if failure == DialFailure::Unanswered || is_newly_reachable {
+            let search_time = self.ports.take_search_time(now);
+            self.schedule_dial(self.earliest_at.max(search_time));
         }
         self.redial.handle_failure(now, failure);
         if self.redial.address_state == AddressState::Taken && !failure.has_next_step() {
@@ -611,7 +635,9 @@ impl Dialer {
         }
         let fatal_failure = match failure {
             // Both sides find the end of an outage at about the same time, and one handshake is enough.
-            DialFailure::EphemeralPort if std::mem::take(&mut self.was_responder) => {
+            DialFailure::EphemeralPort
+                if std::mem::take(&mut self.was_responder) && self.ports.has_found_outage() =>
+            {
                 self.schedule_dial(now + RESPONDER_RECOVERY_DELAY_NS);
                 return None;
             }

@@ -45,6 +45,7 @@ impl Fixture {
             received_at: self.now,
             has_bad_records: false,
             has_restarted_transfers: false,
+            delivered_bytes: 0,
         };
         self.dialer
             .handle_path_opened(self.now, path, &mut self.random);
@@ -291,7 +292,7 @@ fn wait_for_the_flow_budget_is_bounded_once_per_path() {
 fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
     let mut selector = PortSelector::new(0);
     let ports = std::array::from_fn::<_, 13, _>(|step| {
-        let now = step as Nanos * crate::timeouts::FRESH_PORT_INTERVAL_NS;
+        let now = step as Nanos * 10 * SECOND;
         selector.handle_ephemeral_answer();
         let port = selector.select_port(now, true, &PORTS, |_| true);
         selector.handle_unanswered(now);
@@ -376,4 +377,122 @@ fn five_lost_syns_after_any_number_of_outages_cause_no_fallback() {
             );
         }
     }
+}
+
+/// Fails one flow after each of `delivered_bytes` during one long message. Returns whether that causes a fallback.
+fn falls_back_after(loss: PathLoss, delivered_bytes: &[u64]) -> bool {
+    let mut fixture = Fixture::new();
+    for (index, &delivered_bytes) in delivered_bytes.iter().enumerate() {
+        let path = PathSummary {
+            received_at: fixture.now + SECOND,
+            has_restarted_transfers: index > 0,
+            delivered_bytes,
+            ..fixture.open_path(PathKind::Framed, true)
+        };
+        fixture.now = path.received_at + STALL_NS;
+        (fixture.dialer).handle_path_lost(fixture.now, path, loss, &mut fixture.random);
+    }
+    fixture.plan_dial().segment_limit.is_none()
+}
+
+#[test]
+fn two_restarts_of_a_long_message_are_a_block_only_if_both_flows_stall_at_one_point() {
+    assert!(falls_back_after(PathLoss::Stalled, &[1_000_000, 950_000]));
+    assert!(!falls_back_after(PathLoss::Stalled, &[1_000_000, 800_000]));
+    assert!(!falls_back_after(PathLoss::Forgotten, &[1_000_000; 2]));
+    assert!(falls_back_after(PathLoss::Forgotten, &[1_000_000; 3]));
+}
+
+#[test]
+fn outage_after_a_handshake_with_a_paused_peer_causes_no_fallback() {
+    let mut fixture = Fixture::new();
+    fixture.plan_dial();
+    fixture.plan_after(DialFailure::Unanswered);
+    fixture.plan_after(DialFailure::EphemeralPort);
+    fixture.plan_after(PathLoss::Stalled.into());
+    for _ in 0..10 {
+        let plan = fixture.plan_after(DialFailure::Unanswered);
+        assert!(plan.local_port.is_some() || !plan.keeps_ephemeral_port);
+    }
+}
+
+#[test]
+fn one_stale_port_does_not_make_a_responder_wait_again() {
+    let mut fixture = Fixture::new();
+    fixture.stall_flow(false, SECOND);
+    fixture.plan_dial();
+    fixture.plan_after(DialFailure::Unanswered);
+    fixture.fail_dial(DialFailure::EphemeralPort);
+    assert!(fixture.dialer.get_deadline() < fixture.now + MIN_DIAL_BACKOFF_NS);
+}
+
+#[test]
+fn probes_find_a_port_without_a_half_open_entry_soon_after_lasting_loss() {
+    const STEP_NS: Nanos = SECOND / 4;
+    let ports = Vec::from_iter(0..28);
+    for end in (40..400).map(|seconds| seconds * SECOND) {
+        let (mut selector, mut used_times) = (PortSelector::new(0), [0; 28]);
+        for now in (120..).map(|step| step * STEP_NS) {
+            selector.finish_series();
+            selector.handle_ephemeral_answer();
+            let port = (selector.select_port(now, now >= end, &ports, |_| true)).unwrap();
+            let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
+            if now >= end.max(used_at + 30 * SECOND) {
+                break;
+            }
+            assert!(now < end + 10 * SECOND, "the loss ended at {end} ns");
+            selector.handle_unanswered(now);
+        }
+    }
+}
+
+/// Restarts a peer behind a firewall that drops every SYN from a port that has been used.
+fn check_restarts(restart_count: u64) {
+    let dial_ports = Vec::from_iter(0..28);
+    let (mut table, mut is_used) = (PortMarkTable::default(), [false; 28]);
+    for start_time in (1..=restart_count).map(|index| index * 2 * SECOND) {
+        // Each incarnation of the peer has its own subflow.
+        let mut fixture = Fixture::new();
+        let path = fixture.open_path(PathKind::Framed, true);
+        fixture.now = start_time;
+        let dialer = &mut fixture.dialer;
+        dialer.handle_path_lost(start_time, path, PathLoss::Finished, &mut fixture.random);
+        dialer.share_port_marks(start_time, ([192, 0, 2, 1], 7000).into(), &mut table);
+        loop {
+            let plan = (fixture.dialer).plan_dial(fixture.now, false, &dial_ports, |_| true);
+            let failure = match plan.local_port.map(usize::from) {
+                None if plan.keeps_ephemeral_port => panic!("fallback at {} ns", fixture.now),
+                None => DialFailure::EphemeralPort,
+                Some(port) if std::mem::replace(&mut is_used[port], true) => {
+                    fixture.now += plan.connect_timeout_ns;
+                    DialFailure::Unanswered
+                }
+                Some(_) if fixture.now >= start_time + crate::timeouts::START_DELAY_NS => break,
+                Some(_) => PathLoss::Rejected(Rejection::Retry).into(),
+            };
+            fixture.fail_dial(failure);
+            fixture.now = fixture.dialer.get_dial_time();
+        }
+        assert!(fixture.now < start_time + SECOND);
+    }
+}
+
+#[test]
+fn restarts_cause_no_fallback_behind_a_rule_that_drops_recently_used_ports() {
+    check_restarts(20);
+}
+
+/// See `journal/bug-reused-tuple-refused.md`.
+#[test]
+#[should_panic(expected = "fallback at")]
+fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
+    check_restarts(30);
+}
+
+/// See `journal/bug-two-rebindings-cause-fallback.md`.
+#[test]
+#[should_panic(expected = "the rebindings count as a block")]
+fn three_rebindings_during_a_long_message_cause_no_fallback() {
+    let has_fallen_back = falls_back_after(PathLoss::Stalled, &[1_000_000, 3_000_000, 500_000]);
+    assert!(!has_fallen_back, "the rebindings count as a block");
 }

@@ -82,7 +82,7 @@ impl Engine {
         let key = self
             .group
             .lock_directory()
-            .find_probe_key(address, &self.config.dial_ports)?;
+            .find_claim_key(address, &self.config)?;
         let sequence = self.control.secrets.draw_u64() as u32;
         let (max_delay_ns, probe) = self.group.with_registry(|registry| {
             Some((
@@ -157,12 +157,10 @@ impl Engine {
         }
         // The peer or a firewall may still have an old connection on the 4-tuple. A slow peer needs no other.
         if sent_count == 2 && probe.interval_ns == CLAIM_PROBE_INTERVAL_NS {
-            let ports = &self.config.dial_ports;
-            let index = ports.iter().position(|&port| port == probe.key.local_port);
-            let other_key = self
-                .group
-                .lock_directory()
-                .find_probe_key(address, &ports[..index.unwrap_or(0)]);
+            let mut directory = self.group.lock_directory();
+            directory.port_marks.rotate_claim_port(now, address);
+            let other_key = directory.find_claim_key(address, &self.config);
+            drop(directory);
             self.reset_claim_probe(probe);
             probe.key = other_key.unwrap_or(probe.key);
         }

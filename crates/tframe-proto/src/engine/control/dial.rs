@@ -184,10 +184,11 @@ impl Engine {
         }
         let dialer = &mut self.data.subflows.find(id)?.dialer;
         let mut directory = self.group.lock_directory();
-        dialer.share_port_marks(address, &mut directory.port_marks);
-        let mut plan = dialer.plan_dial(now, is_probe, &self.config.dial_ports, |port| {
-            directory.is_key_free(FlowKey::new(address, port))
-        });
+        dialer.share_port_marks(now, address, &mut directory.port_marks);
+        let mut plan =
+            dialer.plan_dial(now, is_probe, self.config.get_connection_ports(), |port| {
+                directory.is_key_free(FlowKey::new(address, port))
+            });
         drop(directory);
         let is_forced = dialer.is_forced_tcp || self.control.is_forced_tcp;
         if is_forced || self.config.dial_ports.is_empty() {

@@ -9,7 +9,7 @@ use crate::connection::{PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
-use crate::{Nanos, StreamId};
+use crate::{Config, Nanos, StreamId};
 
 /// With this many sessions in fallback, probes are rationed to spare the firewall's table.
 const RATIONED_FALLBACK_COUNT: usize = 8;
@@ -70,6 +70,16 @@ impl Directory {
             .iter()
             .map(|&port| FlowKey::new(address, port))
             .rfind(|&key| self.is_key_free(key))
+    }
+
+    /// The same for a claim probe, which starts at the port that the previous one has moved to.
+    pub fn find_claim_key(&self, address: SocketAddr, config: &Config) -> Option<FlowKey> {
+        let mut ports = config.dial_ports.clone();
+        let start = (config.get_connection_ports().len()).min(ports.len().saturating_sub(2));
+        let count =
+            (self.port_marks.get_claim_rotation(address)).checked_rem(ports.len() - start)?;
+        ports[start..].rotate_right(count);
+        self.find_probe_key(address, &ports)
     }
 
     pub fn allocate_stream(&mut self) -> StreamId {

@@ -169,6 +169,11 @@ impl Flow {
         self.has_received_bad_record
     }
 
+    /// Returns the bytes that are known to have passed the network, in both directions.
+    pub fn get_delivered_bytes(&self) -> u64 {
+        self.sender.get_acknowledged_position() + self.receiver.get_position()
+    }
+
     pub fn get_send_position(&self) -> u64 {
         self.sender.get_next_position()
     }
