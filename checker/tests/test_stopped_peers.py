@@ -21,7 +21,9 @@ def test_stopped_peers_delay_no_recovery_or_fallback(lab: Lab, fault: str) -> No
     for server in servers:
         lab.check_delivery(client, by_address(server), server)
     live_server, *stopped_servers = servers
-    network.set_rules("dials", f"iifname port0 {SYN_ONLY} tcp option maxseg exists accept", f"{SYN_ONLY} drop")
+    network.set_rules(
+        "dials", f"iifname port0 {SYN_ONLY} tcp option maxseg exists accept", f"{SYN_ONLY} drop"
+    )
     for server in stopped_servers:
         server.stop()
     if fault == "flush":
