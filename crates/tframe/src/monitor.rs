@@ -111,6 +111,18 @@ struct Shared {
     published: Condvar,
 }
 
+/// The endpoints of this process.
+static LOCAL_ENDPOINTS: Mutex<Vec<std::sync::Weak<Shared>>> = Mutex::new(Vec::new());
+
+/// Returns the current incarnations of the endpoints of this process.
+pub(crate) fn list_local_incarnations() -> Vec<u64> {
+    let endpoints = LOCAL_ENDPOINTS.lock();
+    let endpoints = endpoints.iter().filter_map(|shared| shared.upgrade());
+    endpoints
+        .map(|shared| shared.infos.get_last().info.incarnation)
+        .collect()
+}
+
 /// Reads the status of an endpoint from any thread.
 #[derive(Clone)]
 pub struct Monitor(Arc<Shared>);
@@ -121,14 +133,18 @@ impl Monitor {
         signals: Vec<Arc<Signal>>,
         daemon: Option<PathBuf>,
     ) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             infos: InfoList::new(info),
             daemon,
             start_time: read_clock(),
             snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
             signals,
             published: Condvar::new(),
-        }))
+        });
+        let mut endpoints = LOCAL_ENDPOINTS.lock();
+        endpoints.retain(|other| other.strong_count() > 0);
+        endpoints.push(Arc::downgrade(&shared));
+        Self(shared)
     }
 
     /// Raises `flag` on every engine.

@@ -17,9 +17,7 @@ impl Engine {
         }
         // The owner may be this engine, if the peer is still in its hand-off queue.
         match (id.and_then(|id| self.group.find_subflow_owner(id)), command) {
-            (Some(owner), command) => self
-                .group
-                .post_handoff(owner, Handoff::Command(target, command)),
+            (Some(owner), command) => self.forward_command(owner, target, command),
             (None, Command::Submit(submission, _)) => {
                 self.reject_submission(&submission, FailureReason::Unreachable)
             }
@@ -29,6 +27,23 @@ impl Engine {
             ),
             (None, _) => {}
         }
+    }
+
+    /// A submission or a cancellation that misses the owner returns to the engine that accepted it, so
+    /// both take the same route.
+    fn forward_command(&mut self, owner: usize, target: Target, command: Command) {
+        let origin = match &command {
+            Command::Submit(submission, _) => submission.ticket.engine as usize,
+            &Command::Cancel { engine, .. } => {
+                // Its submission must be in a former owner's queue before the owner can send a copy there.
+                self.group.flush_handoffs();
+                engine as usize
+            }
+            _ => self.index,
+        };
+        let engine = if origin == self.index { owner } else { origin };
+        self.group
+            .post_handoff(engine, Handoff::Command(target, command));
     }
 
     /// Routes a command to the target and to the other subflows of its peer.
@@ -111,25 +126,28 @@ impl Engine {
                 engine,
                 includes_replies,
                 requested_at,
-                is_repeated,
+                move_count,
             } => {
                 let failures =
                     peer.session
                         .cancel_messages(now, tag, &mut self.data.records, |submission| {
                             submission.ticket.engine == engine
                                 && (includes_replies || !submission.is_reply())
-                                && (!is_repeated || submission.accepted_at < requested_at)
+                                && (includes_replies
+                                    || move_count.is_none()
+                                    || submission.accepted_at < requested_at)
                         });
-                if !is_repeated {
-                    for former in (0..self.group.get_engine_count()).filter(|&other| {
-                        other != engine as usize && peer.former_engines >> other & 1 == 1
-                    }) {
+                if peer.former_engines != 0 && move_count != Some(peer.move_count) {
+                    let engine_mask = peer.former_engines & !(1 << self.index) | 1 << engine;
+                    for former in (0..self.group.get_engine_count())
+                        .filter(|&other| engine_mask >> other & 1 == 1)
+                    {
                         let command = Command::Cancel {
                             tag,
                             engine,
                             includes_replies,
                             requested_at,
-                            is_repeated: true,
+                            move_count: Some(peer.move_count),
                         };
                         self.group
                             .post_handoff(former, Handoff::Command(Target::Subflow(id), command));

@@ -122,9 +122,10 @@ impl ClientQueues {
             && let Some((command, content)) = read_record(&mut commands.queue)?
         {
             cost += match command {
-                Command::Cancel(..) | Command::Connect(_) | Command::RestoreDialled { .. } => {
-                    SEARCH_COST
-                }
+                Command::Cancel(..)
+                | Command::SetSenderBlocked(..)
+                | Command::Connect(_)
+                | Command::RestoreDialled { .. } => SEARCH_COST,
                 Command::SetForcedTcp(..) | Command::ReconnectAll | Command::ShutDown { .. } => {
                     BATCH_COST
                 }

@@ -8,7 +8,7 @@ use crate::interface::{Command, Sender, Target};
 pub(super) struct ForcedPeers {
     /// Addresses and names, oldest first. A later entry can undo an earlier one of the same peer.
     settings: Vec<(Target, bool)>,
-    /// Those that the current engine cannot resolve until their peer connects.
+    /// Those that the current engine cannot link to an address until their peer connects.
     pending_names: FxHashSet<Target>,
 }
 
@@ -25,7 +25,9 @@ impl ForcedPeers {
         self.pending_names = targets
             .filter(|target| matches!(target, Target::Name(_)))
             .collect();
-        self.push_settings(0, commands);
+        for (target, is_forced) in &self.settings {
+            commands.push(Command::SetForcedTcp(Some(target.clone()), *is_forced));
+        }
     }
 
     pub(super) fn handle_peer(&mut self, name: &str, commands: &mut Sender<Command>) {

@@ -85,7 +85,8 @@ impl Drop for Threads {
 ///
 /// Clones share the endpoint. The futures work on any executor, tokio included, and
 /// [`block_on`] runs any of them from blocking code. Dropping the last clone blocks until every send
-/// whose [`Receipt`] was dropped has its outcome, and then shuts down with a timeout of 100 ms.
+/// whose [`Receipt`] was dropped has its outcome, and then shuts down with a timeout of 100 ms. That
+/// includes the replies to other processes.
 #[derive(Clone)]
 pub struct Endpoint {
     threads: Arc<Threads>,

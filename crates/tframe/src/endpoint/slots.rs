@@ -151,11 +151,18 @@ impl Slots {
     }
 
     /// Returns whether a send has no outcome. One that still has its future counts if `includes_awaited`.
-    pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
+    ///
+    /// A reply does not count if its sender index `is_local_caller`: the waiting thread may be the one to read it.
+    pub(super) fn has_open_sends(
+        &self,
+        includes_awaited: bool,
+        is_local_caller: impl Fn(usize) -> bool,
+    ) -> bool {
         self.iter().any(|slot| match slot.state {
             Progress::Pending(_) => includes_awaited,
-            // The caller learns of a reply's failure.
-            Progress::Abandoned => slot.get_charge().is_some_and(|charge| !charge.is_reply),
+            Progress::Abandoned => slot.get_charge().is_some_and(|charge| {
+                !charge.is_reply || !is_local_caller(charge.sender_index.into())
+            }),
             Progress::Complete(_) => false,
         })
     }

@@ -13,7 +13,7 @@ pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
     /// The low bits of the subflow index and the number of a reply's request.
-    sender_index: u16,
+    pub(crate) sender_index: u16,
     request_number: u32,
 }
 

@@ -358,3 +358,35 @@ fn dropping_the_last_handle_delivers_a_reply_that_its_caller_reads_late() {
     std::thread::sleep(Duration::from_millis(400));
     call.wait().expect("journal/bug-drop-abandons-replies.md");
 }
+
+#[test]
+fn server_that_exits_delivers_a_reply_that_another_process_reads_late() {
+    const ADDRESS_VARIABLE: &str = "TFRAME_TEST_CALLER_ADDRESS";
+    let endpoint = Endpoint::bind("127.0.0.1:0", &create_tcp_config()).unwrap();
+    let endpoint = endpoint.with_timeout(TIMEOUT);
+    if let Ok(address) = std::env::var(ADDRESS_VARIABLE) {
+        drop(
+            endpoint
+                .send(address.parse::<SocketAddr>().unwrap(), b"")
+                .unwrap(),
+        );
+        drop(
+            endpoint
+                .reply(&endpoint.recv_timeout(TIMEOUT).unwrap(), b"pong")
+                .unwrap(),
+        );
+        return;
+    }
+    let mut server = std::process::Command::new(std::env::current_exe().unwrap())
+        .arg("server_that_exits_delivers_a_reply_that_another_process_reads_late")
+        .env(ADDRESS_VARIABLE, endpoint.get_info().address.to_string())
+        .stdout(std::process::Stdio::null())
+        .spawn()
+        .unwrap();
+    let peer = endpoint.recv_timeout(TIMEOUT).unwrap().get_peer();
+    let call = endpoint.call(peer, b"ping").unwrap();
+    thread::sleep(2 * LONGER_THAN_LEASE);
+    let outcome = call.wait();
+    assert!(server.wait().unwrap().success());
+    assert_eq!(outcome.unwrap(), "pong");
+}

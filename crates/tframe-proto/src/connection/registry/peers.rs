@@ -50,6 +50,8 @@ pub struct PeerTable {
     names: BTreeMap<Arc<str>, PeerId>,
     /// Peers without a subflow, longest first.
     dormant: LinkedHashSet<PeerId, FxBuildHasher>,
+    /// Names that are forced to TCP and have no peer yet, oldest first.
+    forced_names: LinkedHashSet<Arc<str>>,
     last_generation: u32,
 }
 
@@ -96,7 +98,7 @@ impl PeerTable {
             succession: Succession::default(),
             is_restart_unreported: false,
             subflows: SmallVec::new(),
-            is_forced_tcp: false,
+            is_forced_tcp: self.forced_names.remove(&name),
             forced_addresses: Vec::new(),
             next_extra_at: 0,
         });
@@ -143,6 +145,16 @@ impl PeerTable {
 }
 
 impl super::Registry {
+    /// Sets whether a peer that connects later with the unknown `name` is forced to TCP.
+    pub fn set_forced_name(&mut self, name: &str, is_forced: bool) {
+        let names = &mut self.peers.forced_names;
+        if !is_forced {
+            names.remove(name);
+        } else if names.insert(name.into()) && names.len() > self.max_peers {
+            names.pop_front();
+        }
+    }
+
     /// Returns the names and the stated or forced addresses of the peer of `id`, and of the peers that
     /// have the address of `id` among those.
     pub fn list_aliases(&mut self, id: SubflowId) -> (Vec<Arc<str>>, Vec<SocketAddr>) {

@@ -219,6 +219,7 @@ impl Engine {
     pub(crate) fn detach_peer(&mut self, index: u32) -> Option<Box<Subflow>> {
         let mut subflow = self.data.subflows.remove(index)?;
         subflow.former_engines |= 1 << self.index;
+        subflow.move_count = subflow.move_count.wrapping_add(1);
         self.control
             .moved_subflows
             .insert(index, (self.polled_at, subflow.get_status(self.polled_at)));

@@ -285,7 +285,7 @@ impl Engine {
             engine,
             includes_replies,
             requested_at: now,
-            is_repeated: false,
+            move_count: None,
         };
         let Ok(target) = self.convert_destination(destination) else {
             return;
@@ -356,7 +356,12 @@ impl Engine {
                     self.route_command(now, Target::Subflow(other), Command::ApplyForcedTcp);
                 }
             }
-            Some(Err(_)) => {}
+            Some(Err(_)) => {
+                if let Some(Destination::Name(name)) = destination {
+                    self.group
+                        .with_registry(|registry| registry.set_forced_name(name, forced));
+                }
+            }
             None => {
                 self.control.is_forced_tcp = forced;
                 for index in self.data.subflows.list_indices() {

@@ -38,6 +38,8 @@ pub struct Subflow {
     pub served_at: Nanos,
     /// A bit for each engine that the subflow has left.
     pub former_engines: u64,
+    /// How often it has left one.
+    pub move_count: u32,
     pub session: Session,
     pub held: HeldMessages,
     /// Long replies that the application has not dequeued, by number.
@@ -72,6 +74,7 @@ impl Subflow {
             is_sending: false,
             served_at: 0,
             former_engines: 0,
+            move_count: 0,
             session,
             held: HeldMessages::default(),
             unread_replies: BTreeMap::new(),

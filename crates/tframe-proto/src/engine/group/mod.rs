@@ -48,8 +48,9 @@ pub enum Command {
         engine: u32,
         includes_replies: bool,
         requested_at: Nanos,
-        /// Whether this copy follows the submissions that were handed to a former owner.
-        is_repeated: bool,
+        /// Set in a copy that follows the submissions which were handed to a former owner. It is the
+        /// subflow's `move_count` when the copy was made.
+        move_count: Option<u32>,
     },
     Confirm(MessageId),
     Refuse(MessageId, Refusal),
@@ -281,23 +282,25 @@ impl Group {
         if !std::mem::take(&mut self.has_unsent) {
             return;
         }
-        for (queue, unsent) in self
-            .shared
-            .queues
-            .iter()
-            .zip(&mut self.unsent)
-            .filter(|(_, unsent)| !unsent.is_empty())
-        {
-            let mut handoffs = lock(&queue.handoffs);
-            handoffs.append(unsent);
-            queue
-                .is_full
-                .store(handoffs.len() >= MAX_QUEUE_LENGTH, Relaxed);
-            let had_handoffs = queue.has_handoffs.swap(true, SeqCst);
-            drop(handoffs);
-            if !had_handoffs {
-                queue.wake_engine();
-            }
+        (0..self.unsent.len()).for_each(|engine| self.flush_queue(engine));
+    }
+
+    /// Sends the hand-offs that have been posted to `engine`.
+    #[inline]
+    pub fn flush_queue(&mut self, engine: usize) {
+        let (queue, unsent) = (&self.shared.queues[engine], &mut self.unsent[engine]);
+        if unsent.is_empty() {
+            return;
+        }
+        let mut handoffs = lock(&queue.handoffs);
+        handoffs.append(unsent);
+        queue
+            .is_full
+            .store(handoffs.len() >= MAX_QUEUE_LENGTH, Relaxed);
+        let had_handoffs = queue.has_handoffs.swap(true, SeqCst);
+        drop(handoffs);
+        if !had_handoffs {
+            queue.wake_engine();
         }
     }
 

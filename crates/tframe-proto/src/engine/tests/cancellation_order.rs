@@ -2,10 +2,10 @@
 
 use super::cancellation::start_calls;
 use super::deadlines::create_connected_pair;
-use super::{Packets, get_address};
+use super::{Packets, Pair, get_address};
 use crate::wire::packet::Segment;
 use crate::wire::tag;
-use crate::{Event, MILLISECOND, SECOND};
+use crate::{Config, Engine, Event, FailureReason, MILLISECOND, SECOND};
 
 const WINDOW_FIELD: std::ops::Range<usize> = 34..36;
 
@@ -83,4 +83,129 @@ fn absorbed_segment_is_repeated_beside_granted_messages() {
 #[test]
 fn absorbed_grant_window_is_repeated_beside_unscheduled_messages() {
     check_absorbed_packets_are_repeated(usize::MAX, 1450);
+}
+
+/// A pair whose side 0 has three engines. Engine 0 accepts the calls.
+struct EngineGroup {
+    pair: Pair,
+    engines: Vec<Engine>,
+}
+
+impl EngineGroup {
+    /// Returns a group whose engine 2 owns the peer, and whose engine 0 has posted a call to it.
+    fn with_posted_call() -> Self {
+        let pair = Pair::new();
+        let config = Config {
+            engine_count: 3,
+            ..(*pair.engines[0].config).clone()
+        };
+        let mut group = Self {
+            pair,
+            engines: Engine::create_group(config, 0),
+        };
+        group.engines[0]
+            .connect(group.pair.now, get_address(1))
+            .unwrap();
+        group.run_engines();
+        group
+            .engines
+            .iter_mut()
+            .for_each(|engine| engine.move_all_peers(2));
+        group.run_engines();
+        assert_eq!(group.engines[2].list_peers().len(), 1);
+        group.run_as_side(0, |pair| start_calls(pair, 0..1, 10));
+        group
+    }
+
+    fn run_as_side(&mut self, index: usize, run: impl FnOnce(&mut Pair)) {
+        std::mem::swap(&mut self.pair.engines[0], &mut self.engines[index]);
+        run(&mut self.pair);
+        std::mem::swap(&mut self.pair.engines[0], &mut self.engines[index]);
+    }
+
+    fn run_engines(&mut self) {
+        for step in 0..30 {
+            self.run_as_side(step % 3, |pair| pair.run(MILLISECOND));
+        }
+    }
+
+    fn exchange_handoffs(&mut self, indices: &[usize]) {
+        for &index in indices {
+            self.engines[index].handle_handoffs(self.pair.now);
+            self.engines[index].flush_handoffs();
+        }
+    }
+
+    fn move_peer(&mut self, owner: usize, new_owner: usize) {
+        self.engines[owner].move_all_peers(new_owner);
+        assert!(self.engines[owner].data.subflows.iter().next().is_none());
+    }
+
+    fn cancel_call(&mut self) {
+        self.engines[0].cancel_submission(self.pair.now, get_address(1).into(), 0);
+    }
+
+    fn check_call_is_cancelled(mut self) {
+        self.run_engines();
+        let is_cancelled = |event: &Event| {
+            matches!(
+                event,
+                Event::Failed {
+                    reason: FailureReason::Cancelled,
+                    ..
+                }
+            )
+        };
+        assert!(
+            self.pair.events[0].iter().any(is_cancelled),
+            "the call is open"
+        );
+    }
+}
+
+#[test]
+fn cancellation_follows_its_call_if_the_caller_is_preempted_between_two_queues() {
+    let mut group = EngineGroup::with_posted_call();
+    group.pair.now += 1;
+    group.move_peer(2, 1);
+    group.cancel_call();
+    group.engines[0].group.flush_queue(1);
+    group.exchange_handoffs(&[1, 2, 1]);
+    group.check_call_is_cancelled();
+}
+
+#[test]
+fn cancellation_follows_a_call_of_the_same_batch() {
+    let mut group = EngineGroup::with_posted_call();
+    group.move_peer(2, 1);
+    group.cancel_call();
+    group.check_call_is_cancelled();
+}
+
+#[test]
+fn cancellation_follows_its_call_across_two_moves() {
+    let mut group = EngineGroup::with_posted_call();
+    group.pair.now += 1;
+    group.move_peer(2, 1);
+    group.exchange_handoffs(&[0, 1]);
+    // Engine 2 forwards the call, and is preempted before it flushes.
+    group.engines[2].handle_handoffs(group.pair.now);
+    group.move_peer(1, 0);
+    group.exchange_handoffs(&[0]);
+    group.cancel_call();
+    group.exchange_handoffs(&[0, 1, 0, 2, 0]);
+    group.check_call_is_cancelled();
+}
+
+#[test]
+fn cancellation_follows_a_call_that_has_returned_to_its_engine() {
+    let mut group = EngineGroup::with_posted_call();
+    group.pair.now += 1;
+    group.move_peer(2, 0);
+    group.exchange_handoffs(&[0, 2]);
+    group.move_peer(0, 2);
+    group.cancel_call();
+    group.engines[0].flush_handoffs();
+    group.exchange_handoffs(&[2, 2]);
+    group.check_call_is_cancelled();
 }

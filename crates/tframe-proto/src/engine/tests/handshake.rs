@@ -168,6 +168,28 @@ fn forced_tcp_applies_to_a_peer_whose_address_is_unproven() {
 }
 
 #[test]
+fn name_that_is_forced_before_its_peer_connects_is_never_framed() {
+    for (side, is_released) in [(0, false), (1, false), (0, true)] {
+        let mut pair = Pair::new();
+        let peer = Some(Destination::Name(["side1", "side0"][side]));
+        pair.engines[side].set_forced_tcp(pair.now, peer, true);
+        pair.engines[side].set_forced_tcp(pair.now, peer, !is_released);
+        pair.send_to(1, 0, 10);
+        pair.run(crate::SECOND);
+        let path = pair.events[0].iter().find_map(|event| match event {
+            crate::Event::Confirmed { path, .. } => Some(*path),
+            _ => None,
+        });
+        let expected = if is_released {
+            PathKind::Framed
+        } else {
+            PathKind::Tcp
+        };
+        assert_eq!(path, Some(expected), "side = {side}");
+    }
+}
+
+#[test]
 fn dial_that_reaches_a_forced_peer_continues_on_kernel_tcp() {
     let mut pair = Pair::new();
     pair.send_to(1, 0, 10);

@@ -559,7 +559,11 @@ impl Channel {
     /// See [`Slots::has_open_sends`].
     pub(super) fn has_open_sends(&self, includes_awaited: bool) -> bool {
         self.end_loan();
-        self.lock_updated().slots.has_open_sends(includes_awaited)
+        let incarnations = crate::monitor::list_local_incarnations();
+        let state = self.lock_updated();
+        state.slots.has_open_sends(includes_awaited, |index| {
+            matches!(state.senders.get(index), Some(Some(caller)) if incarnations.contains(&caller.incarnation))
+        })
     }
 
     /// Refuses later sends and calls, and starts the engine's shutdown after the earlier ones. A further
