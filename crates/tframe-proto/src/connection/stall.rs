@@ -26,6 +26,8 @@ pub struct StallCanary<K> {
     resets: VecDeque<(K, Nanos)>,
     /// The owner of the last canary, until its peer answers.
     canary: Option<K>,
+    /// The owners of the latest canaries whose peers answered late, and when they did.
+    late_answers: VecDeque<(K, Nanos)>,
     replacing: Range<Nanos>,
 }
 
@@ -37,6 +39,7 @@ impl<K> Default for StallCanary<K> {
             next_retest_at: 0,
             resets: VecDeque::new(),
             canary: None,
+            late_answers: VecDeque::new(),
             replacing: 0..0,
         }
     }
@@ -98,8 +101,15 @@ impl<K: Copy + PartialEq> StallCanary<K> {
         } else if self.canary == Some(key) && !self.is_replacing(now) {
             // The outage has ended, so a flow that does not resume soon is broken.
             self.replacing = now + STALL_NS..now + CANARY_INTERVAL_NS;
+            self.late_answers.truncate(MAX_RESETS - 1);
+            self.late_answers.push_front((key, now));
         }
         self.canary.take_if(|canary| *canary == key);
+    }
+
+    /// Returns when the peer of `key` last turned out to have been paused or cut off as a canary.
+    pub fn find_late_answer(&self, key: K) -> Option<Nanos> {
+        Some(self.late_answers.iter().find(|entry| entry.0 == key)?.1)
     }
 
     /// Returns whether flows are known to stall although kernel TCP reaches their peers.

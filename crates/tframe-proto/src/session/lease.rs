@@ -55,6 +55,10 @@ pub struct Lease {
     /// This endpoint's clock less the peer's. It moves only when a token or an echo excludes it, so
     /// a delayed frame does not make the messages beside it look recent.
     clock_offset_ns: Option<i64>,
+    /// By how much drift during a silence may have left that offset too low.
+    uncertainty_ns: Nanos,
+    /// The peer's clock in its last two echoes, the earlier first.
+    echo_clocks_us: [u64; 2],
     /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
     proven_offset_ns: Option<i64>,
     /// The newest token whose holding time has started.
@@ -108,6 +112,12 @@ impl Lease {
                 .saturating_add(self.clock_offset_ns?)
                 .max(0) as Nanos,
         )
+    }
+
+    /// Returns how much later than a result of `convert_peer_time` the true time may be, until further echoes.
+    #[inline(always)]
+    pub fn get_uncertainty(&self) -> Nanos {
+        self.uncertainty_ns
     }
 
     /// Returns a time before which the peer's clock has certainly not reached `peer_clock_us`.
@@ -213,6 +223,17 @@ impl Lease {
         );
     }
 
+    /// An echo's lower bound allows for drift since the peer got its previous token, which was about two
+    /// echoes ago. The real drift can add as much again.
+    fn update_uncertainty(&mut self, now: Nanos, peer_clock_us: u64) {
+        let held_ns =
+            convert_to_nanos(peer_clock_us.saturating_sub(self.echo_clocks_us[0])) as Nanos;
+        let delay_ns = self
+            .convert_peer_time(peer_clock_us)
+            .map_or(0, |time| now.saturating_sub(time));
+        self.uncertainty_ns = delay_ns.min(2 * (held_ns / CLOCK_RATE_DIVISOR));
+    }
+
     /// Returns the echo to send at once, if the token is urgent.
     pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) -> Option<Frame<'static>> {
         self.start_holding_time(now);
@@ -225,6 +246,7 @@ impl Lease {
         {
             self.clock_offset_ns.get_or_insert(i64::MAX);
             self.bound_offset(value, 0, now);
+            self.update_uncertainty(now, value);
         }
         if self
             .peer_token
@@ -251,6 +273,8 @@ impl Lease {
         if (1..=now as i64).contains(&earliest) {
             self.bound_offset(peer_clock_us, earliest, now);
             self.prove_offset(peer_clock_us, earliest);
+            self.update_uncertainty(now, peer_clock_us);
+            self.echo_clocks_us = [self.echo_clocks_us[1], peer_clock_us];
             let error_ns = now - earliest as Nanos;
             if let Some(shared) = &self.shared
                 && self

@@ -81,9 +81,12 @@ impl Session {
 
     /// Returns when the sender of a message stops waiting, on this endpoint's clock.
     fn convert_deadline(&mut self, role: Role) -> Nanos {
+        let lease = &self.lease;
+        let convert_time =
+            |time_us| Some(lease.convert_peer_time(time_us)? + lease.get_uncertainty());
         let deadline = match role {
             Role::OneWay { deadline_us } | Role::Request { deadline_us } => {
-                self.lease.convert_peer_time(deadline_us)
+                convert_time(deadline_us)
             }
             Role::Reply {
                 request,
@@ -95,7 +98,7 @@ impl Session {
                     .map(|call| call.submission.deadline);
                 call_deadline
                     .into_iter()
-                    .chain(self.lease.convert_peer_time(deadline_us))
+                    .chain(convert_time(deadline_us))
                     .min()
             }
             Role::Probe => None,

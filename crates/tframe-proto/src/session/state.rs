@@ -10,6 +10,7 @@ use super::failed_replies::FailedReplies;
 use super::inbox::Inbox;
 use super::lease::Lease;
 use super::outbox::Outbox;
+use super::outgoing::Body;
 use super::query::QuerySchedule;
 use super::reassembly::Reassembly;
 use super::shared_lease::SharedLease;
@@ -143,6 +144,14 @@ impl Session {
         self.outbox
             .iter()
             .any(|(_, message)| message.submission.is_fail_fast)
+    }
+
+    /// Returns whether a long message that was accepted before `time` is partly sent.
+    pub fn has_unfinished_message_before(&self, time: Nanos) -> bool {
+        self.outbox.iter().any(|(_, message)| {
+            message.submission.accepted_at < time
+                && matches!(&message.body, Body::Long(long) if long.get_finish_time().is_none())
+        })
     }
 
     pub fn has_unresolved_messages(&self) -> bool {

@@ -87,10 +87,13 @@ impl Engine {
             && !is_replacing
             && !subflow.session.has_fail_fast_messages();
         let id = subflow.id;
+        // Each replacement restarts a long message, which a peer that pauses often would never get.
+        let would_restart_again = (self.control.canary.find_late_answer(id))
+            .is_some_and(|time| subflow.session.has_unfinished_message_before(time));
         // A responder's RST may be lost, so it is the canary only after a wait in which pings fail.
         // A firewall that drops them may drop its test connections too.
         let may_be_canary = match wait_start {
-            None => path.is_initiator(),
+            None => path.is_initiator() && !would_restart_again,
             Some(_) => {
                 !path.is_initiator() && !self.group.lock_directory().pings.is_reliable(now, address)
             }

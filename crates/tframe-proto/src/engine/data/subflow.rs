@@ -157,7 +157,11 @@ impl Subflow {
         if now >= lease.get_end() {
             return None;
         }
-        let deadline = lease.convert_peer_time(id.deadline)?.min(id.call_deadline);
+        let peer_deadline = lease.convert_peer_time(id.deadline)?;
+        if now.abs_diff(peer_deadline) < lease.get_uncertainty() {
+            return None;
+        }
+        let deadline = peer_deadline.min(id.call_deadline);
         let valid_until = deadline
             .min(lease.get_end())
             .min(lease.bound_peer_time(id.deadline));

@@ -93,6 +93,52 @@ fn named_sender_needs_a_round_trip_after_a_silence() {
     assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }
 
+#[test]
+fn drift_during_sparse_sends_fails_no_short_timeout() {
+    for (has_default_name, length) in [(true, 100), (false, 100), (false, 1_000_000)] {
+        let mut pair = if has_default_name {
+            create_silent_pair(SECOND)
+        } else {
+            Pair::new()
+        };
+        pair.send_to(1, 0, 100);
+        pair.run(SECOND);
+        let mut confirmed_count = 0;
+        for step in 0..300_000 {
+            // The receiver's clock is 1% fast.
+            let times = [100, 101].map(|rate| pair.now + step * rate * crate::MICROSECOND);
+            if step % 20_000 == 0 {
+                let options = crate::SendOptions {
+                    tag: step,
+                    timeout_ns: if step < 200_000 {
+                        SECOND
+                    } else {
+                        25 * MILLISECOND
+                    },
+                };
+                let (destination, payload) = (super::get_address(1).into(), vec![0; length]);
+                (pair.engines[0].send(times[0], destination, payload[..].into(), options)).unwrap();
+            }
+            for side in 0..2 {
+                let (engine, mut packets) = (&mut pair.engines[side], Packets::default());
+                engine.handle_timers(times[side]);
+                while let Some(event) = engine.poll_event(times[side]) {
+                    assert!(
+                        !matches!(event, crate::Event::Failed { .. }),
+                        "length = {length}: {event:?}"
+                    );
+                    confirmed_count += u32::from(matches!(event, crate::Event::Confirmed { .. }));
+                }
+                engine.transmit(times[side], &mut packets);
+                for packet in packets.0 {
+                    pair.engines[1 - side].handle_packet(times[1 - side], &packet, true);
+                }
+            }
+        }
+        assert_eq!(confirmed_count, 15);
+    }
+}
+
 /// Returns whether side 1 gets a message of `length` bytes within 25 s if it runs for one pass in every
 /// `interval`, and like a `Poller` up to 50 ms more for a lease renewal or partial input.
 /// Its packets wait for it, and its kernel accepts connections meanwhile.
@@ -166,7 +212,6 @@ fn rarely_polled_receiver_gets_a_long_message() {
 }
 
 #[test]
-#[should_panic(expected = "every path ended before the message")]
 fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
     let mut pair = Pair::new();
     for engine in &mut pair.engines {
