@@ -563,3 +563,39 @@ fn rarely_polled_attached_poller_sends_a_long_message() {
         "the long message did not arrive"
     );
 }
+
+/// See `journal/bug-out-of-order-reply-deadlocks-caller.md`.
+#[test]
+#[should_panic(expected = "the first request is withheld")]
+fn long_first_request_of_an_attached_caller_passes_later_replies() {
+    let mut config = create_tcp_config();
+    // Four replies fill the budget.
+    (
+        config.limits.max_message_bytes,
+        config.limits.long_bytes_per_peer,
+    ) = (1_000_000, 2_000_000);
+    let server = Endpoint::bind("127.0.0.1:0", &config)
+        .unwrap()
+        .with_timeout(TIMEOUT);
+    let back_end = BackEnd::start_daemon();
+    let (mut client, data) = (back_end.bind_poller(), vec![7; 1_000_000]);
+    let options = SendOptions {
+        tag: 0,
+        timeout_ns: TIMEOUT.as_nanos() as Nanos,
+    };
+    for length in [data.len(), 1, 1, 1, 1] {
+        (client.call(server.get_info().address, &data[..length], options)).unwrap();
+    }
+    let (mut deadline, mut request_count) = (Instant::now() + TIMEOUT, 0);
+    while request_count < 5 && Instant::now() < deadline {
+        client.poll();
+        client.flush();
+        if let Some(request) = server.recv_timeout(Duration::from_millis(1)) {
+            server.reply(&request, &data[..]).unwrap();
+            (deadline, request_count) =
+                (Instant::now() + Duration::from_secs(3), request_count + 1);
+        }
+    }
+    assert!(request_count >= 4, "only {request_count} requests arrived");
+    assert_eq!(request_count, 5, "the first request is withheld");
+}

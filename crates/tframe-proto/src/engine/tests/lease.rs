@@ -211,8 +211,7 @@ fn rarely_polled_receiver_gets_a_long_message() {
     );
 }
 
-#[test]
-fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
+fn check_periodic_receiver_on_slow_link(opening_side: usize) {
     let mut pair = Pair::new();
     for engine in &mut pair.engines {
         let link = crate::Link::new(Some(100_000_000));
@@ -222,10 +221,25 @@ fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
         };
         *engine = crate::Engine::create_group(config, 0).remove(0);
     }
+    let address = super::get_address(1 - opening_side);
+    pair.engines[opening_side]
+        .connect(pair.now, address)
+        .unwrap();
+    pair.run(MILLISECOND);
     pair.send_to(1, 0, 10);
     pair.run(SECOND);
     assert!(
         run_periodic_receiver(pair, 4_000_000, SECOND),
         "every path ended before the message"
     );
+}
+
+#[test]
+fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
+    check_periodic_receiver_on_slow_link(0);
+}
+
+#[test]
+fn rarely_polled_initiator_gets_a_long_message_on_a_slow_link() {
+    check_periodic_receiver_on_slow_link(1);
 }
