@@ -1,4 +1,4 @@
-# A late reply to an early call waited behind unread replies
+# A late reply to an early call waited behind unread replies (partly open)
 
 **Found by** a model-run review of [the fix for ordered calls](bug-calls-awaited-in-order-stall.md). A caller that awaited its calls in order waited until their timeout, in three ways.
 
@@ -23,6 +23,10 @@ one. The handle ends it when the replies before that request are confirmed. It r
 **Cost.** Each block scans the caller's queue once.
 
 **Test.** `long_first_request_is_received_although_later_replies_fill_the_budget`.
+
+**Open.** An attached caller's daemon numbers a long request only after its copy, so the server takes it for the last call: 36 of 100 calls failed in both runs. Engines that reorder a caller's requests by more than
+the budget would do the same. Two fixes were rejected on paper, and none was built. Keeping short calls behind the copy breaks the promise that a long message delays no short one. Ordering requests by deadline fails
+if the first call has the longer timeout. The caller's order would have to be on the wire. `long_first_request_of_an_attached_caller_passes_later_replies` is the expected failure.
 
 ## The caller's engines reorder its calls
 
