@@ -1,6 +1,6 @@
 # The RST that withdrew an attached endpoint's SYN was out of the window
 
-[The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it.
+Fixed, unless the host's output chain denies the client's loopback packets. [The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it.
 
 **Found by** a model's comparison of the manual's versions. A firewall that checks a RST's sequence number kept the half-open entries of an attached endpoint's unanswered dials until they timed out.
 
@@ -15,6 +15,8 @@
 | Capture the real SYN | The kernel would clone every outgoing packet, and the SYN may wait for its neighbour |
 | Read the second SYN from a raw socket | It would depend on the input chain, and arrive later with RPS |
 
-**Cost.** One packet socket per device, and a SYN and a RST on the loopback interface per unanswered dial. If the host's output chain denies the client that loopback SYN, the RST still has 0.
+**Cost.** One packet socket per device, and a SYN and a RST on the loopback interface per unanswered dial.
+
+**Open.** If the output chain drops that SYN, the RST still has 0. The test's `drop` case is an expected failure. A second SYN to the peer itself would pass the chain, but takes a capture on all interfaces and another firewall entry; it was not built.
 
 **Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

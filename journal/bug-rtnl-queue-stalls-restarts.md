@@ -6,4 +6,6 @@
 
 **Fix.** The checker starts and kills at most eight at a time. Opening and closing a device must take the lock, and no process can shorten the kernel's hold.
 
+In stack samples every 150 ms of a whole checker run, no daemon worker or TAP thread waited for the lock, and an engine's own thread did only while it closed its device.
+
 **Test.** None forces the stall, because holding the lock would stop every other test on the machine.

@@ -9,6 +9,7 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
@@ -96,8 +97,13 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     assert "TCP_REPAIR" not in read_trace()
 
 
-def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "loopback_verdict",
+    ["accept", pytest.param("drop", marks=expect_failure("attached-syn-reset-out-of-window"))],
+)
+def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, loopback_verdict: str) -> None:
     network = lab.create_network()
+    network.hosts[0].namespace.set_rules("host", f"oifname lo {loopback_verdict}", hook="output priority 0")
     network.set_rules(
         "dials",
         *(f"tcp flags {flag} add @{flag}_sequences {{ tcp sequence }}" for flag in ("syn", "rst")),
@@ -117,7 +123,7 @@ def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab) -> None:
     lab.cluster.wait_until(lambda: list_sequences("rst"), 20, "RST")
     resets, expected = list_sequences("rst"), {(each + 1) % 2**32 for each in list_sequences("syn")}
     assert expected
-    assert resets <= expected
+    require_promise(resets <= expected, f"RSTs have the sequence numbers {resets}, expected {expected}")
 
 
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:
