@@ -112,8 +112,10 @@ pub const ECHO_TIMEOUT_NS: Nanos = 500 * MILLISECOND;
 pub const KEEPALIVE_NS: Nanos = 10 * SECOND;
 /// The responder waits longer, so that only one side sends.
 pub const RESPONDER_KEEPALIVE_NS: Nanos = 12 * SECOND;
-/// Behind NAT only the initiator can redial, so it must notice a blocked path by itself.
+/// Behind NAT or a one-way firewall only the initiator can redial, so it must notice a lost path by itself.
 pub const NAT_KEEPALIVE_NS: Nanos = 300 * MILLISECOND;
+/// The first interval between checks of an initiator that could not be dialled.
+pub const MIN_DIAL_BACK_INTERVAL_NS: Nanos = 2 * SECOND;
 /// Sends to a draining peer are refused, so nothing else would show that it has been killed.
 pub const DRAINING_KEEPALIVE_NS: Nanos = 100 * MILLISECOND;
 /// A draining engine checks its sessions at this interval.

@@ -124,9 +124,22 @@ impl HelloPair {
     /// Returns whether closing the connection would let another endpoint take the initiator's
     /// name, because the responder has no other way to challenge it.
     pub fn protects_name(&self) -> bool {
+        let check = self.create_dial_back_check();
+        check.is_named && check.get_result() == Some(false)
+    }
+
+    /// Returns the connection's check, with the result that the hellos imply.
+    pub fn create_dial_back_check(&self) -> super::DialBackCheck {
         let (initiator, responder) = self.order_by_role();
-        self.get_stated_address(true).ip() != responder.recipient_address.ip()
-            && !is_default_name(&initiator.name, initiator.incarnation)
+        let is_checked =
+            responder.features & Hello::FEATURE_DIAL_BACK != 0 && !self.select_subflow().is_extra();
+        super::DialBackCheck::new(
+            !is_default_name(&initiator.name, initiator.incarnation),
+            match self.get_stated_address(true).ip() == responder.recipient_address.ip() {
+                true => (!is_checked).then_some(true),
+                false => Some(false),
+            },
+        )
     }
 
     /// Returns the token for the initiator's address claim, if the connection can carry one.
@@ -243,7 +256,7 @@ impl LocalIdentity {
     /// Returns a hello with neither `request` nor `credentials`.
     pub fn build_hello(&self, recipient_address: SocketAddr, key: u64) -> Hello {
         Hello {
-            features: 0,
+            features: Hello::FEATURE_DIAL_BACK,
             key,
             incarnation: self.incarnation,
             fencing_token: self.fencing_token,

@@ -2,6 +2,7 @@
 
 mod binding;
 mod closing;
+mod dial_back;
 mod dialer;
 mod extras;
 mod failure;
@@ -20,6 +21,7 @@ mod takeover;
 
 pub use binding::Binding;
 pub use closing::ClosingPath;
+pub use dial_back::DialBackCheck;
 pub use dialer::{
     AddressState, DialPlan, DialPurpose, DialResult, DialTest, Dialer, MessageFailure, PathSummary,
     PortMarkTable, add_jitter,

@@ -17,8 +17,10 @@ use crate::collections::RecordStore;
 use crate::event::FailureReason;
 use crate::path::{Path, PathLoss};
 use crate::stats::Counters;
-use crate::timeouts::{ECHO_TIMEOUT_NS, MAX_QUERY_INTERVAL_NS, MAX_QUEUE_DELAY_NS};
-use crate::wire::frame::{Frame, MAX_QUERY_LENGTH};
+use crate::timeouts::{
+    ECHO_TIMEOUT_NS, KEEPALIVE_NS, MAX_QUERY_INTERVAL_NS, MAX_QUEUE_DELAY_NS, NAT_KEEPALIVE_NS,
+};
+use crate::wire::frame::{DialBack, Frame, MAX_QUERY_LENGTH};
 
 const MAX_REPEATED_ANNOUNCEMENTS: usize = 64;
 /// While messages are open, a `Resolved` frame for fewer waits for a record that is sent anyway.
@@ -36,7 +38,7 @@ impl Session {
         records: &mut RecordStore,
     ) {
         self.lease.restart(lease_end);
-        self.keepalive_ns = keepalive_ns;
+        (self.keepalive_ns, self.requests_dial_back) = (keepalive_ns, false);
         if path.is_initiator() {
             // The credentials in `Bind` are the first token, and the rest of its record is not read.
             self.lease.create_token(now, false);
@@ -55,6 +57,17 @@ impl Session {
         self.sendable.clear();
         for number in unsent_numbers {
             self.resend_message(now, number, records);
+        }
+    }
+
+    /// Sends keepalives as behind NAT, and asks in each whether the peer can dial this side.
+    pub fn begin_dial_back_requests(&mut self) {
+        (self.keepalive_ns, self.requests_dial_back) = (NAT_KEEPALIVE_NS, true);
+    }
+
+    pub fn end_dial_back_requests(&mut self) {
+        if std::mem::take(&mut self.requests_dial_back) && !self.is_peer_closing() {
+            self.keepalive_ns = KEEPALIVE_NS;
         }
     }
 
@@ -177,6 +190,9 @@ impl Session {
         }
         if self.is_idle() {
             self.release_idle_memory();
+        }
+        if self.requests_dial_back {
+            self.push_control(Frame::DialBack(DialBack::Request));
         }
         self.request_echo(now);
         Ok(())

@@ -52,6 +52,8 @@ pub struct Session {
     pub(super) report_cancellations_at: Nanos,
     pub(super) lease: Lease,
     pub(super) keepalive_ns: Nanos,
+    /// Whether keepalives ask the peer if it can dial this side.
+    pub(super) requests_dial_back: bool,
     pub(super) drain: Drain,
 }
 
@@ -75,6 +77,7 @@ impl Session {
             report_cancellations_at: 0,
             lease: Lease::default(),
             keepalive_ns: 0,
+            requests_dial_back: false,
             drain: Drain::default(),
         }
     }

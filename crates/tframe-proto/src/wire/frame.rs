@@ -48,7 +48,8 @@ const THROTTLE: u8 = 49;
 const RESOLVED_RANGE: u8 = offer::FRAME_TYPE + 1;
 const TEST_TABLE: u8 = RESOLVED_RANGE + 1;
 const TABLE_RESULT: u8 = TEST_TABLE + 1;
-const FIRST_UNKNOWN_EXTENSION: u8 = TABLE_RESULT + 1;
+const DIAL_BACK: u8 = TABLE_RESULT + 1;
+const FIRST_UNKNOWN_EXTENSION: u8 = DIAL_BACK + 1;
 
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +94,14 @@ pub enum Rejection {
     Denied,
     /// The recipient's name has a later incarnation.
     Superseded,
+}
+
+/// An initiator's question whether the responder can dial it, or the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DialBack {
+    Request,
+    Succeeded,
+    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,6 +178,7 @@ pub enum Frame<'a> {
     Closing,
     Drained,
     Goodbye,
+    DialBack(DialBack),
     Offer(Box<Offer>),
     Hello(Box<Hello>),
     Bind(Box<Bind>),
@@ -291,6 +301,10 @@ impl Frame<'_> {
             Self::Closing => buffer.push(CLOSING),
             Self::Drained => buffer.push(DRAINED),
             Self::Goodbye => buffer.push(GOODBYE),
+            Self::DialBack(step) => {
+                buffer.push(DIAL_BACK);
+                write_bytes(buffer, &[step as u8]);
+            }
             Self::Offer(ref offer) => offer.encode(buffer),
             Self::Hello(ref hello) => {
                 buffer.push(HELLO);
@@ -451,6 +465,11 @@ impl<'a> Reader<'a> {
                     is_answered: body.read_integer()? & 1 != 0,
                 }
             }
+            DIAL_BACK => Frame::DialBack(match Reader(self.read_bytes()?).read_integer()? {
+                0 => DialBack::Request,
+                1 => DialBack::Succeeded,
+                _ => DialBack::Failed,
+            }),
             FIRST_UNKNOWN_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
             _ => return None,
         })

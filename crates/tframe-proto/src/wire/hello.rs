@@ -157,6 +157,8 @@ impl Credentials {
 impl Hello {
     /// The initiator is draining, and dials only to finish its open work.
     pub const FEATURE_DRAINING: u64 = 1;
+    /// The sender answers `DialBack` requests.
+    pub const FEATURE_DIAL_BACK: u64 = 2;
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();

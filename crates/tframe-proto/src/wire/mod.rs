@@ -21,7 +21,7 @@ pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;
 
 /// The highest protocol version that this implementation speaks.
 pub const VERSION: u8 = 4;
-/// The lowest. Version 3 skips `ResolvedRange` as an unknown extension, so both get the same frames.
+/// The lowest. Version 3 skips the later extension frames, so both get the same frames.
 pub const LOWEST_VERSION: u8 = 3;
 
 /// The largest window scale that a flow applies. The smallest tag then advertises 4 MiB.

@@ -237,9 +237,7 @@ fn superseded_sender_reaches_a_clone_that_ran_beside_its_receiver() {
     assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST + 1), Ok(()));
 }
 
-/// See `journal/bug-evicted-one-way-client-never-redials.md`.
 #[test]
-#[should_panic(expected = "is_dialable is false")]
 fn flow_budget_evicts_a_named_client_only_if_it_can_be_dialled() {
     for is_dialable in [true, false] {
         let mut network = Network::default();

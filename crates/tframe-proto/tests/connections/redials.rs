@@ -261,9 +261,7 @@ fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_a
     assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
 }
 
-/// See `journal/bug-one-way-firewall-no-redial.md`.
 #[test]
-#[should_panic(expected = "the client has not noticed the lost connection")]
 fn idle_client_behind_a_one_way_firewall_recovers_within_a_second() {
     let mut network = Network::default();
     let server = network.start_process("server", 1);

@@ -82,6 +82,8 @@ pub enum DialTest {
     Requested(u64),
     /// Whether the peer of a stalled flow sends its offer promptly.
     Stall,
+    /// Whether the initiator of a path can be dialled.
+    DialBack,
 }
 
 /// How to make the next dial.

@@ -378,6 +378,17 @@ impl Registry {
             self.protected_count + count_protected(connection) - count_protected(previous);
     }
 
+    /// Sets whether a subflow's connection must stay open whatever the flow budget is.
+    pub fn set_name_protection(&mut self, id: SubflowId, protects_name: bool) {
+        if let Some(connection) =
+            (self.get_entry_mut(id)).and_then(|entry| entry.connection.as_mut())
+        {
+            let was_protected = std::mem::replace(&mut connection.protects_name, protects_name);
+            self.protected_count =
+                self.protected_count + usize::from(protects_name) - usize::from(was_protected);
+        }
+    }
+
     /// Returns how many connections must stay open whatever the flow budget is.
     pub fn get_protected_count(&self) -> usize {
         self.protected_count

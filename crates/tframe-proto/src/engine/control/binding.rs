@@ -281,6 +281,7 @@ impl Engine {
         }
         subflow.peer = admission.peer;
         subflow.protects_name = hellos.protects_name();
+        subflow.dial_back = hellos.create_dial_back_check();
         subflow.has_verified_address = hellos.is_initiator;
         subflow
             .identity
@@ -324,6 +325,12 @@ impl Engine {
             is_default_name(&self.config.name, self.config.incarnation),
         );
         session.attach_path(now, path, lease_end, keepalive_ns, &mut self.data.records);
+        if hellos.is_initiator
+            && !dialer.is_behind_nat
+            && subflow.dial_back.get_result() != Some(true)
+        {
+            session.begin_dial_back_requests();
+        }
         if let Some(credentials) = binding
             .bind
             .map(|bind| bind.credentials)

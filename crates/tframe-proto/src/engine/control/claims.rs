@@ -68,7 +68,7 @@ impl Engine {
     }
 
     /// Schedules a probe, if a connection claims `address` and none is in progress. Returns its interval.
-    fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<Nanos> {
+    pub(super) fn start_claim_probe(&mut self, now: Nanos, address: SocketAddr) -> Option<Nanos> {
         let claimant = self
             .group
             .with_registry(|registry| registry.find_unprobed_claimant(address))?;

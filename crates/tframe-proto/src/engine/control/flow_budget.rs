@@ -5,14 +5,32 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::timeouts::{CLOSING_TIMEOUT_NS, FLOW_BUDGET_CHECK_NS};
 
+/// One eviction advances at most this many dial-back checks, so that later ones find a result.
+const MAX_DIAL_BACK_CHECKS: usize = 8;
+
 impl Engine {
     /// Returns the time of the last arrival and the index of each path that may be evicted.
     fn iter_evictable_paths(&self, now: Nanos) -> impl Iterator<Item = (Nanos, u32)> {
         self.data.subflows.iter().filter_map(move |subflow| {
             let received_at = subflow.session.get_path()?.get_receive_time();
-            (subflow.is_idle(now) && !subflow.protects_name)
+            let check = &subflow.dial_back;
+            (subflow.is_idle(now) && (!check.is_named || check.get_result() == Some(true)))
                 .then_some((received_at, subflow.id.index))
         })
+    }
+
+    /// Checks whether the named initiators of the `count` least recently used paths can be dialled.
+    fn check_named_paths(&mut self, now: Nanos, count: usize) {
+        let mut paths = Vec::from_iter(self.data.subflows.iter().filter_map(|subflow| {
+            let received_at = subflow.session.get_path()?.get_receive_time();
+            let check = &subflow.dial_back;
+            (check.is_named && check.get_result().is_none() && check.is_due(now))
+                .then_some((received_at, subflow.id))
+        }));
+        paths.sort_unstable_by_key(|&(received_at, _)| received_at);
+        for &(_, id) in paths.iter().take(count) {
+            self.advance_dial_back(now, id);
+        }
     }
 
     /// Returns the endpoint's paths and how many it may have. Those that protect a name do not count.
@@ -28,6 +46,7 @@ impl Engine {
     /// the goodbye with RST, which frees a firewall entry sooner than FIN does.
     pub(crate) fn evict_path(&mut self, now: Nanos) -> bool {
         self.control.budget_check_at = self.control.budget_check_at.min(now + FLOW_BUDGET_CHECK_NS);
+        self.check_named_paths(now, MAX_DIAL_BACK_CHECKS);
         if let Some((_, index)) = self.iter_evictable_paths(now).min() {
             self.close_idle_path(now, index);
             return true;
@@ -52,6 +71,7 @@ impl Engine {
         directory.evicting_until = now + 2 * CLOSING_TIMEOUT_NS;
         drop(directory);
         self.control.budget_check_at = now + FLOW_BUDGET_CHECK_NS;
+        self.check_named_paths(now, path_count - limit);
         let mut paths = Vec::from_iter(self.iter_evictable_paths(now));
         paths.sort_unstable();
         for &(_, index) in paths.iter().take(path_count - limit) {

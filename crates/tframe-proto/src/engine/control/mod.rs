@@ -4,6 +4,7 @@ mod binding;
 mod claim_prober;
 mod claims;
 mod dial;
+mod dial_back;
 mod extras;
 mod flow_budget;
 mod handshake;

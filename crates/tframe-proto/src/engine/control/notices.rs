@@ -49,7 +49,10 @@ impl Engine {
             }
             Notice::Reroute => self.reroute_messages(now, id),
             Notice::TestTable { token } => subflow.session.push_control(Frame::TestTable { token }),
-            Notice::BindClaim => self.bind_claim(now, id),
+            Notice::BindClaim => {
+                self.bind_claim(now, id);
+                self.advance_dial_back(now, id);
+            }
             Notice::RenewClaim => _ = self.renew_claim(now, id),
             Notice::VerifyAddress(address) => _ = self.verify_address(now, address),
             Notice::Redial => {

@@ -627,6 +627,11 @@ impl Engine {
             Some(Frame::Ping) => session.get_stream_mut()?.handle_ping(),
             Some(Frame::Pong) => session.get_stream_mut()?.handle_pong(now),
             Some(Frame::Drained) => session.handle_drained(),
+            Some(Frame::DialBack(frame)) => {
+                let id = subflow.id;
+                self.handle_dial_back(now, id, frame);
+                return Ok(());
+            }
             Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
             Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),
             _ => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::Nanos;
 use crate::collections::{Queue, RecordStore, prefetch_bytes};
-use crate::connection::{Dialer, ExtraMonitor};
+use crate::connection::{DialBackCheck, Dialer, ExtraMonitor};
 use crate::engine::delivery::events::EventQueues;
 use crate::engine::delivery::held::{HeldMessage, HeldMessages};
 use crate::event::{
@@ -53,6 +53,7 @@ pub struct Subflow {
     pub has_verified_address: bool,
     /// Whether the path must stay open, because nothing else shows that the initiator's name is in use.
     pub protects_name: bool,
+    pub dial_back: DialBackCheck,
     /// When the last path ended, or else when the subflow was created.
     pub disconnected_at: Nanos,
     /// Whether the last path ended without an orderly close, so that frames may have been lost.
@@ -83,6 +84,7 @@ impl Subflow {
             released_address: None,
             has_verified_address: false,
             protects_name: false,
+            dial_back: DialBackCheck::default(),
             disconnected_at: now,
             is_interrupted: false,
             redial_deadline: Nanos::MAX,

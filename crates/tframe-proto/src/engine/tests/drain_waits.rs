@@ -36,8 +36,9 @@ fn drain_waits_for_a_peer_that_has_long_been_cut_off() {
 fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
     let mut pair = create_pair();
     pair.engines[0].set_forced_tcp(pair.now, None, true);
-    pair.run(SECOND);
+    pair.run(100 * MILLISECOND);
     let [(side, stream), _] = *pair.connections.last().unwrap();
+    pair.run(900 * MILLISECOND);
     pair.connections.clear();
     pair.engines[side].handle_stream_closed(pair.now, stream, false);
     pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);

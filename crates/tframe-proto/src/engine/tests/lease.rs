@@ -10,6 +10,10 @@ fn create_silent_pair(silence: Nanos) -> Pair {
     let mut config = Config::clone(&pair.engines[0].config);
     config.name = format_default_name(config.address, config.incarnation);
     pair.engines[0] = Engine::create_group(config, 0).remove(0);
+    // The silence follows the path's dial-back check.
+    pair.send_to(1, 0, 100);
+    pair.run(SECOND);
+    pair.events = Default::default();
     pair.send_to(1, 0, 100);
     pair.run(silence);
     assert_eq!(pair.list_confirmed_tags(), [0]);
