@@ -84,6 +84,8 @@ pub enum DialTest {
     Stall,
     /// Whether the initiator of a path can be dialled.
     DialBack,
+    /// Nothing. The dial was cancelled with its SYN in flight, and is reset once it has connected.
+    Cancelled,
 }
 
 /// How to make the next dial.

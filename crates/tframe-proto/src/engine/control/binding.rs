@@ -210,7 +210,7 @@ impl Engine {
 
     fn accept_binding(&mut self, now: Nanos, mut binding: Binding, acceptance: Acceptance) {
         let (id, path) = (binding.admission.subflow, &mut binding.path);
-        self.cancel_dial(now, id.index);
+        self.cancel_redundant_dial(now, id.index);
         if let Some(previous) = self.take_path(id.index) {
             self.close_path(previous, PathLoss::Replaced);
         }

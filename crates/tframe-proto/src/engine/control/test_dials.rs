@@ -47,6 +47,7 @@ impl Engine {
             DialTest::Table => self.finish_table_test(now, result),
             DialTest::Requested(token) => self.send_table_result(id, token, result),
             DialTest::DialBack => _ = self.finish_dial_back_test(now, id, started_at, result),
+            DialTest::Cancelled => {}
             DialTest::Stall => _ = self.finish_stall_test(now, id, started_at, result),
         }
     }

@@ -17,7 +17,7 @@ use crate::engine::group::{Command, Target};
 use crate::engine::{Engine, Route};
 use crate::event::SubflowId;
 use crate::path::{self, Carrier, FlowKey, PacketWriter, Path, PathLoss, Stream};
-use crate::timeouts::RESPONDER_TIMEOUT_NS;
+use crate::timeouts::{CLOSING_TIMEOUT_NS, RESPONDER_TIMEOUT_NS};
 use crate::wire::frame::Frame;
 use crate::wire::packet;
 use crate::{Action, CloseMode, Nanos, Output, StreamId, TcpParameters};
@@ -194,8 +194,7 @@ impl Engine {
             return;
         };
         handshake.handle_connected(now, parameters);
-        let cause = if let DialPurpose::Test(DialTest::Table | DialTest::Requested(_)) =
-            dial.plan.purpose
+        let cause = if matches!(dial.plan.purpose, DialPurpose::Test(test) if test != DialTest::Stall)
         {
             return self.fail_handshake(now, index, DialFailure::EphemeralPort);
         } else if !handshake.can_frame() {
@@ -260,6 +259,22 @@ impl Engine {
             closing.eviction = Some((subflow.id, now));
         }
         self.insert_entry(Entry::Closing(closing));
+    }
+
+    /// Ends the dial of a subflow that gets another path. A recent SYN first awaits its answer: the peer's
+    /// kernel may ignore an earlier RST, and its half-open socket would block the dial port.
+    pub(super) fn cancel_redundant_dial(&mut self, now: Nanos, index: u32) -> Option<()> {
+        let index = (self.data.subflows.get_mut(index)?.dialer).cancel_dial(now, true)?;
+        let opening = self.control.handshakes.activate_opening(index)?;
+        let (handshake, dial) = (&opening.handshake, opening.dial.as_mut()?);
+        if handshake.is_connecting()
+            && now < handshake.get_path().get_open_time() + CLOSING_TIMEOUT_NS
+        {
+            dial.plan.purpose = DialPurpose::Test(DialTest::Cancelled);
+        } else {
+            self.abandon_handshake(index, PathLoss::Replaced);
+        }
+        Some(())
     }
 
     /// Ends a handshake or a close. Returns its dial, if this side dialled.
