@@ -25,6 +25,8 @@ pub struct Receiver {
     received: RangeSet,
     /// The acknowledgment number in the last packet sent.
     reported_position: u64,
+    /// The position of the last pure ACK.
+    pure_ack_position: u64,
     reports: Vec<Report>,
     ack_deadline: Nanos,
 }
@@ -34,6 +36,7 @@ impl Receiver {
         Self {
             received: RangeSet::default(),
             reported_position: 0,
+            pure_ack_position: 0,
             reports: Vec::new(),
             ack_deadline: Nanos::MAX,
         }
@@ -109,6 +112,14 @@ impl Receiver {
         self.ack_deadline = self.ack_deadline.min(deadline);
     }
 
+    /// Requests a pure ACK if only segments with payload have carried the reported position.
+    #[cold]
+    pub fn repeat_piggybacked_ack(&mut self) {
+        if self.pure_ack_position < self.reported_position {
+            self.request_ack(0);
+        }
+    }
+
     fn report_block(&mut self, position: u64) {
         if let Some(block) = self.received.find_range(position)
             && !matches!(self.reports.last(), Some(Report::Block(last)) if block.contains(last))
@@ -144,6 +155,7 @@ impl Receiver {
     /// Returns the blocks of one ACK: a duplicate (RFC 2883) or unreported blocks, then the highest
     /// ones again in case an ACK was lost.
     pub fn take_sack_blocks(&mut self) -> SmallVec<[Range<u64>; MAX_SACK_BLOCKS]> {
+        self.pure_ack_position = self.get_position();
         let mut blocks = SmallVec::new();
         let report_count = if let Some(Report::Duplicate(range)) = self.reports.first() {
             blocks.push(range.clone());

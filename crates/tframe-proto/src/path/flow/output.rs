@@ -302,6 +302,9 @@ impl Flow {
         now: Nanos,
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
+        if self.sender.may_have_held_segments(now) {
+            self.receiver.repeat_piggybacked_ack();
+        }
         while self.receiver.get_ack_deadline() <= now {
             self.send_ack(writer);
         }

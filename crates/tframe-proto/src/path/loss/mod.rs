@@ -46,6 +46,8 @@ struct Recovery {
     has_confirmed_loss: bool,
     /// Whether such a probe has been acknowledged, and no data above a hole has been reported since.
     is_ordered: bool,
+    /// Whether such a probe has been acknowledged, and none has turned out to be needless since.
+    prefers_head_probe: bool,
 }
 
 pub struct Sender {

@@ -51,10 +51,14 @@ impl Sender {
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
                 self.release_span(now, &span, &mut *release_record);
                 let Recovery {
-                    rack, is_ordered, ..
+                    rack,
+                    is_ordered,
+                    prefers_head_probe,
+                    ..
                 } = &mut **self.recovery.get_or_insert_default();
                 let is_head_probe = span.state == SpanState::Retransmitted(RepairCause::HeadProbe);
                 *is_ordered |= is_head_probe && self.has_sack && !reports_hole;
+                *prefers_head_probe |= *is_ordered && is_head_probe;
                 rack.add_acknowledged(now, &span, has_repair, &self.rtt);
                 if *is_ordered && span.state != SpanState::Sent {
                     // Repairs are sent in one class, so this one has overtaken no long span.
@@ -121,6 +125,22 @@ impl Sender {
                 .is_some_and(|recovery| recovery.has_confirmed_loss && !recovery.has_reported_hole)
     }
 
+    #[inline(always)]
+    fn prefers_head_probe(&self) -> bool {
+        (self.recovery.as_ref()).is_some_and(|recovery| recovery.prefers_head_probe)
+    }
+
+    /// Returns whether a firewall may hold new segments above a hole, with the acknowledgments in them.
+    #[inline(always)]
+    pub fn may_have_held_segments(&self, now: Nanos) -> bool {
+        self.timer.get_timeout_count() > 0
+            || (self.prefers_head_probe()
+                && self.get_first_span().is_some_and(|span| {
+                    span.state != SpanState::Sent
+                        || now >= span.sent_at + self.rtt.get_upper_bound()
+                }))
+    }
+
     /// Reverts the effects of a needless repair of `range`, and makes the next one less likely.
     fn undo_repair(&mut self, now: Nanos, range: &Range<u64>, was_acknowledged: bool) {
         let Some(recovery) = &mut self.recovery else {
@@ -139,6 +159,7 @@ impl Sender {
                 );
             }
             RepairCause::TailProbe | RepairCause::HeadProbe => {
+                recovery.prefers_head_probe &= repair.cause == RepairCause::TailProbe;
                 self.timer.double_allowance(was_acknowledged)
             }
         }
@@ -170,6 +191,7 @@ impl Sender {
                 // One hole loses everything behind it, so only a lost repair indicates congestion.
                 Some(lost_at) if lost_at <= now && recovery.is_ordered => {
                     self.timer.reset_backoff();
+                    self.timer.halve_allowance();
                     let is_congestion =
                         span.state != SpanState::Sent || self.rtt.has_standing_queue();
                     self.schedule_repair(now, index, RepairCause::Overtaken, is_congestion);
@@ -273,7 +295,9 @@ impl Sender {
         let spans = self.scoreboard.get_spans();
         if self.has_ordered_repairs() {
             let index = spans.iter().position(Span::is_waiting)?;
-            return (class == Class::Short && is_due(&spans[index])).then_some(index);
+            // The spans that fill the window cannot arrive before the first one.
+            return (class == Class::Short && (index == 0 || is_due(&spans[index])))
+                .then_some(index);
         }
         (spans.iter()).position(|span| span.class == class && is_due(span))
     }
@@ -341,6 +365,13 @@ impl Sender {
         {
             due_times[Class::Long as usize] = Nanos::MAX;
         }
+        if self.prefers_head_probe()
+            && self.timer.get_timeout_count() == 0
+            && let Some(first) = self.get_first_span()
+        {
+            // The other class may be due first, and its probe would stay above the hole.
+            due_times[first.class as usize] = now;
+        }
         for class in [Class::Short, Class::Long] {
             if now >= due_times[class as usize]
                 && let Some((index, cause)) = self.select_probe(now, class)
@@ -365,7 +396,11 @@ impl Sender {
         let mut spans = spans.filter(|(_, span)| {
             span.class == class && span.sent_at + self.rtt.get_upper_bound() <= now
         });
-        if self.has_sack && !self.has_hidden_losses() && self.timer.get_timeout_count() == 0 {
+        if self.has_sack
+            && !self.has_hidden_losses()
+            && !self.prefers_head_probe()
+            && self.timer.get_timeout_count() == 0
+        {
             let (index, span) = spans.max_by_key(|(_, span)| span.order)?;
             let offset = (span.length - 1) / self.segment_size * self.segment_size;
             let is_split = self.scoreboard.split_span(
