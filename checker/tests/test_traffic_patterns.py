@@ -181,14 +181,7 @@ def test_many_cancellations_end_their_sends_and_no_other(lab: Lab, fault: str) -
 
 
 @pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"], ids=["dropped", "refused"])
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "outage",
-        "drain",
-        pytest.param("kill", marks=expect_failure("one-way-firewall-no-redial", is_race=True)),
-    ],
-)
+@pytest.mark.parametrize("fault", ["outage", "drain", "kill"])
 def test_client_that_cannot_be_dialled_is_reached_again(lab: Lab, fault: str, verdict: str) -> None:
     network, cluster = lab.create_network(), lab.cluster
     network.set_rules("one_way", f"ip daddr {network.hosts[0].address} {SYN_ONLY} {verdict}")

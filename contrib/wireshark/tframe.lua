@@ -57,6 +57,7 @@ local frame_layouts = {
     [129] = { "ResolvedRange", "body_length", "number", "count" },
     [130] = { "TestTable", "body_length", "token" },
     [131] = { "TableResult", "body_length", "token", "answered" },
+    [132] = { "DialBack", "body_length", "step" },
 }
 local extension_layout = { "Extension", "data" }
 

@@ -40,9 +40,7 @@ fn undialable_clients_are_reached_again() {
     check_seeds(TrafficKind::FirewalledClient, 0..200);
 }
 
-/// See `journal/bug-one-way-firewall-no-redial.md`.
 #[test]
-#[should_panic(expected = "to 0 by Name")]
 fn firewalled_client_is_reached_within_a_second() {
     check_seeds(TrafficKind::FirewalledClientStrict, 0..200);
 }
@@ -62,9 +60,7 @@ fn small_flow_budget_causes_no_failure_or_fallback() {
     check_seeds(TrafficKind::FlowChurn, 0..100);
 }
 
-/// See `journal/bug-fail-fast-fails-in-churn.md`.
 #[test]
-#[should_panic(expected = "Failed(Unreachable")]
 fn fail_fast_send_outlasts_a_stale_dial_port() {
-    check_seeds(TrafficKind::FlowChurn, [248, 743, 1399, 1452]);
+    check_seeds(TrafficKind::FlowChurn, [191, 240, 248, 427, 678, 743, 1399, 1452]);
 }
