@@ -11,7 +11,7 @@ use crate::timeouts::{FORGET_NS, MIN_DIAL_BACK_INTERVAL_NS};
 pub struct DialBackCheck {
     /// Whether the initiator has an explicit name.
     pub is_named: bool,
-    /// Whether the current check has tried a claim probe.
+    /// Whether a claim probe has been tried. It is not repeated, because a lost one may block a dial port.
     pub has_probed: bool,
     is_dialable: Option<bool>,
     next_step_at: Nanos,
@@ -43,7 +43,7 @@ impl DialBackCheck {
 
     /// A failed check is repeated at doubling intervals, because loss or a full table may explain it.
     pub fn record_result(&mut self, now: Nanos, is_dialable: bool) {
-        (self.is_dialable, self.has_probed) = (Some(is_dialable), false);
+        self.is_dialable = Some(is_dialable);
         self.interval_ns = (2 * self.interval_ns).clamp(MIN_DIAL_BACK_INTERVAL_NS, FORGET_NS);
         self.next_step_at = now + self.interval_ns;
     }

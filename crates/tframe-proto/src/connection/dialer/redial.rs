@@ -39,6 +39,8 @@ pub struct RedialPolicy {
     series_until: Nanos,
     /// If the peer is expected to redial, the time by which it does unless it has exited.
     peer_redial_deadline: Option<Nanos>,
+    /// Whether the peer's address refused a dial during the last path, as a firewall may for a live peer.
+    pub is_refused_while_connected: bool,
     pub(super) address_state: AddressState,
     interruption_count: u8,
 }
@@ -135,6 +137,7 @@ impl RedialPolicy {
                 Some(now + REDIAL_NS)
             }
             // This side has ended the path, and a paused peer has not noticed yet.
+            _ if self.is_refused_while_connected => Some(Nanos::MAX),
             _ => Some(now + MAX_STALL_NS + REDIAL_NS),
         };
     }

@@ -4,6 +4,7 @@ use crate::Nanos;
 use crate::connection::{DialFailure, DialTest};
 use crate::engine::Engine;
 use crate::event::SubflowId;
+use crate::path::PathLoss;
 use crate::wire::frame::{DialBack, Frame};
 
 impl Engine {
@@ -60,10 +61,12 @@ impl Engine {
         started_at: Nanos,
         result: DialFailure,
     ) -> Option<()> {
-        let path = self.data.subflows.find(id)?.session.get_path()?;
+        let subflow = self.data.subflows.find(id)?;
+        let path = subflow.session.get_path()?;
         if path.is_initiator() || path.get_open_time() > started_at {
             return None;
         }
+        subflow.dialer.redial.is_refused_while_connected = result == PathLoss::Refused.into();
         self.finish_dial_back(now, id, result == DialFailure::EphemeralPort)
     }
 

@@ -38,7 +38,8 @@ fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
     pair.engines[0].set_forced_tcp(pair.now, None, true);
     pair.run(100 * MILLISECOND);
     let [(side, stream), _] = *pair.connections.last().unwrap();
-    pair.run(900 * MILLISECOND);
+    // No probe proves the address.
+    pair.run_with(900 * MILLISECOND, |_| Vec::new());
     pair.connections.clear();
     pair.engines[side].handle_stream_closed(pair.now, stream, false);
     pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);

@@ -62,5 +62,8 @@ fn small_flow_budget_causes_no_failure_or_fallback() {
 
 #[test]
 fn fail_fast_send_outlasts_a_stale_dial_port() {
-    check_seeds(TrafficKind::FlowChurn, [191, 240, 248, 427, 678, 743, 1399, 1452]);
+    check_seeds(
+        TrafficKind::FlowChurn,
+        [191, 240, 248, 427, 678, 743, 1399, 1452],
+    );
 }
