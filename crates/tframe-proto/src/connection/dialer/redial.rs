@@ -43,6 +43,11 @@ pub struct RedialPolicy {
     pub is_refused_while_connected: bool,
     pub(super) address_state: AddressState,
     interruption_count: u8,
+    is_draining: bool,
+    /// Whether the last path ended without an orderly close.
+    is_interrupted: bool,
+    /// When the drain's dials were first refused, unless one has had another result since.
+    refused_since: Option<Nanos>,
 }
 
 impl RedialPolicy {
@@ -64,14 +69,19 @@ impl RedialPolicy {
 
     /// Returns `failure`, or `Inconclusive` if it would fail all messages without being about the peer.
     pub fn classify_failure(
-        &self,
+        &mut self,
         now: Nanos,
         failure: DialFailure,
         has_verified_address: bool,
     ) -> DialFailure {
-        let may_be_filtered = failure == PathLoss::Refused.into()
-            && !has_verified_address
-            && Some(now) < self.peer_redial_deadline;
+        let is_refused = failure == PathLoss::Refused.into();
+        // A firewall may refuse briefly, and the end of a drain cannot be undone.
+        self.refused_since = (is_refused && self.is_draining && self.is_interrupted)
+            .then(|| self.refused_since.unwrap_or(now));
+        let may_be_filtered = self
+            .refused_since
+            .is_some_and(|time| now < time + REDIAL_NS)
+            || (is_refused && !has_verified_address && Some(now) < self.peer_redial_deadline);
         let is_from_other_endpoint =
             self.address_state == AddressState::Taken && failure.get_fatal_reason().is_some();
         match may_be_filtered || is_from_other_endpoint {
@@ -97,6 +107,10 @@ impl RedialPolicy {
         self.peer_redial_deadline = None;
     }
 
+    pub fn begin_drain(&mut self) {
+        self.is_draining = true;
+    }
+
     pub(super) fn handle_request(&mut self) {
         self.has_request = true;
     }
@@ -104,6 +118,7 @@ impl RedialPolicy {
     pub(super) fn handle_path_opened(&mut self) {
         *self = Self {
             interruption_count: self.interruption_count,
+            is_draining: self.is_draining,
             ..Self::default()
         };
     }
@@ -127,6 +142,7 @@ impl RedialPolicy {
             loss,
             PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
         );
+        self.is_interrupted = !is_final && loss != PathLoss::Finished;
         if is_initiator && !is_final {
             self.begin_persistent_dials(now, is_behind_nat);
         }

@@ -16,7 +16,7 @@ impl Engine {
             for index in self.data.subflows.list_indices() {
                 if let Some(subflow) = self.data.subflows.mark_ready(index) {
                     subflow.session.push_control(Frame::Closing);
-                    subflow.begin_drain(now);
+                    subflow.begin_drain(now, deadline);
                 }
             }
         }

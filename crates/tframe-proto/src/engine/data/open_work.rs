@@ -2,7 +2,7 @@
 
 use super::subflow::Subflow;
 use crate::path::PathLoss;
-use crate::timeouts::{FORGET_NS, MAX_STALL_NS, REDIAL_NS};
+use crate::timeouts::{FORGET_NS, MAX_STALL_NS, REDIAL_NS, RESPONDER_KEEPALIVE_NS, STALL_NS};
 use crate::wire::record::AckPolicy;
 use crate::{MessageId, Nanos};
 
@@ -61,9 +61,12 @@ impl Subflow {
         }
     }
 
-    /// Starts a drain, which does not wait for a peer that has been away for longer than a flow lasts.
-    pub fn begin_drain(&mut self, now: Nanos) {
-        self.is_interrupted &= now < self.disconnected_at + MAX_STALL_NS;
+    /// Starts a drain that ends by `deadline`. It waits for an absent peer while a message with the drain's
+    /// timeout may be open. That peer has sent on the lost path until it noticed the loss.
+    pub fn begin_drain(&mut self, now: Nanos, deadline: Nanos) {
+        let noticed_at = self.disconnected_at + RESPONDER_KEEPALIVE_NS + STALL_NS + MAX_STALL_NS;
+        self.is_interrupted &= now < noticed_at.saturating_add(deadline.saturating_sub(now));
+        self.dialer.redial.begin_drain();
         if self.needs_path(now, true) {
             self.dialer.request_path(now, 0);
         }

@@ -2,7 +2,7 @@
 
 use super::deadlines::{create_connected_pair, list_failures};
 use super::{Pair, get_address};
-use crate::{Delivery, MILLISECOND, SECOND, SendOptions};
+use crate::{Action, Delivery, MILLISECOND, Nanos, SECOND, SendOptions};
 
 const OPTIONS: SendOptions = SendOptions {
     tag: 0,
@@ -13,16 +13,25 @@ fn create_pair() -> Pair {
     create_connected_pair([4096; 2])
 }
 
+#[test]
+fn drain_waits_for_a_peer_that_has_long_been_cut_off() {
+    check_drain_after_partition(20 * SECOND);
+}
+
 /// See `journal/bug-drain-skips-long-absent-peer.md`.
 #[test]
 #[should_panic(expected = "the drain has ended before its timeout")]
-fn drain_waits_for_a_peer_that_has_long_been_cut_off() {
+fn short_drain_waits_for_a_long_absent_peer_with_a_longer_timeout() {
+    check_drain_after_partition(4 * SECOND);
+}
+
+fn check_drain_after_partition(drain_timeout_ns: Nanos) {
     let mut pair = create_pair();
     pair.engines[0]
         .send(pair.now, get_address(1).into(), b"data".into(), OPTIONS)
         .unwrap();
     pair.run_disconnected(40 * SECOND);
-    pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+    pair.engines[1].shut_down(pair.now, pair.now + drain_timeout_ns);
     pair.run_disconnected(2 * SECOND);
     assert!(
         !pair.engines[1].is_closed(),
@@ -97,5 +106,41 @@ fn endpoints_that_drain_at_once_do_not_wait_for_each_other() {
         let failures = list_failures(&pair.events[side]);
         assert!(failures.iter().all(|failure| failure.1 == Delivery::No));
         assert_eq!(failures.len() + pair.list_payloads(1 - side).len(), 1);
+    }
+}
+
+#[test]
+fn drain_outlasts_a_firewall_that_briefly_refuses_its_dials() {
+    for (refusal_ms, is_closed) in [(800, false), (1400, true)] {
+        let mut pair = create_pair();
+        pair.engines[1]
+            .send(
+                pair.now,
+                crate::Destination::Name("side0"),
+                b"data".into(),
+                OPTIONS,
+            )
+            .unwrap();
+        pair.engines[0].revoke_flows(pair.now, |_, _| true);
+        pair.engines[0].shut_down(pair.now, pair.now + 20 * SECOND);
+        for _ in 0..refusal_ms {
+            pair.now += MILLISECOND;
+            for engine in &mut pair.engines {
+                engine.handle_timers(pair.now);
+                engine.transmit(pair.now, &mut super::Packets::default());
+                while engine.poll_event(pair.now).is_some() {}
+            }
+            while let Some(action) = pair.engines[0].poll_action() {
+                if let Action::Connect { stream, .. } = action {
+                    pair.engines[0].handle_stream_closed(pair.now, stream, true);
+                }
+            }
+        }
+        assert_eq!(pair.engines[0].is_closed(), is_closed, "{refusal_ms} ms");
+        if !is_closed {
+            pair.run(SECOND);
+            assert_eq!(pair.list_payloads(0), [b"data"]);
+            assert!(pair.engines[0].is_closed());
+        }
     }
 }
