@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::num::NonZeroU32;
 
+use super::range_quota::RangeBudget;
 use super::send_usage::SendUsage;
 use crate::collections::{BufferPool, prefetch_element};
 use crate::event::SubflowId;
@@ -13,6 +14,9 @@ use crate::{MICROSECOND, Nanos};
 
 /// Replies may exceed the receive limit by one part in this many.
 const REPLY_RESERVE_DIVISOR: usize = 8;
+
+/// A peer's unfinished short messages may take one part in this many of what is still free.
+const SHORT_SHARE_DIVISOR: usize = 4;
 
 /// What one accepted send takes from the budget of the engine that accepted it.
 #[derive(Clone, Copy, Debug)]
@@ -239,6 +243,7 @@ pub struct ReceiveBudget {
     /// The peer for which free memory is left to accumulate.
     pub starved_peer: Option<StarvedPeer>,
     pool: BufferPool,
+    pub(super) ranges: RangeBudget,
 }
 
 impl ReceiveBudget {
@@ -256,6 +261,7 @@ impl ReceiveBudget {
             search_at: 0,
             starved_peer: None,
             pool,
+            ranges: RangeBudget::default(),
         }
     }
 
@@ -273,6 +279,11 @@ impl ReceiveBudget {
 
     pub fn is_short_memory_scarce(&self) -> bool {
         self.usage.short_messages > self.limit.short_messages / 2
+    }
+
+    /// Returns whether a peer with `peer_count` short messages in reassembly may start another.
+    pub(super) fn has_short_share(&self, peer_count: usize) -> bool {
+        self.usage.short_messages + SHORT_SHARE_DIVISOR * peer_count < self.limit.short_messages
     }
 
     /// Returns whether a message can be accepted from a peer whose unfinished long messages

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::outgoing::Confirmation;
+use super::range_quota::RangeQuota;
 use crate::Nanos;
 use crate::collections::{NumberSet, StoredRecord};
 use crate::timeouts::MAX_RECEIPT_OVERDUE_NS;
@@ -44,6 +45,8 @@ pub struct Inbox {
     confirmed: NumberSet,
     /// The accepted numbers, except those of requests whose caller may still wait for a reply.
     answered: NumberSet,
+    /// Limits `accepted`, `confirmed` and `refusals`. Further gaps in `answered` are the application's.
+    pub(super) quota: RangeQuota,
     /// Requests whose caller has stopped waiting, until the application is told.
     cancelled: VecDeque<Range<u64>>,
     /// On the sender's clock, when it stops waiting for any accepted message.
@@ -66,6 +69,7 @@ impl Default for Inbox {
             accepted: NumberSet::default(),
             confirmed: NumberSet::default(),
             answered: NumberSet::default(),
+            quota: RangeQuota::default(),
             cancelled: VecDeque::new(),
             last_deadline_us: 0,
             refusals: BTreeMap::new(),
@@ -129,11 +133,21 @@ impl Inbox {
     /// the other sets close when an accepted message ends.
     #[inline]
     pub fn has_room(&self, number: u64) -> bool {
-        self.confirmed
-            .get_range_count()
-            .max(self.answered.get_range_count())
-            < MAX_OPEN_RANGES
-            && self.accepted.has_room(number..number + 1, MAX_RANGES)
+        let limit = self.quota.get_limit();
+        self.confirmed.get_range_count() < (2 * limit).min(MAX_OPEN_RANGES)
+            && self.answered.get_range_count() < MAX_OPEN_RANGES
+            && self
+                .accepted
+                .has_room(number..number + 1, limit.min(MAX_RANGES))
+    }
+
+    #[cold]
+    fn adjust_quota(&mut self) {
+        // A set at its own bound needs no higher limit.
+        let range_count = (self.accepted.get_range_count().min(MAX_RANGES - 1))
+            .max(self.confirmed.get_range_count().min(MAX_OPEN_RANGES - 1) / 2)
+            .max(self.refusals.len().min(MAX_REFUSALS - 1));
+        self.quota.adjust_limit(range_count);
     }
 
     /// Shrinks a full set of answered numbers, and returns `has_room`. A peer of version 3 does not report
@@ -144,6 +158,7 @@ impl Inbox {
         if self.answered.get_range_count() >= MAX_OPEN_RANGES {
             (self.answered).join_ranges(MAX_OPEN_RANGES - 2 * MAX_RANGES, MAX_RANGES);
         }
+        self.adjust_quota();
         self.has_room(number)
     }
 
@@ -179,7 +194,8 @@ impl Inbox {
         self.accepted.insert(number..number + 1);
         self.answered.insert(number..number + 1);
         self.refusals.insert(number, refusal);
-        if self.refusals.len() > MAX_REFUSALS {
+        self.adjust_quota();
+        if self.refusals.len() > self.quota.get_limit().min(MAX_REFUSALS) {
             self.refusals.pop_first();
         }
     }
@@ -205,6 +221,9 @@ impl Inbox {
     pub fn confirm_number(&mut self, number: u64, policy: AckPolicy, deadline: Nanos) {
         self.confirmed.insert(number..number + 1);
         self.add_receipt(number..number + 1, policy, deadline);
+        if self.quota.has_shared_ranges() {
+            self.adjust_quota();
+        }
     }
 
     #[inline(always)]
@@ -291,8 +310,14 @@ impl Inbox {
     /// Records that the sender has an outcome for `numbers`, which closes the gaps of failed messages.
     /// Numbers without room are left to a later frame that covers them.
     pub fn resolve_numbers(&mut self, numbers: Range<u64>) {
-        let has_room = self.accepted.has_room(numbers.clone(), MAX_RANGES)
-            && self.confirmed.has_room(numbers.clone(), MAX_OPEN_RANGES)
+        self.adjust_quota();
+        let limit = self.quota.get_limit();
+        let has_room = self
+            .accepted
+            .has_room(numbers.clone(), limit.min(MAX_RANGES))
+            && self
+                .confirmed
+                .has_room(numbers.clone(), (2 * limit).min(MAX_OPEN_RANGES))
             && self.answered.has_room(numbers.clone(), MAX_OPEN_RANGES);
         if !has_room {
             return;
@@ -308,6 +333,7 @@ impl Inbox {
         self.refusals
             .extract_if(numbers, |_, _| true)
             .for_each(drop);
+        self.adjust_quota();
     }
 
     /// Queues the accepted numbers among `unanswered`.
@@ -403,6 +429,34 @@ mod tests {
             assert!(inbox.confirmed.get_range_count() <= MAX_OPEN_RANGES);
             inbox.resolve_numbers(0..1 << 40);
             assert!(inbox.has_room(1 << 41));
+        }
+    }
+
+    #[test]
+    fn sessions_share_a_bound_on_their_ranges() {
+        let budget = Default::default();
+        let create_scattered_inbox = |()| {
+            let mut inbox = Inbox::default();
+            inbox.quota.set_budget(&budget);
+            for number in (1..2 * MAX_RANGES as u64).step_by(2) {
+                if inbox.make_room(number) {
+                    inbox.accept_number(number, Role::Probe);
+                    inbox.confirm_number(number, AckPolicy::Immediate, 0);
+                }
+            }
+            assert!(
+                inbox.has_room(0),
+                "the lowest absent number must be accepted"
+            );
+            inbox
+        };
+        let count_ranges = |inbox: &Inbox| inbox.accepted.get_range_count();
+        let mut inboxes = [(); 8].map(create_scattered_inbox);
+        assert!(inboxes.iter().map(count_ranges).sum::<usize>() < 5 * MAX_RANGES);
+        inboxes[0] = Inbox::default();
+        inboxes[1].resolve_numbers(0..1 << 40);
+        for inbox in [(); 2].map(create_scattered_inbox) {
+            assert_eq!(count_ranges(&inbox), MAX_RANGES);
         }
     }
 

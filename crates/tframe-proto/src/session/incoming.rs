@@ -153,6 +153,14 @@ impl Incoming {
         self.buffer = buffer;
     }
 
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.buffer
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.length <= crate::limits::SHORT_MESSAGE_BYTES
+    }
+
     pub fn set_checksum(&mut self, checksum: u64) {
         self.checksum = Some(checksum);
     }

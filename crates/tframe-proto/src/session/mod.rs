@@ -14,6 +14,7 @@ mod long_message;
 mod outbox;
 mod outgoing;
 mod query;
+mod range_quota;
 mod reassembly;
 mod receive;
 mod redirect;

@@ -20,6 +20,8 @@ use crate::wire::tag::{self, SLOT_COUNT};
 
 /// Messages in reassembly per peer, above which one that needs no grant is dropped and then queried.
 const MAX_MESSAGES: usize = 2 * MAX_ANNOUNCEMENTS;
+/// An unscheduled message gets its whole buffer at once while its peer has fewer reservations than this.
+const MAX_PREALLOCATED_MESSAGES: usize = 64;
 /// A hole in a message is at most this far from the position of its chunk: twice the largest window.
 const MAX_HOLE_DISTANCE: u64 = 8 << 20;
 /// Bounds the search for a message that has enough time to start.
@@ -38,6 +40,8 @@ pub struct Reassembly {
     started: Vec<u64>,
     slots: SlotTable,
     reserved_bytes: usize,
+    /// The short messages that have a reservation.
+    short_count: usize,
     /// The total length of `messages`.
     announced_bytes: u64,
     /// When the peer last sent long data, or was given something new to send.
@@ -84,7 +88,9 @@ impl Reassembly {
     /// Ends the path of a peer that holds memory without sending, if that memory is scarce.
     pub fn check_progress(&mut self, now: Nanos, budget: &ReceiveBudget) -> Result<(), PathLoss> {
         if now >= self.get_deadline() {
-            if budget.is_long_memory_scarce() {
+            if budget.is_long_memory_scarce()
+                || (self.short_count > 0 && budget.is_short_memory_scarce())
+            {
                 return Err(PathLoss::Stalled);
             }
             self.progress_at = now;
@@ -163,6 +169,10 @@ impl Reassembly {
             .min()
     }
 
+    fn is_within_share(&self, message: &Incoming, budget: &ReceiveBudget) -> bool {
+        !message.is_short() || self.short_count == 0 || budget.has_short_share(self.short_count)
+    }
+
     /// Returns the best message that has memory or can reserve it.
     pub(super) fn find_grantable(
         &self,
@@ -182,6 +192,7 @@ impl Reassembly {
             .flatten()
             .find(|number| {
                 self.started.len() < SLOT_COUNT
+                    && self.is_within_share(&self.messages[number], budget)
                     && budget.can_reserve(
                         self.messages[number].get_reservation(),
                         self.reserved_bytes,
@@ -285,6 +296,7 @@ impl Reassembly {
                 });
             if message.length > MAX_UNSCHEDULED_BYTES
                 || !has_room
+                || !self.is_within_share(&message, budget)
                 || self.messages.len() >= MAX_MESSAGES
             {
                 return false;
@@ -293,7 +305,11 @@ impl Reassembly {
                 self.progress_at = now;
             }
             message.granted_bytes = message.length;
-            self.reserved_bytes += reserve_memory(&mut message, budget);
+            // No grant paces these allocations, so further buffers grow as their bytes arrive.
+            if self.messages.len() - self.waiting.len() < MAX_PREALLOCATED_MESSAGES {
+                message.set_buffer(budget.get_pool().allocate_buffer(message.length));
+            }
+            self.reserved_bytes += reserve_memory(&message, &mut self.short_count, budget);
         } else {
             if self.waiting.len() >= MAX_ANNOUNCEMENTS {
                 return false;
@@ -379,7 +395,8 @@ impl Reassembly {
             self.started.push(number);
             self.waiting_since = now;
 
-            self.reserved_bytes += reserve_memory(message, budget);
+            message.set_buffer(budget.get_pool().allocate_buffer(message.length));
+            self.reserved_bytes += reserve_memory(message, &mut self.short_count, budget);
             if let Some(flow) = flow.filter(|_| is_tagged) {
                 message.slot = self.slots.bind_slot(number, flow.get_received_position());
             }
@@ -540,7 +557,9 @@ impl Reassembly {
         budget: &mut ReceiveBudget,
     ) {
         while let Some((&number, _)) = self.messages.range(numbers.clone()).next() {
-            self.remove_message(number, position, budget);
+            if let Some(message) = self.remove_message(number, position, budget) {
+                drop(budget.get_pool().freeze_buffer(message.into_buffer()));
+            }
             self.has_grant_update = true;
         }
     }
@@ -562,6 +581,7 @@ impl Reassembly {
         }
         self.started.retain(|&started| started != number);
         self.reserved_bytes -= message.length;
+        self.short_count -= usize::from(message.is_short());
         budget.remove_reservation(message.get_reservation());
         let received_bytes = message.get_received_bytes();
         if !message.is_unscheduled {
@@ -576,9 +596,13 @@ impl Reassembly {
     }
 }
 
-/// Gives `message` its buffer, and returns the bytes reserved.
-fn reserve_memory(message: &mut Incoming, budget: &mut ReceiveBudget) -> usize {
-    message.set_buffer(budget.get_pool().allocate_buffer(message.length));
+/// Charges `message` to `budget` and to its peer's `short_count`, and returns the bytes reserved.
+fn reserve_memory(
+    message: &Incoming,
+    short_count: &mut usize,
+    budget: &mut ReceiveBudget,
+) -> usize {
+    *short_count += usize::from(message.is_short());
     budget.add_reservation(message.get_reservation());
     message.length
 }
@@ -591,6 +615,15 @@ mod tests {
     /// Announces unscheduled messages, and returns how many are kept.
     fn add_unscheduled(reassembly: &mut Reassembly, count: u64, length: u64) -> usize {
         let mut budget = ReceiveBudget::new(&Default::default(), Default::default());
+        add_with_budget(reassembly, count, length, &mut budget)
+    }
+
+    fn add_with_budget(
+        reassembly: &mut Reassembly,
+        count: u64,
+        length: u64,
+        budget: &mut ReceiveBudget,
+    ) -> usize {
         let is_added = |&number: &u64| {
             let announcement = Announcement {
                 number,
@@ -599,7 +632,7 @@ mod tests {
                 is_unscheduled: true,
             };
             let message = Incoming::new(announcement, None, QueueTimes::default(), 0, None);
-            reassembly.add_message(0, number, message, &Outbox::default(), &mut budget)
+            reassembly.add_message(0, number, message, &Outbox::default(), budget)
         };
         (0..count).filter(is_added).count()
     }
@@ -610,6 +643,33 @@ mod tests {
             add_unscheduled(&mut Reassembly::default(), 65_536, 1),
             MAX_MESSAGES
         );
+    }
+
+    #[test]
+    fn unfinished_short_messages_of_many_peers_leave_room_and_end_their_paths() {
+        let mut budget = ReceiveBudget::new(&Default::default(), Default::default());
+        let mut peers: [Reassembly; 16] = Default::default();
+        for reassembly in &mut peers {
+            add_with_budget(reassembly, 8192, 1, &mut budget);
+        }
+        assert!(budget.has_room(1, 0));
+        let result = peers[0].check_progress(RESERVATION_TIMEOUT_NS, &budget);
+        assert_eq!(result, Err(PathLoss::Stalled));
+    }
+
+    #[test]
+    fn announcements_without_data_allocate_few_buffers() {
+        let mut reassembly = Reassembly::default();
+        assert_eq!(add_unscheduled(&mut reassembly, 500, 128 << 10), 500);
+        assert!(reassembly.place_chunk(499, 0, b"x", 0));
+        let buffers = reassembly
+            .messages
+            .into_values()
+            .map(|message| message.into_buffer());
+        let count = buffers
+            .filter(|buffer| buffer.capacity() >= 128 << 10)
+            .count();
+        assert_eq!(count, MAX_PREALLOCATED_MESSAGES);
     }
 
     #[test]

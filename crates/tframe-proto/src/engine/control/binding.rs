@@ -324,6 +324,7 @@ impl Engine {
             acceptance.lease,
             is_default_name(&self.config.name, self.config.incarnation),
         );
+        session.share_range_budget(&self.delivery.receive_budget);
         session.attach_path(now, path, lease_end, keepalive_ns, &mut self.data.records);
         if hellos.is_initiator
             && !dialer.is_behind_nat

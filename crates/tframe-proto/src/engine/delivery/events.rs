@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::queued_requests::QueuedRequests;
 use crate::Nanos;
 use crate::event::{Event, FailureReason, MessageId, MessageKind, PathKind};
 use crate::limits::SHORT_MESSAGE_BYTES;
@@ -39,6 +40,7 @@ pub struct EventQueues {
     peer_event_count: usize,
     /// The peers that may have cancellations in `inbound`.
     cancelling_peers: FxHashSet<u32>,
+    queued_requests: QueuedRequests,
     /// By peer, the number of the request of `set_withheld_request`.
     withheld_requests: FxHashMap<u32, u64>,
     /// The peers that have queued an earlier request than that.
@@ -72,6 +74,7 @@ impl EventQueues {
             is_long_delivery_paused: false,
             peer_event_count: 0,
             cancelling_peers: FxHashSet::default(),
+            queued_requests: QueuedRequests::default(),
             withheld_requests: FxHashMap::default(),
             earlier_senders: Vec::new(),
             span: tracing::Span::current(),
@@ -251,6 +254,17 @@ impl EventQueues {
         event: Event,
         budget: &mut ReceiveBudget,
     ) {
+        if let Event::Cancelled(id) = event {
+            let events = [&self.inbound, &self.postponed]
+                .into_iter()
+                .flat_map(|queue| queue.iter_messages_of(peer_index));
+            if self.queued_requests.cancel_request(id, events) {
+                return;
+            }
+        }
+        if self.queued_requests.has_peers() {
+            self.queued_requests.add_event(&event);
+        }
         if matches!(event, Event::Cancelled(_))
             && self.outcomes.len() < MAX_OUTCOMES_BEFORE_CANCELLATION
         {
@@ -325,9 +339,26 @@ impl EventQueues {
                 .pop_front()
                 .map(|(event, charge)| (event, charge, Nanos::MAX));
         }
-        let (times, event) = self.pop_inbound(now)?;
-        budget.remove_message(get_event_length(&event));
-        Some((event, None, times.refuse_at))
+        loop {
+            let (times, event) = self.pop_inbound(now)?;
+            if !self.release_event(&event, budget) {
+                return Some((event, None, times.refuse_at));
+            }
+        }
+    }
+
+    /// Accounts for an event that has left its queue. Returns whether it is a cancelled request.
+    #[inline(always)]
+    fn release_event(&mut self, event: &Event, budget: &mut ReceiveBudget) -> bool {
+        budget.remove_message(get_event_length(event));
+        if !self.queued_requests.has_peers() {
+            return false;
+        }
+        let is_cancelled = self.queued_requests.remove_event(event);
+        if self.count_messages() == 0 {
+            self.queued_requests = QueuedRequests::default();
+        }
+        is_cancelled
     }
 
     #[inline(always)]
@@ -345,7 +376,7 @@ impl EventQueues {
         self.postponed
             .evict_oldest(now, peer_index)
             .or_else(|| self.inbound.evict_oldest(now, peer_index))
-            .inspect(|event| budget.remove_message(get_event_length(event)))
+            .inspect(|event| _ = self.release_event(event, budget))
     }
 
     pub fn remove_late_inbound(&mut self, now: Nanos, budget: &mut ReceiveBudget) -> Vec<Event> {
@@ -357,7 +388,7 @@ impl EventQueues {
         }
         events
             .iter()
-            .for_each(|event| budget.remove_message(get_event_length(event)));
+            .for_each(|event| _ = self.release_event(event, budget));
         events
     }
 }

@@ -4,6 +4,7 @@ mod abort;
 mod dequeue;
 pub(super) mod events;
 pub(super) mod held;
+mod queued_requests;
 
 use crate::session::{ReceiveBudget, SendBudget};
 use crate::{Config, Nanos};
