@@ -39,8 +39,9 @@ pub struct RedialPolicy {
     series_until: Nanos,
     /// If the peer is expected to redial, the time by which it does unless it has exited.
     peer_redial_deadline: Option<Nanos>,
-    /// Whether the peer's address refused a dial during the last path, as a firewall may for a live peer.
-    pub is_refused_while_connected: bool,
+    /// Whether the last path's dial-back check was refused or has not finished. A firewall may then refuse
+    /// dials for a live peer.
+    pub may_refuse_while_alive: bool,
     pub(super) address_state: AddressState,
     interruption_count: u8,
     is_draining: bool,
@@ -153,7 +154,7 @@ impl RedialPolicy {
                 Some(now + REDIAL_NS)
             }
             // This side has ended the path, and a paused peer has not noticed yet.
-            _ if self.is_refused_while_connected => Some(Nanos::MAX),
+            _ if self.may_refuse_while_alive => Some(Nanos::MAX),
             _ => Some(now + MAX_STALL_NS + REDIAL_NS),
         };
     }

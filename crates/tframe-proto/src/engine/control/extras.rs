@@ -145,7 +145,13 @@ impl Engine {
                     .with_registry(|registry| registry.retire_extras(id));
                 session.push_control(Frame::Closing);
             }
-            ExtraStep::Close => self.close_idle_path(now, id.index),
+            ExtraStep::Close => {
+                self.close_idle_path(now, id.index);
+                // After its `Drained`, the peer sends no message that could miss the `Goodbye`.
+                if let Some(subflow) = self.data.subflows.find(id) {
+                    subflow.abandon_peer();
+                }
+            }
             ExtraStep::Forget if subflow.is_interrupted => self
                 .group
                 .with_registry(|registry| registry.release_extra_slot(id)),

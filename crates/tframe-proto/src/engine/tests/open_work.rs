@@ -4,6 +4,7 @@ use super::cancellation::{count_cancellations, list_requests, revoke_flows, star
 use super::deadlines::{create_connected_pair, list_failures};
 use super::{Packets, Pair, create_engine, get_address};
 use crate::timeouts::{EXTRA_LINGER_NS, FORGET_NS};
+use crate::wire::packet::{RST, Segment};
 use crate::{Delivery, MILLISECOND, SECOND, SendOptions};
 
 const OPTIONS: SendOptions = SendOptions {
@@ -125,6 +126,22 @@ fn extra_subflow_with_open_requests_outlasts_a_long_outage() {
     pair.run(SECOND);
     assert_eq!(list_failures(&pair.events[0]), []);
     assert_eq!(pair.list_payloads(0).len(), 11);
+}
+
+#[test]
+fn drain_skips_an_extra_subflow_whose_retirement_got_no_answer() {
+    let mut pair = create_pair_with_extra_subflow();
+    reply_to_all(&mut pair);
+    pair.run_with(5 * SECOND, |packet| {
+        let is_reset = Segment::parse(&packet, true).unwrap().has_flag(RST);
+        Vec::from_iter((!is_reset).then_some(packet))
+    });
+    let now = pair.now;
+    for engine in &mut pair.engines {
+        let extra = engine.data.subflows.get(1).unwrap();
+        assert!(extra.extra.is_some() && extra.session.get_path().is_none());
+        assert!(!extra.needs_path(now, true));
+    }
 }
 
 #[test]
