@@ -15,4 +15,6 @@ pub struct Binding {
     pub hello_sent_at: Nanos,
     /// What a responder has received.
     pub bind: Option<Bind>,
+    /// The `binding_guard` of the engine that has handed it off.
+    pub guard: Option<std::sync::Arc<()>>,
 }

@@ -44,6 +44,7 @@ impl Engine {
         {
             return Err(Rejection::Retry);
         }
+        self.extend_drain();
         let key = self.control.secrets.draw_u64();
         self.admit_hello(now, |registry, engine| {
             registry.admit_initiator(now, hello, source, key, engine)
@@ -124,6 +125,7 @@ impl Engine {
             started_at: now,
             hello_sent_at: now,
             bind: None,
+            guard: None,
         };
         self.route_binding(now, binding);
     }
@@ -138,6 +140,7 @@ impl Engine {
         match self.group.find_subflow_owner(id).filter(can_move) {
             None => self.bind_path(now, binding),
             Some(owner) => {
+                (binding.guard).get_or_insert_with(|| self.control.binding_guard.clone());
                 self.transfer_path(&binding.path, owner);
                 let records = self
                     .data
@@ -158,6 +161,8 @@ impl Engine {
             dialer,
             ..
         } = *binding.admission;
+        // Before the binding's guard is dropped.
+        self.extend_drain();
         let mut notices = Notices::new();
         let mut result = DialResult::Reached(id);
         match self.evaluate_binding(now, &binding, &mut notices) {

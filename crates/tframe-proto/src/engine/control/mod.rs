@@ -20,6 +20,7 @@ mod table_proof;
 mod test_dials;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
@@ -46,6 +47,8 @@ pub(super) struct ControlPlane {
     pub ready_at: Nanos,
     /// By index, the last status of each subflow that has moved to another engine, and when it did.
     pub moved_subflows: FxHashMap<u32, (Nanos, PeerStatus)>,
+    /// Each binding in a hand-off queue has a clone, and keeps the drain of this engine open.
+    pub binding_guard: Arc<()>,
     pub drain_check_at: Nanos,
     pub budget_check_at: Nanos,
 }
@@ -70,6 +73,7 @@ impl ControlPlane {
                     START_DELAY_NS
                 },
             moved_subflows: FxHashMap::default(),
+            binding_guard: Arc::default(),
             drain_check_at: Nanos::MAX,
             budget_check_at: Nanos::MAX,
         }

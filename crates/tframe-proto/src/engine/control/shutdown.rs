@@ -40,7 +40,7 @@ impl Engine {
             && !self.delivery.events.has_events()
     }
 
-    /// Keeps the other engines running for a new reply. Returns false if they may have stopped.
+    /// Keeps the other engines running for a new reply or path. Returns false if they may have stopped.
     #[cold]
     pub(crate) fn extend_drain(&self) -> bool {
         let is_draining = !self.group.is_drained();
@@ -117,6 +117,7 @@ impl Engine {
             !has_sessions
                 && self.delivery.send_budget.get_usage() == Usage::default()
                 && !self.control.handshakes.has_unfinished()
+                && std::sync::Arc::strong_count(&self.control.binding_guard) == 1
                 && self.data.final_packets.is_empty()
                 && self.control.actions.is_empty(),
         );

@@ -63,3 +63,32 @@ fn reply_is_refused_once_the_endpoint_is_closed() {
     let result = pair.engines[1].reply(pair.now, request.id, b"reply".into(), options);
     assert_eq!(result, Err(SendError::Closed));
 }
+
+#[test]
+fn binding_in_a_hand_off_queue_keeps_the_drain_open() {
+    let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[1].config);
+    config.engine_count = 2;
+    let mut engines = Engine::create_group(config, 0);
+    pair.engines[1] = engines.remove(0);
+    pair.send_to(1, 0, 10);
+    pair.run(SECOND);
+    pair.engines[1].evict_path(pair.now);
+    pair.run(100 * MILLISECOND);
+    assert_eq!(pair.engines[1].get_counters().paths_evicted, 1);
+
+    // The subflow's owner finishes its drain, and the other engine accepts the next connection.
+    let mut owner = std::mem::replace(&mut pair.engines[1], engines.remove(0));
+    let deadline = pair.now + 20 * SECOND;
+    owner.shut_down(pair.now, deadline);
+    owner.handle_timers(pair.now);
+    pair.send_to(1, 1, 10);
+    pair.run(10 * MILLISECOND);
+    assert_eq!(pair.engines[0].get_counters().paths_opened, 2);
+    pair.engines[1].shut_down(pair.now, deadline);
+    pair.run(10 * MILLISECOND);
+    assert!(!pair.engines[1].is_closed());
+    owner.handle_timers(pair.now);
+    pair.run(10 * MILLISECOND);
+    assert!(!pair.engines[1].is_closed());
+}

@@ -299,6 +299,7 @@ impl Engine {
         self.route_binding(
             now,
             Binding {
+                guard: None,
                 started_at: path.get_open_time(),
                 path,
                 admission,
