@@ -52,7 +52,9 @@ impl Subflow {
         // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
         // live one redials.
         let may_have_exited = matches!(loss, PathLoss::Forgotten | PathLoss::ResetByPeer);
-        self.redial_deadline = match may_have_exited && !self.has_verified_address {
+        let is_undialable = !self.has_verified_address
+            && (self.dialer.address.is_none() || self.dial_back.get_result() == Some(false));
+        self.redial_deadline = match may_have_exited && is_undialable {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,
         };

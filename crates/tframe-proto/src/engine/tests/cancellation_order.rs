@@ -26,10 +26,14 @@ fn request_is_not_delivered_after_its_cancellation() {
         pair.run(10 * MILLISECOND);
         pair.engines[1].set_delivery_paused(false);
         pair.run(10 * MILLISECOND);
-        let last_event = pair.events[1].last();
+        // A request that is cancelled in the queue causes no event at all.
+        let events = &pair.events[1][..];
         assert!(
-            matches!(last_event, Some(Event::Cancelled(_))),
-            "{last_event:?}"
+            matches!(
+                (events, is_held),
+                ([.., Event::Cancelled(_)], true) | ([], false)
+            ),
+            "{events:?}"
         );
     }
 }

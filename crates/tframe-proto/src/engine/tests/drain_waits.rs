@@ -43,19 +43,21 @@ fn check_drain_after_partition(drain_timeout_ns: Nanos) {
 
 #[test]
 fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
-    let mut pair = create_pair();
-    pair.engines[0].set_forced_tcp(pair.now, None, true);
-    pair.run(100 * MILLISECOND);
-    let [(side, stream), _] = *pair.connections.last().unwrap();
-    // No probe proves the address.
-    pair.run_with(900 * MILLISECOND, |_| Vec::new());
-    pair.connections.clear();
-    pair.engines[side].handle_stream_closed(pair.now, stream, false);
-    pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);
-    pair.run_disconnected(900 * MILLISECOND);
-    assert!(!pair.engines[side].is_closed());
-    pair.run_disconnected(600 * MILLISECOND);
-    assert!(pair.engines[side].is_closed());
+    for is_dialable in [false, true] {
+        let mut pair = create_pair();
+        pair.engines[0].set_forced_tcp(pair.now, None, true);
+        pair.run(100 * MILLISECOND);
+        let [(side, stream), _] = *pair.connections.last().unwrap();
+        let dialer = &mut pair.engines[side].data.subflows.get_mut(0).unwrap().dialer;
+        dialer.address.take_if(|_| !is_dialable);
+        pair.connections.clear();
+        pair.engines[side].handle_stream_closed(pair.now, stream, false);
+        pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);
+        pair.run_disconnected(900 * MILLISECOND);
+        assert!(!pair.engines[side].is_closed());
+        pair.run_disconnected(600 * MILLISECOND);
+        assert_eq!(pair.engines[side].is_closed(), !is_dialable);
+    }
 }
 
 #[test]
