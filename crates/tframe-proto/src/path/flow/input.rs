@@ -219,6 +219,8 @@ impl Flow {
                 std::hint::cold_path();
                 counters.dropped_bad_record += 1;
                 self.has_received_bad_record = true;
+                // LRO can give a tagged segment the window of the record behind it.
+                self.record_tag_rejection();
                 return None;
             };
             self.receiver.add_arrival(
@@ -228,6 +230,14 @@ impl Flow {
             );
             return Some(record);
         }
+    }
+
+    #[cold]
+    fn record_tag_rejection(&mut self) {
+        self.tag_rejection_score = self
+            .tag_rejection_score
+            .saturating_add(TAG_REJECTION_WEIGHT);
+        self.receives_tags &= self.tag_rejection_score < MAX_TAG_REJECTION_SCORE;
     }
 
     /// Passes each run of new bytes in a tagged `packet` to `place_bytes`, and acknowledges it by
@@ -260,10 +270,7 @@ impl Flow {
                 bytes,
             }) {
                 counters.dropped_bad_tag += 1;
-                self.tag_rejection_score = self
-                    .tag_rejection_score
-                    .saturating_add(TAG_REJECTION_WEIGHT);
-                self.receives_tags &= self.tag_rejection_score < MAX_TAG_REJECTION_SCORE;
+                self.record_tag_rejection();
                 return;
             }
             self.tag_rejection_score = self.tag_rejection_score.saturating_sub(1);
