@@ -22,6 +22,8 @@ use crate::wire::tag::{self, SLOT_COUNT};
 const MAX_MESSAGES: usize = 2 * MAX_ANNOUNCEMENTS;
 /// An unscheduled message gets its whole buffer at once while its peer has fewer reservations than this.
 const MAX_PREALLOCATED_MESSAGES: usize = 64;
+/// A peer may always have this many short messages in reassembly, if the receive limit has room.
+const MIN_SHORT_SHARE: usize = 32;
 /// A hole in a message is at most this far from the position of its chunk: twice the largest window.
 const MAX_HOLE_DISTANCE: u64 = 8 << 20;
 /// Bounds the search for a message that has enough time to start.
@@ -170,7 +172,9 @@ impl Reassembly {
     }
 
     fn is_within_share(&self, message: &Incoming, budget: &ReceiveBudget) -> bool {
-        !message.is_short() || self.short_count == 0 || budget.has_short_share(self.short_count)
+        !message.is_short()
+            || self.short_count < MIN_SHORT_SHARE
+            || budget.has_short_share(self.short_count)
     }
 
     /// Returns the best message that has memory or can reserve it.
