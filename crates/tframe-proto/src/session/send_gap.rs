@@ -13,7 +13,7 @@ const TARGET_DIVISOR: u64 = 4;
 /// Below one part in this many of that, it counts as gone.
 const EMPTY_QUEUE_DIVISOR: u64 = 16;
 /// The gap changes by this share of the queue's distance from the target.
-const GAIN: f64 = 0.5;
+const GAIN: f64 = 0.3;
 /// A message that has waited is sent only while it has time for this many round trips and gaps.
 const MIN_REMAINING_ROUND_TRIPS: u64 = TARGET_DIVISOR - 1;
 
