@@ -102,6 +102,11 @@ pub struct Location {
 }
 
 impl Location {
+    /// Returns the advertised address, unless it is the bound one.
+    pub fn get_advertised_address(&self) -> Option<SocketAddr> {
+        Some(self.addresses[0]).filter(|&address| address != self.addresses[1])
+    }
+
     /// Returns the stated address, unless it is on a host with which nothing was exchanged.
     pub fn get_dial_address(&self) -> Option<SocketAddr> {
         Some(self.stated_address)

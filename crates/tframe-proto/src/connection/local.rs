@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
+use super::fence_checks::{FenceDial, MAX_FENCE_DIALS};
 use super::incarnation::{Incarnation, Location, PROCESS_BITS, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
@@ -180,41 +181,28 @@ impl HelloPair {
 }
 
 /// Matches a peer that has reported a successor of this endpoint, and that peer's successors.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 enum Fence {
     Name(String),
     /// A peer with a default name has no successor of that name, only a later one that states the
     /// same two addresses or answers at the same one, which is then both elements. Behind an address
     /// translation that may be a clone or another backend, which no handshake can distinguish.
     Addresses([SocketAddr; 2]),
-}
-
-/// The dials that test a [`FenceMatch::StatedAddress`].
-#[derive(Clone, Copy, Debug)]
-pub(super) struct FenceCheck {
-    pub incarnation: u64,
-    pub address: SocketAddr,
-    pub started_at: Nanos,
-    /// A handshake from this time on causes another dial.
-    pub next_dial_at: Nanos,
-    /// Whether the peer has answered at `address`, or `None` if no endpoint has.
-    pub is_owner: Option<bool>,
-}
-
-/// Why a peer may be the successor of a fenced one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum FenceMatch {
-    /// It only states this address, at which another endpoint may answer.
-    StatedAddress(SocketAddr),
-    Conclusive,
+    /// Behind a translation, the successor may have other addresses. Only a dial of `address` reveals it.
+    Translation {
+        address: SocketAddr,
+        /// Whether the peer has answered at `address`, or has connected from its IP address.
+        is_observed: bool,
+        advertised_address: Option<SocketAddr>,
+    },
 }
 
 /// A peer that has reported a successor of this process. It outlives the engine that learned of it.
 #[derive(Clone, Debug, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FencedPeer {
     name: String,
-    /// See [`Fence::Addresses`].
-    addresses: Option<[SocketAddr; 2]>,
+    /// For a default name, what matches the peer's successors.
+    address_fence: Option<Fence>,
     running_at: Nanos,
 }
 
@@ -329,19 +317,25 @@ impl LocalIdentity {
         let process_name = get_process_name(name, incarnation);
         let fenced_at = self.fences.get(&Fence::Name(process_name.clone())).copied();
         let running_at = fenced_at.unwrap_or(running_at);
-        let address_keys = match is_default_name(name, incarnation) {
-            true => Vec::from_iter(iter_address_keys(location, dialled_addresses).map(Some)),
+        let address_fences = match is_default_name(name, incarnation) {
+            true => Vec::from_iter(
+                list_address_fences(location, dialled_addresses)
+                    .into_iter()
+                    .map(Some),
+            ),
             false => vec![None],
         };
-        for addresses in address_keys {
+        for address_fence in address_fences {
             if fenced_at.is_some()
-                && addresses.is_none_or(|key| self.fences.contains_key(&Fence::Addresses(key)))
+                && address_fence
+                    .as_ref()
+                    .is_none_or(|fence| self.fences.contains_key(fence))
             {
                 continue;
             }
             let peer = FencedPeer {
                 name: process_name.clone(),
-                addresses,
+                address_fence,
                 running_at,
             };
             self.insert_fence(peer.clone());
@@ -358,10 +352,8 @@ impl LocalIdentity {
     }
 
     pub fn insert_fence(&mut self, peer: FencedPeer) {
-        if let Some(addresses) = peer.addresses {
-            self.fences
-                .entry(Fence::Addresses(addresses))
-                .or_insert(peer.running_at);
+        if let Some(fence) = peer.address_fence {
+            self.fences.entry(fence).or_insert(peer.running_at);
         }
         self.fences.insert(Fence::Name(peer.name), peer.running_at);
         while self.fences.len() > MAX_FENCES {
@@ -381,32 +373,78 @@ impl LocalIdentity {
         self.fences.contains_key(&Fence::Addresses([address; 2]))
     }
 
-    /// A clone that was already running beside the reporting peer is not its successor.
-    pub fn match_successor(&self, hellos: &HelloPair, peer: &Incarnation) -> Option<FenceMatch> {
+    /// Returns the dials that show whether `peer` is the successor of a fenced peer, or `None` if the
+    /// handshake shows that it is. A clone that was already running beside the fenced peer is not.
+    pub fn list_fence_dials(
+        &self,
+        hellos: &HelloPair,
+        peer: &Incarnation,
+    ) -> Option<Vec<FenceDial>> {
+        let (mut dials, location) = (Vec::new(), peer.location);
         if !is_default_name(&hellos.remote.name, peer.id) {
-            return None;
+            return Some(dials);
         }
-        iter_address_keys(peer.location, hellos.get_dialled_address())
-            .filter(|&addresses| {
-                // Every clone states these, so the lease's margin would match each one after a while.
-                let is_private = addresses == peer.location.addresses
-                    && peer.location.get_dial_address().is_none();
-                let drift_divisor = if is_private {
-                    AGE_DRIFT_DIVISOR
-                } else {
-                    CLOCK_RATE_DIVISOR
-                };
-                (self.fences.get(&Fence::Addresses(addresses)))
-                    .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
-            })
-            .map(
-                |addresses| match hellos.is_initiator || addresses == peer.location.addresses {
-                    true => FenceMatch::Conclusive,
-                    false => FenceMatch::StatedAddress(addresses[0]),
-                },
-            )
-            .max()
+        for addresses in iter_address_keys(location, hellos.get_dialled_address()) {
+            // Every clone states these, so the lease's margin would match each one after a while.
+            let is_private =
+                addresses == location.addresses && location.get_dial_address().is_none();
+            let drift_divisor = if is_private {
+                AGE_DRIFT_DIVISOR
+            } else {
+                CLOCK_RATE_DIVISOR
+            };
+            if (self.fences.get(&Fence::Addresses(addresses)))
+                .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
+            {
+                if hellos.is_initiator || addresses == location.addresses {
+                    return None;
+                }
+                dials.push(FenceDial {
+                    address: addresses[0],
+                    needs_other_endpoint: true,
+                });
+            }
+        }
+        for (fence, &time) in self.fences.iter().rev() {
+            if let &Fence::Translation {
+                address,
+                is_observed,
+                advertised_address,
+            } = fence
+                && let is_stated = advertised_address.is_some()
+                && advertised_address == location.get_advertised_address()
+                && (is_observed || is_stated)
+                && peer.start.may_follow(time, CLOCK_RATE_DIVISOR)
+                && dials.len() < MAX_FENCE_DIALS
+            {
+                dials.push(FenceDial {
+                    address,
+                    needs_other_endpoint: is_stated,
+                });
+            }
+        }
+        Some(dials)
     }
+}
+
+/// Returns the fences for the successors of a peer with a default name.
+fn list_address_fences(
+    location: Location,
+    dialled_addresses: impl IntoIterator<Item = SocketAddr>,
+) -> Vec<Fence> {
+    let mut addresses = Vec::from_iter(dialled_addresses);
+    let mut fences =
+        Vec::from_iter(iter_address_keys(location, addresses.clone()).map(Fence::Addresses));
+    let advertised_address = location.get_advertised_address();
+    let is_observed = !addresses.is_empty() || location.get_dial_address() == advertised_address;
+    addresses.extend(advertised_address.filter(|_| addresses.is_empty()));
+    addresses.retain(|&address| advertised_address.is_some() || address != location.addresses[1]);
+    fences.extend(addresses.into_iter().map(|address| Fence::Translation {
+        address,
+        is_observed,
+        advertised_address,
+    }));
+    fences
 }
 
 /// Returns `name`, or for a default name what remains of it when its process reattaches to a daemon.

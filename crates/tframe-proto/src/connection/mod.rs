@@ -7,6 +7,7 @@ mod dialer;
 mod extras;
 mod failure;
 mod fallback;
+mod fence_checks;
 mod handshake;
 mod incarnation;
 mod limiter;

@@ -165,6 +165,65 @@ fn peer_that_advertises_a_fenced_address_is_accepted_only_if_another_endpoint_an
 }
 
 #[test]
+fn receiver_that_restarts_with_other_addresses_is_found_at_its_forwarded_port() {
+    let other_port = std::net::SocketAddr::new(get_address(PUBLIC_HOST).ip(), 9000);
+    for advertised_address in [None, Some(other_port), Some(get_address(PUBLIC_HOST + 1))] {
+        for is_dialled in [false, true] {
+            let mut network = Network::default();
+            let start_receiver = |network: &mut Network, host| {
+                let index = network.start_process_with("", host, |config| {
+                    config.advertised_address = advertised_address
+                });
+                network.forwarded_address = Some((get_address(PUBLIC_HOST), index));
+                index
+            };
+            let receiver = start_receiver(&mut network, 1);
+            let predecessor = network.start_process("shard", 2);
+            assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+            supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+            network.kill_process(receiver);
+            // The forwarded port is silent, and then refuses.
+            for host in [5, 6] {
+                let unrelated = network.start_process("", host);
+                assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
+                network.forwarded_address = None;
+            }
+            network.run_for(2 * SECOND);
+            let restarted = start_receiver(&mut network, 9);
+            let outcome = match is_dialled {
+                true => network.send_to_host(predecessor, 9),
+                false => network.send_to_host(restarted, 2),
+            };
+            assert_eq!(
+                outcome,
+                Err(FailureReason::Rejected),
+                "{advertised_address:?}, {is_dialled}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fence_covers_an_advertised_address_that_was_neither_dialled_nor_a_source() {
+    let mut network = Network::default();
+    let start_receiver = |network: &mut Network, host| {
+        network.start_process_with("", host, |config| {
+            config.advertised_address = Some(get_address(PUBLIC_HOST))
+        })
+    };
+    let receiver = start_receiver(&mut network, 1);
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+    supersede_shard(&mut network, predecessor, 1);
+    network.kill_process(receiver);
+    let restarted = start_receiver(&mut network, 9);
+    assert_eq!(
+        network.send_to_host(restarted, 2),
+        Err(FailureReason::Rejected)
+    );
+}
+
+#[test]
 fn fence_covers_the_load_balancer_of_a_receiver_that_was_last_dialled_at_its_own_address() {
     let mut network = Network::default();
     let receiver = network.start_process("", 1);

@@ -107,10 +107,16 @@ impl Registry {
             remote: answer.clone(),
             is_initiator: true,
         };
-        self.finish_fence_checks(sent.recipient_address, answer.incarnation);
+        self.fence_checks
+            .record_answer(sent.recipient_address, Some(answer.incarnation));
         self.forget_other_owner(sent.recipient_address, answer.incarnation);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
+    }
+
+    /// Records that no endpoint listens at `address`.
+    pub fn record_refusal(&mut self, address: SocketAddr) {
+        self.fence_checks.record_answer(address, None);
     }
 
     /// Admits this endpoint as the peer of `dialer`, whose `address` is its own.
@@ -126,7 +132,8 @@ impl Registry {
             remote: self.local.build_hello(address, 0),
             is_initiator: true,
         };
-        self.finish_fence_checks(address, hellos.local.incarnation);
+        self.fence_checks
+            .record_answer(address, Some(hellos.local.incarnation));
         let mut admission = self.assign_subflow(hellos, Some(dialer), engine)?;
         let Admission {
             hellos,

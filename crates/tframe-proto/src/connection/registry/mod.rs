@@ -8,7 +8,6 @@ mod admission;
 mod claim_index;
 mod claims;
 mod extras;
-mod fence_checks;
 #[cfg(test)]
 mod model;
 mod peers;
@@ -27,7 +26,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 pub use verdict::{Acceptance, Completion, Verdict};
 
-use super::local::{FenceCheck, LocalIdentity};
+use super::fence_checks::FenceChecks;
+use super::local::LocalIdentity;
 use super::secret::SecretGenerator;
 use crate::Nanos;
 use crate::config::Config;
@@ -56,7 +56,7 @@ pub enum Notice {
     RenewClaim,
     /// Send a `TestTable` frame.
     TestTable { token: u64 },
-    /// Dial this address, which the peer states, to find out who answers there.
+    /// Dial this address to find out who answers there.
     VerifyAddress(SocketAddr),
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
@@ -128,8 +128,7 @@ pub struct Registry {
     disconnected: LinkedHashSet<SubflowId, FxBuildHasher>,
     /// The keys of the latest hellos that this endpoint has received from itself.
     own_hello_keys: VecDeque<u64>,
-    /// Latest first.
-    fence_checks: VecDeque<FenceCheck>,
+    fence_checks: FenceChecks,
     eviction_count: usize,
     /// Connections with `protects_name`.
     protected_count: usize,
@@ -154,7 +153,7 @@ impl Registry {
             addresses: FxHashMap::default(),
             disconnected: LinkedHashSet::default(),
             own_hello_keys: VecDeque::new(),
-            fence_checks: VecDeque::new(),
+            fence_checks: FenceChecks::default(),
             eviction_count: 0,
             protected_count: 0,
             probe_index: 0,

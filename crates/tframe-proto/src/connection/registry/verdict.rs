@@ -209,7 +209,14 @@ impl Registry {
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
-        self.check_fences(now, admission, &candidate, notices)?;
+        let dials = self
+            .local
+            .list_fence_dials(hellos, &candidate)
+            .ok_or(Rejection::Denied)?;
+        self.fence_checks
+            .evaluate_candidate(now, candidate.id, &dials, |address| {
+                notices.push((admission.subflow, Notice::VerifyAddress(address)))
+            })?;
         let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
         for (id, entry) in self.iter_accepted(admission.peer) {
             subflows.push(id);

@@ -262,8 +262,12 @@ impl Engine {
         if let (DialResult::Failed(failure), Some(address)) = (result, dialled_address)
             && failure.get_fatal_reason().is_some()
         {
-            self.group
-                .with_registry(|registry| registry.forget_owner(address));
+            self.group.with_registry(|registry| {
+                registry.forget_owner(address);
+                if failure == PathLoss::Refused.into() {
+                    registry.record_refusal(address);
+                }
+            });
         }
         let failure = match result {
             DialResult::Failed(failure)
