@@ -135,7 +135,7 @@ fn print_report(args: &MergeArgs) -> anyhow::Result<()> {
     if let Some(endpoint) = report.incomplete_endpoints.first() {
         ensure!(
             !args.expect_no_faults,
-            "the records of {} endpoints do not cover a framed phase, such as endpoint {endpoint}; start every machine before --start, and copy the records after the run has ended",
+            "the records of {} endpoints do not cover a framed phase, such as endpoint {endpoint}; start every machine before --start, pause none, and copy the records after the run has ended",
             report.incomplete_endpoints.len()
         );
     }

@@ -211,6 +211,12 @@ impl Merger<'_> {
         let phase = (phases.get(phase_index as usize))
             .with_context(|| format!("the run has no phase {phase_index}"))?;
         let warm_up_ms = phase.start / MILLISECOND + workload.get_warm_up_ms();
+        let (start_ms, duration_ms) = (
+            phase.start / MILLISECOND,
+            u64::from(workload.duration_s) * 1000,
+        );
+        // The part of `duration_ms` in which the process was paused, and so made no call.
+        let mut missed_ms = 0;
         let incarnation = self.incarnations.entry((source, epoch)).or_default();
         ensure!(
             incarnation.calls.is_empty(),
@@ -242,7 +248,8 @@ impl Merger<'_> {
                 }
                 // A signal also ends a phase with this record.
                 Record::Sessions { .. } | Record::BaselineEnd { .. }
-                    if incarnation.ready_ms <= phase.start / MILLISECOND
+                    if incarnation.ready_ms <= start_ms
+                        && missed_ms <= duration_ms / 2
                         && time_ms >= phase.end / MILLISECOND =>
                 {
                     self.complete_phases.insert((source, phase_index));
@@ -250,6 +257,9 @@ impl Merger<'_> {
                 }
                 Record::Resumed => {
                     paused_ms += delta_ms;
+                    let [first_ms, last_ms] = [time_ms - delta_ms, time_ms]
+                        .map(|ms| ms.clamp(start_ms, start_ms + duration_ms));
+                    missed_ms += last_ms - first_ms;
                     report.pauses += 1;
                     continue;
                 }

@@ -176,6 +176,8 @@ fn only_a_file_from_the_start_to_the_end_of_a_framed_phase_is_complete() {
     for (ready_ms, records, expected) in [
         (-300, &complete[..], &[][..]),
         (100, &complete, &[1]),
+        (0, &[(400, Record::Resumed), complete[0].clone()], &[]),
+        (0, &[(end_ms, Record::Resumed), complete[0].clone()], &[1]),
         (0, &[(end_ms - 1, sessions)], &[1]),
         (0, &[(end_ms, Record::Alive)], &[1]),
     ] {
