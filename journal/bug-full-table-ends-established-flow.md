@@ -1,18 +1,25 @@
-# A full firewall table ended sends by address on an accepted flow
+# A full firewall table ends sends by address on an accepted flow (open)
 
 - **Found by** a model-run fault test, on real processes.
-- **Symptom.** 10 s after the firewall stopped admitting entries, the side that had accepted a flow failed every send to its peer's address as `unreachable` (99 of 199). The flow stayed up and carried the other direction.
-- **Cause.** That side's proof of the peer's address lasts 10 s. Only a probe SYN or a dial renewed it, and each needs a new entry.
-- **Fix.** After an unanswered dial, the peer that last proved the address is asked over the flow to dial this side (`TestTable`). If three such dials get no answer, while their results arrive on the flow, the proof is repeated. A refusal or another endpoint's answer at the address ends that, and so does the end of the flow. Probes and dials continue, so a move is still found within 10 s once the table has room. These dials no longer start the search for unused flows to close.
+- **Symptom.** 10 s after the firewall stops admitting entries, the side that accepted a flow fails every send to its peer's address as `unreachable`, with delivery `no`. The flow stays up, and carries the other direction, replies and sends by name.
+- **Cause.** That side's proof of the peer's address lasts 10 s. Only a probe SYN or a dial renews it, and each needs a new entry.
 
-| Option | Result |
+## The attempt
+
+8e26932 renewed the proof over the flow. Silence at the address was not enough, because the address may have moved to a host that is down. So the peer that had last proved the address dialled this side, and reported the result on the flow. Three unanswered dials in a row counted as a full table. A refusal or another endpoint's answer ended the renewals.
+
+It worked: 199 of 199 sends succeeded in both directions on one entry, 200 simulated schedules passed, and a move to a silent host still failed the sends. But a model-run test then moved the address while the firewall dropped the former owner's new connections. The former owner confirmed 77 to 80 messages more than 10.5 s after the move, in 3 of 3 runs, against none before. A wrong receiver is worse than an explicit failure, so the commit was reverted.
+
+## Why no fix keeps both promises
+
+Take a run with a full table, and the same run in which the firewall also starts to forward the address to another host. That rule applies only to new connections, and none passes. So every endpoint receives the same packets in both runs, and does the same. A system that still delivers after 10 s in the first run delivers to a former owner in the second, which "Right receiver" forbids for a peer that opened the connection.
+
+| Way out | What it gives up |
 |---|---|
-| An echo on the flow, while probes get no answer | Not built. An address that has moved to a host that is down is silent too, and its messages would reach the former owner |
-| Keep one probe's or dial's entry alive | Not built: two entries per pair |
-| Dial from the listening port | Not built: NAT changes the port |
-| **The peer's dial as a control** | This side is known to run and to accept that peer's dials, so only the firewall explains their loss. The results interleave with the dials, which excludes an outage |
+| Each side dials its own connection, which holds the address for as long as it lasts | One entry per pair: the table holds half as many pairs. The former owner still gets the messages in the second run |
+| Dial from the listening port, so that one entry has both addresses | The 10 s limit, as in the attempt. NAT also changes that port |
+| The attempt, only for a peer that is itself bound to the address | The 10 s limit, if a new rule forwards a host's own address elsewhere while no new connection passes |
 
-**What no fix can change.** Take a run with a full table, and the same run in which the firewall also gets a rule that forwards the address elsewhere. The rule applies only to new connections, and none passes, so every endpoint sees the same packets in both. A system that delivers in the first run therefore delivers to the same peer in the second. No other endpoint answers the sender at that address, and a connection that was dialled there behaves in the same way.
+None of these was built.
 
-- **Cost.** Two extension frames, and three SYNs of the peer per renewal. After 10 s without a message, the next one waits for about 0.8 s while the table is full. The peer needs protocol version 4.
-- **Tests.** `crates/tframe-proto/tests/connections/full_table.rs`, of which three check that a former or false owner gets nothing, and `test_full_firewall_table_fails_only_new_pairs`. On real processes, 199 of 199 sends succeed in both directions.
+**Tests.** The expected failures are `test_full_firewall_table_fails_only_new_pairs`, `responders_send_by_address_with_a_full_table` and `accepted_connection_carries_addressed_messages_with_a_full_table`. `test_former_owner_gets_no_message_while_no_connection_reaches_the_new_one` is the second run.

@@ -8,7 +8,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import SYN_ONLY, Network
@@ -203,7 +203,9 @@ def test_client_that_cannot_be_dialled_is_reached_again(lab: Lab, fault: str, ve
     cluster.check_promises(allow_failures=True)
 
 
-@pytest.mark.parametrize("duration_s", [3, LONG_FAULT_S])
+@pytest.mark.parametrize(
+    "duration_s", [3, pytest.param(LONG_FAULT_S, marks=expect_failure("full-table-ends-established-flow"))]
+)
 def test_full_firewall_table_fails_only_new_pairs(lab: Lab, duration_s: int) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     client, server, newcomer = cluster.start_processes(network.hosts)

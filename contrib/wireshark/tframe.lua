@@ -55,9 +55,7 @@ local frame_layouts = {
         "segment_size", "nonce", "echoed_nonce",
     },
     [129] = { "ResolvedRange", "body_length", "number", "count" },
-    [130] = { "TestTable", "body_length", "token" },
-    [131] = { "TableResult", "body_length", "token", "answered" },
-    [132] = { "DialBack", "body_length", "step" },
+    [130] = { "DialBack", "body_length", "step" },
 }
 local extension_layout = { "Extension", "data" }
 

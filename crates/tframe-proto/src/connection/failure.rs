@@ -59,7 +59,7 @@ impl DialFailure {
     }
 
     /// Returns the reason with which all messages fail, if waiting for another dial is useless.
-    pub fn get_fatal_reason(self) -> Option<FailureReason> {
+    pub(super) fn get_fatal_reason(self) -> Option<FailureReason> {
         match self {
             Self::VersionMismatch(peer_version) => {
                 Some(FailureReason::VersionMismatch { peer_version })

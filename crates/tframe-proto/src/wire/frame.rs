@@ -46,9 +46,7 @@ const HOLDING_TIME: u8 = 48;
 const THROTTLE: u8 = 49;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const RESOLVED_RANGE: u8 = offer::FRAME_TYPE + 1;
-const TEST_TABLE: u8 = RESOLVED_RANGE + 1;
-const TABLE_RESULT: u8 = TEST_TABLE + 1;
-const DIAL_BACK: u8 = TABLE_RESULT + 1;
+const DIAL_BACK: u8 = RESOLVED_RANGE + 1;
 const FIRST_UNKNOWN_EXTENSION: u8 = DIAL_BACK + 1;
 
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
@@ -167,14 +165,6 @@ pub enum Frame<'a> {
     /// On a stream, asks for a `Pong`.
     Ping,
     Pong,
-    /// Asks a path's initiator whether a new connection to the address that it dialled gets an answer.
-    TestTable {
-        token: u64,
-    },
-    TableResult {
-        token: u64,
-        is_answered: bool,
-    },
     Closing,
     Drained,
     Goodbye,
@@ -225,16 +215,6 @@ fn write_range(buffer: &mut Vec<u8>, frame_type: u8, range: &Range<u64>) {
     write_fields(buffer, frame_type, [range.start, range.end - range.start]);
 }
 
-/// Writes a frame whose `fields` follow a length prefix.
-fn write_extension(buffer: &mut Vec<u8>, frame_type: u8, fields: &[u64]) {
-    let mut body = Vec::new();
-    for &field in fields {
-        write_integer(&mut body, field);
-    }
-    buffer.push(frame_type);
-    write_bytes(buffer, &body);
-}
-
 impl Frame<'_> {
     /// Appends the frame to `buffer`.
     #[inline(always)]
@@ -281,14 +261,12 @@ impl Frame<'_> {
                 write_fields(buffer, REFUSE, [number, refusal as u64])
             }
             Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
-            Self::ResolvedRange(ref range) => write_extension(
-                buffer,
-                RESOLVED_RANGE,
-                &[range.start, range.end - range.start],
-            ),
-            Self::TestTable { token } => write_extension(buffer, TEST_TABLE, &[token]),
-            Self::TableResult { token, is_answered } => {
-                write_extension(buffer, TABLE_RESULT, &[token, is_answered.into()])
+            Self::ResolvedRange(ref range) => {
+                let mut body = Vec::new();
+                write_integer(&mut body, range.start);
+                write_integer(&mut body, range.end - range.start);
+                buffer.push(RESOLVED_RANGE);
+                write_bytes(buffer, &body);
             }
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
             Self::Echo {
@@ -455,16 +433,6 @@ impl<'a> Reader<'a> {
             }),
             offer::FRAME_TYPE => Frame::Offer(Box::new(Offer::decode(self.read_bytes()?)?)),
             RESOLVED_RANGE => Frame::ResolvedRange(Reader(self.read_bytes()?).read_range()?),
-            TEST_TABLE => Frame::TestTable {
-                token: Reader(self.read_bytes()?).read_integer()?,
-            },
-            TABLE_RESULT => {
-                let mut body = Reader(self.read_bytes()?);
-                Frame::TableResult {
-                    token: body.read_integer()?,
-                    is_answered: body.read_integer()? & 1 != 0,
-                }
-            }
             DIAL_BACK => Frame::DialBack(match Reader(self.read_bytes()?).read_integer()? {
                 0 => DialBack::Request,
                 1 => DialBack::Succeeded,

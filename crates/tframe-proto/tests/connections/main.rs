@@ -1,7 +1,6 @@
 //! Handshakes, names and redials between several engines, in virtual time.
 
 mod background_dials;
-mod full_table;
 mod handshakes;
 mod names;
 mod network;

@@ -261,6 +261,23 @@ fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_a
     assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
 }
 
+/// See `journal/bug-full-table-ends-established-flow.md`.
+#[test]
+#[should_panic(expected = "the proof of the address has expired")]
+fn accepted_connection_carries_addressed_messages_with_a_full_table() {
+    let mut network = Network::default();
+    let [initiator, responder] = [1, 2].map(|host| network.start_process("", host));
+    assert_eq!(network.send_to_host(initiator, 2), Ok(()));
+    assert_eq!(network.send_to_host(responder, 1), Ok(()));
+    network.is_table_full = true;
+    for _ in 0..20 {
+        network.run_for(SECOND);
+        assert_eq!(network.send_to_host(initiator, 2), Ok(()));
+        let outcome = network.send_to_host(responder, 1);
+        assert_eq!(outcome, Ok(()), "the proof of the address has expired");
+    }
+}
+
 #[test]
 fn idle_client_behind_a_one_way_firewall_recovers_within_a_second() {
     let mut network = Network::default();

@@ -78,8 +78,6 @@ pub enum DialPurpose {
 pub enum DialTest {
     /// Whether a SYN passes the firewall's table.
     Table,
-    /// The same, for the peer's `TestTable` frame with this token.
-    Requested(u64),
     /// Whether the peer of a stalled flow sends its offer promptly.
     Stall,
     /// Whether the initiator of a path can be dialled.

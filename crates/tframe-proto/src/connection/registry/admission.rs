@@ -109,7 +109,6 @@ impl Registry {
         };
         self.fence_checks
             .record_answer(sent.recipient_address, Some(answer.incarnation));
-        self.forget_other_owner(sent.recipient_address, answer.incarnation);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
     }

@@ -37,36 +37,12 @@ pub(super) struct RemoteClaim {
     pub was_unanswered: bool,
 }
 
-/// The connection whose peer gave the latest answer at an address that it was not dialled at.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Owner {
-    pub subflow: SubflowId,
-    /// When the open `TestTable` was sent, which is also its token.
-    pub requested_at: Option<Nanos>,
-    /// The peer's test dials in a row that got no answer.
-    pub unanswered_count: u32,
-    /// Its test dials that got one.
-    pub answered_count: u32,
-}
-
-impl Owner {
-    pub fn new(subflow: SubflowId) -> Self {
-        Self {
-            subflow,
-            requested_at: None,
-            unanswered_count: 0,
-            answered_count: 0,
-        }
-    }
-}
-
 /// Indexes the claims of all connections. A later claim replaces one with the same key.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ClaimIndex {
     /// Each token by its `id`, with the last port that it answered and the earliest time of the next answer to it.
     pub local: FxHashMap<u32, (ClaimToken, (u16, Nanos))>,
     pub remote: FxHashMap<SocketAddr, RemoteClaim>,
-    pub owners: FxHashMap<SocketAddr, Owner>,
     /// When the last probe was scheduled, and within which time.
     pub last_probe_window: (Nanos, Nanos),
 }

@@ -6,7 +6,7 @@
 
 use std::net::SocketAddr;
 
-use super::claim_index::{ClaimProbe, Owner};
+use super::claim_index::ClaimProbe;
 use super::{Notice, Notices, Registry};
 use crate::Nanos;
 use crate::event::SubflowId;
@@ -17,7 +17,7 @@ use crate::timeouts::{
 use crate::wire::claim::ClaimToken;
 
 impl Registry {
-    pub(super) fn get_proof(&self, id: SubflowId) -> Option<(SocketAddr, Nanos)> {
+    fn get_proof(&self, id: SubflowId) -> Option<(SocketAddr, Nanos)> {
         self.get_entry(id)?.connection?.proof
     }
 
@@ -97,7 +97,6 @@ impl Registry {
             return vec![(claimant, Notice::BindClaim)];
         }
         self.claims.remote.remove(&address);
-        self.forget_owner(address);
         match self.find_address(address) == Some(claimant) {
             true => self.expire_proof(claimant),
             false => {
@@ -158,10 +157,8 @@ impl Registry {
 
     /// Records that the peer of a connection answered at `address` after `asked_at`.
     pub(super) fn record_proof(&mut self, id: SubflowId, address: SocketAddr, asked_at: Nanos) {
-        self.forget_ownership(id);
         if let Some(connection) = &mut self.entries[id.index as usize].connection {
             connection.proof = Some((address, asked_at + CLAIM_LIFETIME_NS));
-            self.claims.owners.insert(address, Owner::new(id));
         }
     }
 

@@ -11,7 +11,6 @@ mod extras;
 #[cfg(test)]
 mod model;
 mod peers;
-mod table_proof;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -54,8 +53,6 @@ pub enum Notice {
     BindClaim,
     /// The proof of the subflow's address expires soon.
     RenewClaim,
-    /// Send a `TestTable` frame.
-    TestTable { token: u64 },
     /// Dial this address to find out who answers there.
     VerifyAddress(SocketAddr),
     /// End the wait before the next dial, because an endpoint states the address.
@@ -98,8 +95,6 @@ struct Entry {
     /// Whether a dial has waited for a claim of `address` since the last connection.
     has_awaited_claim: bool,
     has_reconnected: bool,
-    /// The peer's `TestTable` frames are ignored before this time.
-    next_table_test_at: Nanos,
     /// The address whose messages the subflow carries, or dials for if it has no connection.
     address: Option<SocketAddr>,
     /// When the latest hello was admitted, unless a handshake has had a final verdict since.
@@ -363,7 +358,6 @@ impl Registry {
 
     fn set_connection(&mut self, id: SubflowId, connection: Option<Connection>) {
         self.retire_extras(id);
-        self.forget_ownership(id);
         let entry = &mut self.entries[id.index as usize];
         entry.has_awaited_claim = false;
         let previous = std::mem::replace(&mut entry.connection, connection);

@@ -1,7 +1,7 @@
 //! Opening paths to a peer's address.
 
 use crate::connection::{
-    AddressState, DialFailure, DialResult, MessageFailure, Notices, add_jitter, yields_first_dial,
+    AddressState, DialFailure, DialResult, MessageFailure, add_jitter, yields_first_dial,
 };
 use crate::engine::Engine;
 use crate::engine::group::Handoff;
@@ -258,16 +258,11 @@ impl Engine {
         };
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
         let address_state = subflow.dialer.redial.get_address_state();
-        let dialled_address = subflow.dialer.address;
-        if let (DialResult::Failed(failure), Some(address)) = (result, dialled_address)
-            && failure.get_fatal_reason().is_some()
+        if let (DialResult::Failed(DialFailure::Lost(PathLoss::Refused)), Some(address)) =
+            (result, subflow.dialer.address)
         {
-            self.group.with_registry(|registry| {
-                registry.forget_owner(address);
-                if failure == PathLoss::Refused.into() {
-                    registry.record_refusal(address);
-                }
-            });
+            self.group
+                .with_registry(|registry| registry.record_refusal(address));
         }
         let failure = match result {
             DialResult::Failed(failure)
@@ -359,14 +354,7 @@ impl Engine {
                 .handle_failure(now, failure, has_path, &mut self.random);
         self.apply_message_failure(index, message_failure);
         if failure == DialFailure::Unanswered {
-            let mut notices = Notices::new();
-            let may_renew_proof = dialled_address.is_some_and(|address| {
-                self.group.with_registry(|registry| {
-                    registry.request_table_test(now, address, &mut notices)
-                })
-            });
-            self.route_notices(now, notices);
-            if !is_background && !may_renew_proof {
+            if !is_background {
                 self.begin_table_check(now);
             }
             if let Some(probe) = self

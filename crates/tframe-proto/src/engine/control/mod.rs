@@ -16,7 +16,6 @@ mod reattachment;
 mod shutdown;
 mod stalls;
 mod table_check;
-mod table_proof;
 mod test_dials;
 
 use std::collections::VecDeque;

@@ -48,7 +48,6 @@ impl Engine {
                 subflow.session.request_echo(now)
             }
             Notice::Reroute => self.reroute_messages(now, id),
-            Notice::TestTable { token } => subflow.session.push_control(Frame::TestTable { token }),
             Notice::BindClaim => {
                 self.bind_claim(now, id);
                 self.advance_dial_back(now, id);

@@ -4,7 +4,7 @@ use crate::Nanos;
 use crate::connection::{DialFailure, DialPlan, DialPurpose, DialTest};
 use crate::engine::Engine;
 use crate::event::SubflowId;
-use crate::timeouts::{CONNECT_TIMEOUT_NS, MAX_FIRST_CONNECT_TIMEOUT_NS};
+use crate::timeouts::MAX_FIRST_CONNECT_TIMEOUT_NS;
 
 impl Engine {
     /// Returns `None` if the subflow has no address.
@@ -14,21 +14,13 @@ impl Engine {
         id: SubflowId,
         test: DialTest,
     ) -> Option<()> {
-        let subflow = self.data.subflows.find(id)?;
-        let address = subflow.dialer.address?;
-        let connect_timeout_ns = match (test, subflow.session.get_path()) {
-            // Messages may wait for several of these in a row.
-            (DialTest::Requested(_), Some(path)) => {
-                (4 * path.get_rtt()).clamp(CONNECT_TIMEOUT_NS, MAX_FIRST_CONNECT_TIMEOUT_NS)
-            }
-            _ => MAX_FIRST_CONNECT_TIMEOUT_NS,
-        };
+        let address = self.data.subflows.find(id)?.dialer.address?;
         let plan = DialPlan {
             purpose: DialPurpose::Test(test),
             local_port: None,
             segment_limit: None,
             keeps_ephemeral_port: false,
-            connect_timeout_ns,
+            connect_timeout_ns: MAX_FIRST_CONNECT_TIMEOUT_NS,
         };
         self.begin_dial(now, id, address, plan);
         Some(())
@@ -45,7 +37,6 @@ impl Engine {
     ) {
         match test {
             DialTest::Table => self.finish_table_test(now, result),
-            DialTest::Requested(token) => self.send_table_result(id, token, result),
             DialTest::DialBack => _ = self.finish_dial_back_test(now, id, started_at, result),
             DialTest::Cancelled => {}
             DialTest::Stall => _ = self.finish_stall_test(now, id, started_at, result),

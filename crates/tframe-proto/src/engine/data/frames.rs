@@ -615,15 +615,6 @@ impl Engine {
                     subflow.report_event(PeerEvent::Closing, &mut self.delivery.events);
                 }
             }
-            Some(Frame::TestTable { token }) => {
-                self.handle_table_request(now, index, token);
-                return Ok(());
-            }
-            Some(Frame::TableResult { token, is_answered }) => {
-                let id = subflow.id;
-                self.handle_table_result(now, id, token, is_answered);
-                return Ok(());
-            }
             Some(Frame::Ping) => session.get_stream_mut()?.handle_ping(),
             Some(Frame::Pong) => session.get_stream_mut()?.handle_pong(now),
             Some(Frame::Drained) => session.handle_drained(),
