@@ -178,13 +178,19 @@ def test_live_client_keeps_its_name_at_the_flow_budget(lab: Lab, path: str, is_b
     assert takeover_s < 1
 
 
-@pytest.mark.parametrize("is_used", [False, True], ids=["first_message", "renewal"])
-def test_forwarded_port_moves_while_the_connection_of_its_old_owner_stays(lab: Lab, is_used: bool) -> None:
+@pytest.mark.parametrize(
+    ("is_used", "idle_s"),
+    [(False, 0.1), (False, 2), (True, 0.1)],
+    ids=["first_message", "late_first_message", "renewal"],
+)
+def test_forwarded_port_moves_while_the_connection_of_its_old_owner_stays(
+    lab: Lab, is_used: bool, idle_s: float
+) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     client, old_owner, new_owner = cluster.start_processes(network.hosts)
     destination = Destination(old_owner.address, Ownership(old_owner.address, new_owner.address))
     lab.check_delivery(old_owner, by_address(client), client)
-    cluster.run_for(0.1)
+    cluster.run_for(idle_s)
     if is_used:
         lab.check_delivery(client, destination, old_owner)
         cluster.add_load(Load(client, [destination], 50))

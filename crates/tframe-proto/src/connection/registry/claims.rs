@@ -87,21 +87,26 @@ impl Registry {
 
     /// Ends the probe of `address` with its answer.
     pub fn finish_claim_probe(&mut self, address: SocketAddr, is_proven: bool) -> Notices {
+        let (holder, waiting) = (
+            self.find_address(address),
+            self.find_waiting_subflow(address),
+        );
         let Some(claim) = self.claims.remote.get_mut(&address) else {
             return Notices::new();
         };
         let claimant = claim.claimant;
         if let Some(probe) = claim.probe.take().filter(|_| is_proven) {
             claim.was_unanswered = false;
-            self.record_proof(claimant, address, probe.started_at);
+            // The first proof must follow the first message, because the address may move until then.
+            if holder == Some(claimant) || waiting.is_some() {
+                self.record_proof(claimant, address, probe.started_at);
+            }
             return vec![(claimant, Notice::BindClaim)];
         }
         self.claims.remote.remove(&address);
-        match self.find_address(address) == Some(claimant) {
+        match holder == Some(claimant) {
             true => self.expire_proof(claimant),
-            false => {
-                Notices::from_iter(self.find_waiting_subflow(address).zip(Some(Notice::Redial)))
-            }
+            false => Notices::from_iter(waiting.zip(Some(Notice::Redial))),
         }
     }
 

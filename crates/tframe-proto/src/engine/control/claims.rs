@@ -275,6 +275,9 @@ impl Engine {
     }
 
     pub(super) fn bind_claim(&mut self, now: Nanos, id: SubflowId) {
+        if let Some(subflow) = self.data.subflows.find(id) {
+            subflow.has_verified_address = true;
+        }
         let mut notices = Notices::new();
         self.group
             .with_registry(|registry| registry.bind_claim(now, id, &mut notices));
