@@ -16,19 +16,11 @@ const MAX_CHECKS: usize = 1024;
 /// The wait for the answers. It covers one lost SYN, and leaves time to connect within a second.
 const CHECK_TIMEOUT_NS: Nanos = REDIAL_NS / 2;
 
-/// A candidate that answers at `address` is refused.
-#[derive(Clone, Copy, Debug)]
-pub struct FenceDial {
-    pub address: SocketAddr,
-    /// Whether it is also refused if nobody answers, because it advertises the fenced peer's address.
-    pub needs_other_endpoint: bool,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 struct DialledAddress {
     next_dial_at: Nanos,
-    /// The serial number of the latest answer, and its incarnation or `None` for a refusal.
-    answer: (u64, Option<u64>),
+    /// The serial number of the latest answer or refusal.
+    answer_serial: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,15 +42,16 @@ pub struct FenceChecks {
 }
 
 impl FenceChecks {
-    /// Fails if `incarnation` is, or may be, a successor. Calls `start_dial` for each due one of `dials`.
+    /// Fails if `incarnation` answers at one of `addresses`, or while that is open. Calls `start_dial` for
+    /// each address whose dial is due.
     pub fn evaluate_candidate(
         &mut self,
         now: Nanos,
         incarnation: u64,
-        dials: &[FenceDial],
+        addresses: &[SocketAddr],
         mut start_dial: impl FnMut(SocketAddr),
     ) -> Result<(), Rejection> {
-        if dials.is_empty() {
+        if addresses.is_empty() {
             return Ok(());
         }
         while self.checks.len() > MAX_CHECKS {
@@ -78,29 +71,21 @@ impl FenceChecks {
             } => (started_at, last_serial),
             FenceCheck::Finished(result) => return result,
         };
-        let (mut is_waiting, mut is_denied) = (false, false);
-        for dial in dials {
+        let mut is_waiting = false;
+        for &address in addresses {
             let state = self
                 .addresses
-                .entry(dial.address)
+                .entry(address)
                 .or_insert_with(Default::default);
-            let has_answer = state.answer.0 > last_serial;
-            if has_answer && (state.answer.1.is_some() || !dial.needs_other_endpoint) {
-                continue;
-            }
-            if now >= state.next_dial_at {
-                state.next_dial_at = now + REDIAL_NS;
-                start_dial(dial.address);
-            }
-            if !has_answer && now < started_at + CHECK_TIMEOUT_NS {
+            if state.answer_serial <= last_serial {
                 is_waiting = true;
-            } else {
-                is_denied |= dial.needs_other_endpoint;
+                if now >= state.next_dial_at {
+                    state.next_dial_at = now + CHECK_TIMEOUT_NS;
+                    start_dial(address);
+                }
             }
         }
-        if is_denied {
-            return Err(Rejection::Denied);
-        } else if is_waiting {
+        if is_waiting && now < started_at + CHECK_TIMEOUT_NS {
             return Err(Rejection::Retry);
         }
         *check = FenceCheck::Finished(Ok(()));
@@ -113,12 +98,10 @@ impl FenceChecks {
             return;
         };
         self.last_serial += 1;
-        state.answer = (self.last_serial, incarnation);
-        if let Some(incarnation) = incarnation {
-            state.next_dial_at = 0;
-            if let Some(check) = self.checks.get_mut(&incarnation) {
-                *check = FenceCheck::Finished(Err(Rejection::Denied));
-            }
+        state.answer_serial = self.last_serial;
+        state.next_dial_at = 0;
+        if let Some(check) = incarnation.and_then(|id| self.checks.get_mut(&id)) {
+            *check = FenceCheck::Finished(Err(Rejection::Denied));
         }
     }
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
-use super::fence_checks::{FenceDial, MAX_FENCE_DIALS};
+use super::fence_checks::MAX_FENCE_DIALS;
 use super::incarnation::{Incarnation, Location, PROCESS_BITS, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
@@ -188,13 +188,10 @@ enum Fence {
     /// same two addresses or answers at the same one, which is then both elements. Behind an address
     /// translation that may be a clone or another backend, which no handshake can distinguish.
     Addresses([SocketAddr; 2]),
-    /// Behind a translation, the successor may have other addresses. Only a dial of `address` reveals it.
-    Translation {
-        address: SocketAddr,
-        /// Whether the peer has answered at `address`, or has connected from its IP address.
-        is_observed: bool,
-        advertised_address: Option<SocketAddr>,
-    },
+    /// An address that the peer advertises, whether or not it has answered there.
+    Advertised(SocketAddr),
+    /// A translated address of the peer. Its successor may state other addresses, so only a dial reveals it.
+    Translated(SocketAddr),
 }
 
 /// A peer that has reported a successor of this process. It outlives the engine that learned of it.
@@ -373,57 +370,44 @@ impl LocalIdentity {
         self.fences.contains_key(&Fence::Addresses([address; 2]))
     }
 
-    /// Returns the dials that show whether `peer` is the successor of a fenced peer, or `None` if the
-    /// handshake shows that it is. A clone that was already running beside the fenced peer is not.
-    pub fn list_fence_dials(
-        &self,
-        hellos: &HelloPair,
-        peer: &Incarnation,
-    ) -> Option<Vec<FenceDial>> {
-        let (mut dials, location) = (Vec::new(), peer.location);
-        if !is_default_name(&hellos.remote.name, peer.id) {
-            return Some(dials);
-        }
-        for addresses in iter_address_keys(location, hellos.get_dialled_address()) {
-            // Every clone states these, so the lease's margin would match each one after a while.
-            let is_private =
-                addresses == location.addresses && location.get_dial_address().is_none();
-            let drift_divisor = if is_private {
-                AGE_DRIFT_DIVISOR
-            } else {
-                CLOCK_RATE_DIVISOR
-            };
-            if (self.fences.get(&Fence::Addresses(addresses)))
+    /// A clone that was already running beside the reporting peer is not its successor.
+    pub fn is_successor_fenced(&self, hellos: &HelloPair, peer: &Incarnation) -> bool {
+        let location = peer.location;
+        let may_follow = |fence, drift_divisor| {
+            (self.fences.get(&fence))
                 .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
-            {
-                if hellos.is_initiator || addresses == location.addresses {
-                    return None;
+        };
+        is_default_name(&hellos.remote.name, peer.id)
+            && (iter_address_keys(location, hellos.get_dialled_address()).any(|addresses| {
+                // Every clone states these, so the lease's margin would match each one after a while.
+                let is_private =
+                    addresses == location.addresses && location.get_dial_address().is_none();
+                let drift_divisor = if is_private {
+                    AGE_DRIFT_DIVISOR
+                } else {
+                    CLOCK_RATE_DIVISOR
+                };
+                may_follow(Fence::Addresses(addresses), drift_divisor)
+            }) || (location.get_advertised_address())
+                .is_some_and(|address| may_follow(Fence::Advertised(address), CLOCK_RATE_DIVISOR)))
+    }
+
+    /// Returns the addresses at which `peer` answers only if it is the successor of a fenced peer.
+    pub fn list_fence_dials(&self, name: &str, peer: &Incarnation) -> Vec<SocketAddr> {
+        if !is_default_name(name, peer.id) {
+            return Vec::new();
+        }
+        let addresses = self
+            .fences
+            .iter()
+            .rev()
+            .filter_map(|(fence, &time)| match *fence {
+                Fence::Translated(address) if peer.start.may_follow(time, CLOCK_RATE_DIVISOR) => {
+                    Some(address)
                 }
-                dials.push(FenceDial {
-                    address: addresses[0],
-                    needs_other_endpoint: true,
-                });
-            }
-        }
-        for (fence, &time) in self.fences.iter().rev() {
-            if let &Fence::Translation {
-                address,
-                is_observed,
-                advertised_address,
-            } = fence
-                && let is_stated = advertised_address.is_some()
-                && advertised_address == location.get_advertised_address()
-                && (is_observed || is_stated)
-                && peer.start.may_follow(time, CLOCK_RATE_DIVISOR)
-                && dials.len() < MAX_FENCE_DIALS
-            {
-                dials.push(FenceDial {
-                    address,
-                    needs_other_endpoint: is_stated,
-                });
-            }
-        }
-        Some(dials)
+                _ => None,
+            });
+        addresses.take(MAX_FENCE_DIALS).collect()
     }
 }
 
@@ -432,18 +416,13 @@ fn list_address_fences(
     location: Location,
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
 ) -> Vec<Fence> {
-    let mut addresses = Vec::from_iter(dialled_addresses);
-    let mut fences =
-        Vec::from_iter(iter_address_keys(location, addresses.clone()).map(Fence::Addresses));
-    let advertised_address = location.get_advertised_address();
-    let is_observed = !addresses.is_empty() || location.get_dial_address() == advertised_address;
-    addresses.extend(advertised_address.filter(|_| addresses.is_empty()));
-    addresses.retain(|&address| advertised_address.is_some() || address != location.addresses[1]);
-    fences.extend(addresses.into_iter().map(|address| Fence::Translation {
-        address,
-        is_observed,
-        advertised_address,
-    }));
+    let mut fences = Vec::from_iter(location.get_advertised_address().map(Fence::Advertised));
+    for addresses in iter_address_keys(location, dialled_addresses) {
+        fences.push(Fence::Addresses(addresses));
+        if addresses[1] != location.addresses[1] {
+            fences.push(Fence::Translated(addresses[1]));
+        }
+    }
     fences
 }
 

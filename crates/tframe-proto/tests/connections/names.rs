@@ -139,7 +139,7 @@ fn start_translated_process(network: &mut Network, host: u8) -> usize {
 }
 
 #[test]
-fn peer_that_advertises_a_fenced_address_is_accepted_only_if_another_endpoint_answers_there() {
+fn peer_that_advertises_a_fenced_address_is_refused_whoever_answers_there() {
     for owner in ["receiver", "newcomer", "nobody"] {
         let mut network = Network::default();
         let receiver = start_translated_process(&mut network, 1);
@@ -148,14 +148,14 @@ fn peer_that_advertises_a_fenced_address_is_accepted_only_if_another_endpoint_an
         assert_eq!(network.send_to_host(receiver, 2), Ok(()));
         supersede_shard(&mut network, predecessor, PUBLIC_HOST);
         let newcomer = start_translated_process(&mut network, 9);
-        let (listener, expected) = match owner {
-            "receiver" => (Some(receiver), Ok(())),
-            "newcomer" => (Some(newcomer), Err(FailureReason::Rejected)),
-            _ => (None, Err(FailureReason::Rejected)),
+        let listener = match owner {
+            "receiver" => Some(receiver),
+            "newcomer" => Some(newcomer),
+            _ => None,
         };
         network.forwarded_address = listener.map(|index| (get_address(PUBLIC_HOST), index));
         let outcome = network.send_message(newcomer, get_address(2).into(), 2 * SECOND);
-        assert_eq!(outcome, expected, "owner {owner}");
+        assert_eq!(outcome, Err(FailureReason::Rejected), "owner {owner}");
         network.kill_process(receiver);
         network.forwarded_address = Some((get_address(PUBLIC_HOST), newcomer));
         network.run_for(SECOND);

@@ -209,10 +209,10 @@ impl Registry {
             location: hellos.get_remote_location(),
             secret: self.local.unmask_secret(hellos, credentials),
         };
-        let dials = self
-            .local
-            .list_fence_dials(hellos, &candidate)
-            .ok_or(Rejection::Denied)?;
+        if self.local.is_successor_fenced(hellos, &candidate) {
+            return Err(Rejection::Denied);
+        }
+        let dials = self.local.list_fence_dials(&hellos.remote.name, &candidate);
         self.fence_checks
             .evaluate_candidate(now, candidate.id, &dials, |address| {
                 notices.push((admission.subflow, Notice::VerifyAddress(address)))

@@ -325,7 +325,6 @@ impl Engine {
 
     /// Dials `address` without a message, so that the registry learns who answers there.
     pub(super) fn verify_address(&mut self, now: Nanos, address: SocketAddr) -> Option<()> {
-        (self.is_ip_allowed(address.ip()) && address.port() != 0).then_some(())?;
         let verifier = self
             .group
             .with_registry(|registry| registry.add_unaddressed_subflow(self.index))?;
