@@ -10,16 +10,15 @@
 
 It worked: 199 of 199 sends succeeded in both directions on one entry, 200 simulated schedules passed, and a move to a silent host still failed the sends. But a model-run test then moved the address while the firewall dropped the former owner's new connections. The former owner confirmed 77 to 80 messages more than 10.5 s after the move, in 3 of 3 runs, against none before. A wrong receiver is worse than an explicit failure, so the commit was reverted.
 
-## Why no fix keeps both promises
+## Why it cannot be repaired
 
-Take a run with a full table, and the same run in which the firewall also starts to forward the address to another host. That rule applies only to new connections, and none passes. So every endpoint receives the same packets in both runs, and does the same. A system that still delivers after 10 s in the first run delivers to a former owner in the second, which "Right receiver" forbids for a peer that opened the connection.
+Take a run with a full table, and the same run in which the firewall also starts to forward the address to another host. That rule applies only to new connections, and none passes. So every endpoint receives the same packets in both runs, and nothing on a flow from a dial port can prove the address. The attempt also lost its proof whenever a pause replaced the flow.
 
-| Way out | What it gives up |
+A fix needs an entry whose own 4-tuple has the address, so that the peer answers there for as long as the entry lasts. Two are untried:
+
+| Option | Cost |
 |---|---|
-| Each side dials its own connection, which holds the address for as long as it lasts | One entry per pair: the table holds half as many pairs. The former owner still gets the messages in the second run |
-| Dial from the listening port, so that one entry has both addresses | The 10 s limit, as in the attempt. NAT also changes that port |
-| The attempt, only for a peer that is itself bound to the address | The 10 s limit, if a new rule forwards a host's own address elsewhere while no new connection passes |
-
-None of these was built.
+| Keep a dialled connection in each direction | Two entries per pair, so the table holds half as many pairs |
+| Dial from the listening port | A redesign of the handshake, for simultaneous opens and unanswered SYNs. NAT may change that port |
 
 **Tests.** The expected failures are `test_full_firewall_table_fails_only_new_pairs`, `responders_send_by_address_with_a_full_table` and `accepted_connection_carries_addressed_messages_with_a_full_table`. `test_former_owner_gets_no_message_while_no_connection_reaches_the_new_one` is the second run.

@@ -85,6 +85,10 @@ fn proofs_of_400_pairs_within_10_ms_take_one_further_firewall_entry() {
     assert_eq!(messages.delivered, messages.offered);
     assert_eq!(report.network.firewall_entries, 400);
     assert!(
+        peak_entries <= 410,
+        "{peak_entries} entries exceed the known peak"
+    );
+    assert!(
         peak_entries <= 401,
         "{peak_entries} entries: journal/bug-proof-burst-takes-firewall-entries.md"
     );

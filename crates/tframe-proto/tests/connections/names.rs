@@ -250,6 +250,20 @@ fn fence_covers_the_load_balancer_of_a_receiver_that_was_last_dialled_at_its_own
     );
 }
 
+/// See `journal/bug-unadvertised-port-takes-second-entry.md`.
+#[test]
+#[should_panic(expected = "the pair has a second connection")]
+fn forwarded_port_that_is_not_advertised_takes_no_second_connection() {
+    let mut network = Network::default();
+    let [inside, outside] = [1, 2].map(|host| network.start_process("", host));
+    network.processes[inside].listener_address = Some(get_address(PUBLIC_HOST));
+    network.processes[inside].source_address = get_address(PUBLIC_HOST);
+    assert_eq!(network.send_to_host(inside, 2), Ok(()));
+    assert_eq!(network.send_to_host(outside, PUBLIC_HOST), Ok(()));
+    let counters = network.processes[outside].engine.get_counters();
+    assert_eq!(counters.paths_opened, 1, "the pair has a second connection");
+}
+
 /// Lets a successor of `predecessor` reach `receiver_host`, and kills it.
 fn supersede_shard(network: &mut Network, predecessor: usize, receiver_host: u8) {
     let successor = network.start_process_with("shard", 3, |config| config.fencing_token = Some(1));

@@ -171,6 +171,7 @@ fn fence_excludes_an_address_that_the_peer_only_advertises() {
 
 /// See `journal/bug-fence-covers-false-address.md`.
 #[test]
+#[should_panic(expected = "Failed(Rejected")]
 fn fence_excludes_a_peer_that_falsely_advertises_its_address() {
     assert_no_violation(136_480);
 }

@@ -85,28 +85,36 @@ impl Registry {
         self.claims.remote.get(&address)?.probe
     }
 
-    /// Ends the probe of `address` with its answer.
-    pub fn finish_claim_probe(&mut self, address: SocketAddr, is_proven: bool) -> Notices {
+    /// Ends a successful probe without a proof, if nothing waits for `address`. The first proof must
+    /// follow the first message, because the address may move until then.
+    pub fn finish_unrequested_probe(&mut self, address: SocketAddr) -> Option<Notices> {
         let (holder, waiting) = (
             self.find_address(address),
             self.find_waiting_subflow(address),
         );
+        let claim = (self.claims.remote.get_mut(&address))
+            .filter(|claim| waiting.is_none() && holder != Some(claim.claimant))?;
+        (claim.probe, claim.was_unanswered) = (None, false);
+        Some(vec![(claim.claimant, Notice::BindClaim)])
+    }
+
+    /// Ends the probe of `address` with its answer.
+    pub fn finish_claim_probe(&mut self, address: SocketAddr, is_proven: bool) -> Notices {
         let Some(claim) = self.claims.remote.get_mut(&address) else {
             return Notices::new();
         };
         let claimant = claim.claimant;
         if let Some(probe) = claim.probe.take().filter(|_| is_proven) {
             claim.was_unanswered = false;
-            // The first proof must follow the first message, because the address may move until then.
-            if holder == Some(claimant) || waiting.is_some() {
-                self.record_proof(claimant, address, probe.started_at);
-            }
+            self.record_proof(claimant, address, probe.started_at);
             return vec![(claimant, Notice::BindClaim)];
         }
         self.claims.remote.remove(&address);
-        match holder == Some(claimant) {
+        match self.find_address(address) == Some(claimant) {
             true => self.expire_proof(claimant),
-            false => Notices::from_iter(waiting.zip(Some(Notice::Redial))),
+            false => {
+                Notices::from_iter(self.find_waiting_subflow(address).zip(Some(Notice::Redial)))
+            }
         }
     }
 

@@ -263,7 +263,11 @@ impl Engine {
             let probe =
                 (registry.find_claim_probe(address)).filter(|probe| probe.sequence == sequence)?;
             let is_proven = probe.token.is_proven_by(segment);
-            Some((probe, registry.finish_claim_probe(address, is_proven)))
+            let notices = (is_proven
+                .then(|| registry.finish_unrequested_probe(address))
+                .flatten())
+            .unwrap_or_else(|| registry.finish_claim_probe(address, is_proven));
+            Some((probe, notices))
         }) else {
             return false;
         };
