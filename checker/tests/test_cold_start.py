@@ -42,6 +42,8 @@ def test_cold_start_of_200_endpoints_on_three_cores(lab: Lab, binary: Path, rate
     lab.figures.update(calls=int(row[1]), failed=int(row[2]), replied_p99_ms=int(row[-1]) / 1000)
     report = json.loads(subprocess.check_output([str(binary), "fleet", "merge", "--json", str(directory)]))
     assert not any(violation["count"] for violation in report["violations"].values()), report["violations"]
+    assert report["sessions"]["used_tcp"] == 0
+    assert int(row[2]) < int(row[1]) / 4, "more calls failed than the known issue explains"
     require_promise(int(row[2]) == 0, f"{row[2]} of {row[1]} calls failed")
     assert result.returncode == 0, result.stderr
 
