@@ -10,6 +10,7 @@ accepted call failed.
 - A flow that is silent for 50 ms counts as paused, and refuses nothing by delay for a second.
 
 **Why it is open.** Each rule protects closed loops and pauses, and earlier starts refused those ([overload.md](overload.md)). The present start is [still too early for some](bug-closed-loop-refused-by-slow-reader.md).
-No further attempt was made. A shorter timeout or a lower `short_messages_per_peer` bounds the wait.
+A start after 0.1 s, in virtual time, gave a longest wait of 120 ms at twice the capacity, but still 819 ms at ten times. It was not kept, because it would also refuse closed loops that take 0.1 to 0.4 s to reach
+their limit. The third rule was not examined. A shorter timeout or a lower `short_messages_per_peer` bounds the wait.
 
 **Test.** `messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms` is the expected failure for the first two rules, in virtual time.

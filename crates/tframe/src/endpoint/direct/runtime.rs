@@ -68,7 +68,8 @@ fn register_wait_set(wait_set: Arc<WaitSet>) -> Option<AsyncFd<Arc<WaitSet>>> {
         static IS_REGISTERING: Cell<bool> = const { Cell::new(false) };
     }
     static HOOK: Once = Once::new();
-    cfg!(panic = "unwind").then_some(())?;
+    // A thread that unwinds cannot replace the hook.
+    (cfg!(panic = "unwind") && !std::thread::panicking()).then_some(())?;
     HOOK.call_once(|| {
         let hook = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
