@@ -38,3 +38,24 @@ def test_stopped_peers_delay_no_recovery_or_fallback(lab: Lab, fault: str) -> No
     lab.figures["delay_s"] = delay_s = cluster.record.outcome_times[index] - start
     assert delay_s < 1
     cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.usefixtures("raise_priority")
+def test_earlier_pause_of_another_peer_delays_no_fallback(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    network.set_rules("pings", f"{SYN_ONLY} tcp option maxseg exists accept", f"oifname port1 {SYN_ONLY} drop")
+    client, server, slow_peer = cluster.start_processes(network.hosts)
+    for peer in (server, slow_peer):
+        lab.check_delivery(client, by_address(peer), peer)
+    slow_peer.stop()
+    cluster.send(client, by_address(slow_peer), 100, 5000)
+    cluster.run_for(0.8)
+    slow_peer.resume()
+    cluster.run_for(1)
+    network.set_rules("block", f"oifname port1 {FRAMED} drop")
+    start = time.monotonic()
+    index = cluster.send(client, by_address(server), 100, 10_000)
+    assert cluster.wait_for_outcome(index) == CONFIRMED_TCP
+    lab.figures["delay_s"] = delay_s = cluster.record.outcome_times[index] - start
+    assert delay_s < 1
+    cluster.check_promises()

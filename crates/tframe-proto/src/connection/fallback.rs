@@ -118,6 +118,11 @@ impl FallbackPolicy {
         }
     }
 
+    /// Handles a flow that was closed while idle, and so has carried all of its messages.
+    pub(super) fn handle_flow_finished(&mut self) {
+        self.early_failure_count = 0;
+    }
+
     /// Handles a flow that passed its verification and then made no lasting progress. If it was a replacement,
     /// there is no time for a third.
     pub(super) fn handle_unusable_flow(&mut self) {

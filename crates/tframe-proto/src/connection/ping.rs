@@ -112,11 +112,13 @@ impl PingTable {
 
     /// Returns whether a ping to `address` without an answer suggests a slow peer rather than a filter.
     pub fn is_reliable(&self, now: Nanos, address: SocketAddr) -> bool {
-        self.has_late_answers(now)
-            || self
-                .pings
-                .get(&address)
-                .is_some_and(|ping| ping.was_answered)
+        self.has_late_answers(now) || self.was_answered(address)
+    }
+
+    pub fn was_answered(&self, address: SocketAddr) -> bool {
+        self.pings
+            .get(&address)
+            .is_some_and(|ping| ping.was_answered)
     }
 
     /// Handles a segment that acknowledges the SYN with `sequence`, and returns its ping if it has one.

@@ -508,6 +508,9 @@ impl Dialer {
         if now >= established_at {
             self.redial.reset_interruptions();
         }
+        if loss == PathLoss::Goodbye && path.kind == PathKind::Framed {
+            self.fallback.handle_flow_finished();
+        }
         if !is_orderly && loss != PathLoss::Revoked && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);

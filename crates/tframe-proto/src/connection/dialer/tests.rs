@@ -496,3 +496,15 @@ fn three_rebindings_during_a_long_message_cause_no_fallback() {
     let has_fallen_back = falls_back_after(PathLoss::Stalled, &[1_000_000, 3_000_000, 500_000]);
     assert!(!has_fallen_back, "the rebindings count as a block");
 }
+
+#[test]
+fn early_failures_between_evicted_flows_cause_no_fallback() {
+    let mut fixture = Fixture::new();
+    for loss in [PathLoss::ResetByPeer, PathLoss::Goodbye].repeat(10) {
+        let path = fixture.open_path(PathKind::Framed, true);
+        fixture.now += MILLISECOND;
+        (fixture.dialer).handle_path_lost(fixture.now, path, loss, &mut fixture.random);
+        assert!(fixture.plan_dial().segment_limit.is_some());
+        assert!(fixture.dialer.fallback.allows_tags(fixture.now));
+    }
+}

@@ -5,7 +5,9 @@ use crate::connection::{DialFailure, DialTest};
 use crate::engine::Engine;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
-use crate::timeouts::{MIN_RESPONSIVE_NS, MIN_STALL_CHECK_NS, PROMPT_ANSWER_NS, STALL_NS};
+use crate::timeouts::{
+    CANARY_INTERVAL_NS, MIN_RESPONSIVE_NS, MIN_STALL_CHECK_NS, PROMPT_ANSWER_NS, STALL_NS,
+};
 
 impl Engine {
     /// Handles a timeout of a subflow's path.
@@ -31,8 +33,13 @@ impl Engine {
     fn begin_stall_test(&mut self, now: Nanos, id: SubflowId, wait_start: Nanos) -> Option<()> {
         let dialer = &mut self.data.subflows.find(id)?.dialer;
         let (wait, canary) = (&mut dialer.stall_wait, &mut self.control.canary);
+        // The late answers of other peers only postpone the test.
+        let trusts_pings = match now < wait_start + CANARY_INTERVAL_NS {
+            true => (self.group.lock_directory().pings).is_reliable(now, dialer.address?),
+            false => (self.group.lock_directory().pings).was_answered(dialer.address?),
+        };
         if wait.is_testing
-            || (self.group.lock_directory().pings).is_reliable(now, dialer.address?)
+            || trusts_pings
             || !canary.admit_test(now, wait.tested_at >= Some(wait_start))
         {
             return None;

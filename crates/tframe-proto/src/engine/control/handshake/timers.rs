@@ -47,11 +47,14 @@ impl Engine {
     }
 
     /// Ends the dial of `id` if it waits only because its peer may be slow. An endpoint with that address
-    /// has just completed a handshake, which shows more than a ping can.
+    /// has just completed a handshake, which shows more than a ping can. A dial that has the peer's hello
+    /// continues, because its failure is the evidence for a fallback.
     pub(in crate::engine) fn abandon_overdue_dial(&mut self, now: Nanos, id: SubflowId) {
         let overdue = self.control.handshakes.iter().find(|(_, entry)| {
             matches!(entry, Entry::Opening(opening)
-                if opening.overdue_since.is_some() && opening.dial.is_some_and(|dial| dial.peer == id))
+                if opening.overdue_since.is_some()
+                    && opening.admission.is_none()
+                    && opening.dial.is_some_and(|dial| dial.peer == id))
         });
         if let Some((index, _)) = overdue {
             self.fail_handshake(now, index, PathLoss::Revoked.into());
@@ -105,7 +108,14 @@ impl Engine {
         }
         let has_pinged = self.send_ping(now, dial.address, rtt_ns).is_some();
         let is_unavailable = now >= since + OVERDUE_OFFER_NS;
-        if is_doubtful || (is_unavailable && !(has_pinged && is_reliable)) {
+        // The late answers of other peers do not explain the silence of one whose hello was prompt.
+        let may_be_slow = match failure {
+            DialFailure::FramingBlocked => {
+                self.group.lock_directory().pings.was_answered(dial.address)
+            }
+            _ => is_reliable,
+        };
+        if is_doubtful || (is_unavailable && !(has_pinged && may_be_slow)) {
             return None;
         }
         if is_unavailable && let Some(subflow) = self.data.subflows.activate(dial.peer) {
