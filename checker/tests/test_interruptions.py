@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
 from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, PORT, SYN_ONLY
@@ -38,7 +39,7 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     cluster.wait_for_ready(client, *servers)
     for server in servers:
         lab.check_delivery(client, by_address(server), server)
-    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists accept"]
+    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists counter accept"]
     rules += [f"{SYN_ONLY} drop"] * ("without_pings" in fault)
     network.set_rules("dials", *rules)
     network.set_rules("outage", "drop" if "partition" in fault else "")
@@ -66,6 +67,31 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
     assert recovery_s < 1
     assert counters["paths_opened"] - len(servers) == (6 - has_dead_peer if "flush" in fault else 1)
+    # Each server gets a test connection, and then a redial or a second test. In the 1.1 s after the stall,
+    # the canary's dial and one test are each repeated at most every 200 ms.
+    lab.figures["syn_count"] = syn_count = network.get_hit_count("dials")
+    assert syn_count <= 2 * len(servers) + (0 if "without_pings" in fault else 2 * 6)
+
+
+@expect_failure("paused-peers-get-test-connections")
+def test_only_the_canary_among_paused_peers_is_dialled(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    client = cluster.spawn_process("client", network.hosts[0])
+    servers = [cluster.spawn_process(f"server{i}", network.hosts[1], port=PORT + 10 * i) for i in range(6)]
+    cluster.wait_for_ready(client, *servers)
+    for server in servers:
+        lab.check_delivery(client, by_address(server), server)
+    rule = f"iifname port0 {SYN_ONLY} tcp option maxseg exists add @dialled {{ tcp dport }}"
+    network.set_rules("dials", rule, objects="set dialled { typeof tcp dport; flags dynamic; }")
+    for server in servers:
+        server.stop()
+    cluster.send_all([(client, by_address(server)) for server in servers], 5000)
+    cluster.run_for(1)
+    listing = network.router.run_command("nft list set ip dials dialled")
+    for server in servers:
+        server.resume()
+    cluster.check_promises()
+    require_promise(sum(str(server.port) in listing for server in servers) <= 1, listing)
 
 
 @pytest.mark.parametrize("host_index", [0, 1], ids=["client", "server"])

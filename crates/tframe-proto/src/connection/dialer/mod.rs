@@ -508,6 +508,10 @@ impl Dialer {
         if now >= established_at {
             self.redial.reset_interruptions();
         }
+        if !is_orderly && loss != PathLoss::Revoked {
+            // The silence counts as the wait for the flow budget, so that a fallback takes no longer.
+            self.budget_wait_start = Some(path.received_at);
+        }
         if loss == PathLoss::Goodbye && path.kind == PathKind::Framed {
             self.fallback.handle_flow_finished();
         }

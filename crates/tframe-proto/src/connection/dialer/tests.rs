@@ -508,3 +508,10 @@ fn early_failures_between_evicted_flows_cause_no_fallback() {
         assert!(fixture.dialer.fallback.allows_tags(fixture.now));
     }
 }
+
+#[test]
+fn replacement_of_a_stalled_flow_does_not_wait_for_the_flow_budget() {
+    let mut fixture = Fixture::new();
+    fixture.stall_flow(false, SECOND);
+    assert!(fixture.dialer.may_exceed_budget(fixture.now));
+}
