@@ -1,7 +1,9 @@
 # Churn under a small flow budget caused a fallback
 
-- **Found by** a model-run test on real processes.
-- **Symptom.** With a small `flow_budget`, sessions moved to kernel TCP although nothing blocked framing.
-- **Cause.** Not confirmed, because the test's script is lost. The likely one is the [reconnection storm](bug-flow-budget-evicts-open-calls.md) of evicted open calls.
-- **Fix.** That of the storm.
-- **Test.** `small_flow_budget_causes_no_failure_or_fallback` in `crates/tframe-lab/src/sim/faults/traffic/tests.rs` guards against it. That pattern gives no fallback on aa69945 either, so it does not show the original bug.
+- **Found by** two model-run tests on real processes.
+- **Symptom.** Five endpoints with `flow_budget = 3` had 1,123 fallbacks in 20 s, although nothing blocked framing.
+- **Wrong guess.** The first test's script was lost, and the [reconnection storm](bug-flow-budget-evicts-open-calls.md) of evicted open calls was taken for the cause.
+- **Cause.** Four flows in a row that fail at once cause a fallback, but only a late *failure* reset that count. Evicted flows end in order, so occasional early resets added up.
+- **Fix.** A flow that ends with `Goodbye` resets the count. The same mesh then had no fallback in 8,887 evictions.
+- **Cost.** None known.
+- **Test.** `early_failures_between_evicted_flows_cause_no_fallback` in `crates/tframe-proto/src/connection/dialer/tests.rs`.

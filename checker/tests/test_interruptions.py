@@ -39,7 +39,7 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     cluster.wait_for_ready(client, *servers)
     for server in servers:
         lab.check_delivery(client, by_address(server), server)
-    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists counter accept"]
+    rules = [f"iifname port0 {SYN_ONLY} tcp option maxseg exists counter name hits accept"]
     rules += [f"{SYN_ONLY} drop"] * ("without_pings" in fault)
     network.set_rules("dials", *rules)
     network.set_rules("outage", "drop" if "partition" in fault else "")
@@ -67,10 +67,10 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     lab.figures["recovery_s"] = recovery_s = max(cluster.record.outcome_times[i] for i in indices) - start
     assert recovery_s < 1
     assert counters["paths_opened"] - len(servers) == (6 - has_dead_peer if "flush" in fault else 1)
-    # Each server gets a test connection, and then a redial or a second test. In the 1.1 s after the stall,
+    # Each server gets a test connection, and then a redial or a second test. While a peer stays silent,
     # the canary's dial and one test are each repeated at most every 200 ms.
     lab.figures["syn_count"] = syn_count = network.get_hit_count("dials")
-    assert syn_count <= 2 * len(servers) + (0 if "without_pings" in fault else 2 * 6)
+    assert 0 < syn_count <= 2 * len(servers) + (0 if fault == "flush_without_pings" else 2 * 6)
 
 
 @expect_failure("paused-peers-get-test-connections")

@@ -43,7 +43,9 @@ def test_stopped_peers_delay_no_recovery_or_fallback(lab: Lab, fault: str) -> No
 @pytest.mark.usefixtures("raise_priority")
 def test_earlier_pause_of_another_peer_delays_no_fallback(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
-    network.set_rules("pings", f"{SYN_ONLY} tcp option maxseg exists accept", f"oifname port1 {SYN_ONLY} drop")
+    network.set_rules(
+        "pings", f"{SYN_ONLY} tcp option maxseg exists accept", f"oifname port1 {SYN_ONLY} drop"
+    )
     client, server, slow_peer = cluster.start_processes(network.hosts)
     for peer in (server, slow_peer):
         lab.check_delivery(client, by_address(peer), peer)
