@@ -188,3 +188,17 @@ def test_backend_change_fails_no_message_to_a_paused_client(lab: Lab) -> None:
     cluster.check_promises(allow_failures=True)
     failure_count = sum(cluster.record.outcomes[index].event != "confirmed" for index in indices)
     assert not failure_count, f"{failure_count} messages to the client failed"
+
+
+def test_reconnect_during_a_long_message_counts_no_bad_record(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    network.limit_rate(network.hosts[1], 50)
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    cluster.send(pair.client, pair.to_server, 4_000_000, 20_000)
+    for _ in range(4):
+        cluster.run_for(0.15)
+        cluster.run_pipe_command(pair.server, command="reconnect")
+    counters = cluster.run_pipe_command(pair.server, command="status")["engine"]["counters"]
+    cluster.check_promises()
+    assert counters["dropped_bad_record"] == 0

@@ -222,11 +222,12 @@ impl Engine {
                 }
             }
         }
-        // A closing path acknowledges and discards what arrives.
+        // A closing path acknowledges and discards what arrives. It has no slots, so it would count each
+        // tagged segment as a bad record.
         if let Some(entry) = self.control.handshakes.get_mut(index) {
-            while entry
-                .get_path_mut()
-                .read_record(now, cursor, &mut self.counters)?
+            let (path, mut discarded_counters) = (entry.get_path_mut(), crate::Counters::default());
+            while path
+                .read_record(now, cursor, &mut discarded_counters)?
                 .is_some()
             {}
         }
