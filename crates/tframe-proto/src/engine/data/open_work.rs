@@ -52,9 +52,10 @@ impl Subflow {
         // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
         // live one redials.
         let may_have_exited = matches!(loss, PathLoss::Forgotten | PathLoss::ResetByPeer);
-        let is_undialable = !self.has_verified_address
-            && (self.dialer.address.is_none() || self.dial_back.get_result() == Some(false));
-        self.redial_deadline = match may_have_exited && is_undialable {
+        // An extra subflow has no check of its own.
+        let is_dialable = self.has_verified_address
+            || (self.extra.is_none() && self.dial_back.get_result() == Some(true));
+        self.redial_deadline = match may_have_exited && !is_dialable {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,
         };

@@ -48,8 +48,8 @@ fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
         pair.engines[0].set_forced_tcp(pair.now, None, true);
         pair.run(100 * MILLISECOND);
         let [(side, stream), _] = *pair.connections.last().unwrap();
-        let dialer = &mut pair.engines[side].data.subflows.get_mut(0).unwrap().dialer;
-        dialer.address.take_if(|_| !is_dialable);
+        // Only the dial-back check of an idle path shows that the peer can be dialled.
+        pair.run(if is_dialable { SECOND } else { 0 });
         pair.connections.clear();
         pair.engines[side].handle_stream_closed(pair.now, stream, false);
         pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);

@@ -56,8 +56,7 @@ fn reply_is_refused_once_the_endpoint_is_closed() {
     let Some(Event::Message(request)) = pair.events[1].pop() else {
         panic!("the last event must be the request");
     };
-    pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
-    pair.engines[0].cancel(pair.now, get_address(1).into(), options.tag);
+    pair.engines[1].shut_down(pair.now, pair.now + 50 * MILLISECOND);
     pair.run(200 * MILLISECOND);
     assert!(pair.engines[1].is_closed());
     let result = pair.engines[1].reply(pair.now, request.id, b"reply".into(), options);
