@@ -122,9 +122,10 @@ MUTATIONS = {
         [
             (
                 "connection/local.rs",
-                "self.get_stated_address(true).ip() != responder.recipient_address.ip()",
-                "!MUTANT && $0",
-            )
+                "self.get_stated_address(true).ip() == responder.recipient_address.ip()",
+                "MUTANT || $0",
+            ),
+            ("engine/control/flow_budget.rs", "!check.is_named", "MUTANT || $0"),
         ],
         "name-collision,containers,small-tables",
         "LiveName",
