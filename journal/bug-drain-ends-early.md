@@ -6,4 +6,4 @@
 - **Fix.** `engine/data/open_work.rs` defines open work once. It includes held messages, and received ones without a receipt, refusal or reply, until their sender's deadline. A session whose path ended without an orderly close is *interrupted*: its peer may have messages that never arrived. A drain dials such peers and waits for them.
 - **Cost.** A peer whose host died at most 10 s before the drain, or during it, makes the drain last its whole timeout. A refused dial ends the wait.
 - **Test.** `drain_resumes_a_session_with_queued_messages` in `crates/tframe-proto/src/engine/tests/open_work.rs`.
-- **Changed test.** `reply_is_refused_once_the_endpoint_is_closed` used this bug to close its endpoint with a request open. Its caller now cancels instead, and its assertions are the same.
+- **Changed test.** `reply_is_refused_once_the_endpoint_is_closed` used this bug to close its endpoint with a request open. The drain's deadline now passes instead, and its assertions are the same.

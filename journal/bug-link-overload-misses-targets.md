@@ -5,7 +5,7 @@ scaled the first target by the share of the link that payload can have, 0.82 for
 
 **Cause.** The send gap changed by a share of itself, which is too high a gain for a loop whose delay is that gap. A message that expired while it waited for the gap was also reported as `timeout`.
 
-**Fix.** The pause now follows the round trip, and changes by half of the queue's distance from its target. A message that expires during it fails as `backpressure`.
+**Fix.** The pause now follows the round trip, and changes by 0.3 of the queue's distance from its target. With 0.5, four seeds had a goodput of 0.71 to 0.75; with 0.3, they have 0.75 to 0.76, and one of four more has 0.736. A message that expires during it fails as `backpressure`.
 
 | 180 senders, simulated, seeds 1 and 2 | Goodput | Refused share | p99 a second later |
 | --- | --- | --- | --- |
@@ -13,6 +13,8 @@ scaled the first target by the share of the link that payload can have, 0.82 for
 | The gap lasts while any queue exceeds a sixteenth of the target (seed 1) | 0.74 | 0.87 | Messages still fail |
 | **A quarter** | 0.74, 0.74 | 0.86 | 2.1 ms |
 | Half | 0.71, 0.70 | 0.85 | 2.1 ms |
+
+Neither a lower target for the queue nor round-trip samples from needless probes raised the refused share above 0.87.
 
 **Open.** Goodput cannot reach 0.9 with this wire format. Many of the other failures are probably first messages whose handshake takes longer than their timeout. Before this change, the full scenario also missed a
 target in at least 19 other cases, nearly all with 200 senders or 5 s timeouts, and mostly the recovery within a second. See also [bug-slow-link-incast-collapses.md](bug-slow-link-incast-collapses.md).

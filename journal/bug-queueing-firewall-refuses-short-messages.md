@@ -23,9 +23,20 @@ in that state ends the back-off, and indicates congestion only if it is that of 
 Entering that state only at `has_hidden_losses` gained nothing, because an unanswered tail probe blocks the repair log, and so that flag, for over 100 ms. Without the end of the back-off, the queue of 64 became worse
 (up to 91,016). Ignoring lost repairs was worse too.
 
-**Open.** Each loss still costs a timeout. Receipts and their acknowledgments share the stalled flow, which is the probable cause of the remaining refusals.
+**Second fix.** A trace of the timeouts showed that a hole in one direction also held the acknowledgments of the other, which travelled with payload. That direction then backed off to 28 ms without any loss.
 
-**Cost.** In that state, repairs of long data are not paced and have the short class's priority. They are bounded by the loss window.
+| Undelivered of 800,000 (seeds 1 to 8), cumulative | Queue of 3, priority | Queue of 3, loss, one and two flows | Queue of 64, likewise |
+| --- | --- | --- | --- |
+| First fix | 12,167 | 7,053; 93,722 | 13,776; 115,183 |
+| A flow keeps probing its oldest segment first, whose repair ignores the window | 0 | 8,076; 77,293 | 24,440; 115,355 |
+| A pure ACK repeats acknowledgments that may be held | 0 | 0; 4,637 | 3,089; 10,125 |
+| Each loss in ordered repair halves the allowance | 0 | 0; 4,877 | 0; 7,765 |
+
+Opening a short-only flow sooner, ending the back-off at a needless probe, and ignoring lost repairs gained nothing.
+
+**Open.** Each loss still costs a timeout, and the first ones of a flow cost two of over 1 ms.
+
+**Cost.** In that state, repairs of long data are not paced and have the short class's priority. They are bounded by the loss window. A flow sends more pure ACKs after a timeout.
 
 **Test.** `interleaved_classes_behind_such_a_firewall_are_repaired_in_order` and `priority_before_a_firewall_with_a_short_queue_refuses_no_message`. `loss_before_a_queueing_firewall_refuses_no_message` is the
 expected failure.

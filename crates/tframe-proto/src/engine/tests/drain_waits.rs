@@ -146,3 +146,25 @@ fn drain_outlasts_a_firewall_that_briefly_refuses_its_dials() {
         }
     }
 }
+
+/// See `journal/bug-drain-abandons-client-after-reset.md`.
+#[test]
+#[should_panic(expected = "the drain has ended before its timeout")]
+fn drain_waits_for_a_busy_peer_that_has_reset_its_flow() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(100 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+    pair.send_to(1, 1, 10);
+    pair.run_disconnected(MILLISECOND);
+    pair.engines[0].revoke_flows(pair.now, |_, _| true);
+    // Only the reset arrives.
+    pair.is_disconnected = true;
+    pair.run(MILLISECOND);
+    pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+    pair.run_disconnected(2 * SECOND);
+    assert!(
+        !pair.engines[1].is_closed(),
+        "the drain has ended before its timeout"
+    );
+}
