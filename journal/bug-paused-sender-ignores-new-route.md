@@ -10,4 +10,4 @@
 
 **Test.** `test_paused_sender_applies_a_new_rule_before_it_sends` in `checker/tests/test_routing_policy.py`; 6 of its 8 cases failed before.
 
-**Later find.** One slice lasts 0.5 ms. With 59 marks, 5 of 8 flows still delivered a message. Packets now wait, within the same 250 ms, for the end of a comparison that began after 20 ms without one (`test_paused_sender_applies_a_new_rule_to_all_its_flows`).
+**Later find.** One slice lasts 0.5 ms. With 59 marks, 5 of 8 flows still delivered a message. Packets now wait, within the same 250 ms, for the end of the comparison with a change [from a pause](bug-unrelated-route-change-holds-messages.md) (`test_paused_sender_applies_a_new_rule_to_all_its_flows`).

@@ -11,8 +11,8 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import by_address, by_name
-from tframe_checker.network import PORT, Host
+from tframe_checker.load import Load, by_address, by_name
+from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, PENDING, Outcome
 
 MESSAGE_BYTES = 1000
@@ -375,13 +375,20 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
     links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
 
 
-def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab) -> None:
+@pytest.mark.parametrize("mode", ["embedded", "attached"])
+@pytest.mark.usefixtures("raise_priority")
+def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) -> None:
     """With so many marks, each flow takes a slice of its own."""
     network, cluster = lab.create_network(), lab.cluster
     namespace = network.hosts[0].namespace
     namespace.run_ip(*(f"rule add fwmark {mark} table 7" for mark in range(1, 60)))
     namespace.run_nft("table ip marks { chain rules { type route hook output priority 0; mark set 5; }; }")
-    client = cluster.spawn_process("client", network.hosts[0])
+    host = network.hosts[0]
+    client = (
+        Daemon(lab, host).spawn_client("client")
+        if mode == "attached"
+        else cluster.spawn_process("client", host)
+    )
     servers = [
         cluster.spawn_process(f"server{port}", network.hosts[1], port=port) for port in range(7000, 7008)
     ]
@@ -389,8 +396,36 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab) -> None:
     assert {cluster.send_and_wait(client, by_address(server)) for server in servers} == {CONFIRMED_FRAMED}
     cluster.run_for(0.1)
     client.stop()
+    cluster.run_for(0.2)
     namespace.run_ip("route add prohibit default table 7")
+    cluster.run_for(0.1)
     indices = [cluster.send(client, by_address(server), 100, 1000) for server in servers]
     cluster.run_for(0.05)
     client.resume()
     lab.check_undelivered(indices)
+
+
+@pytest.mark.usefixtures("raise_priority")
+def test_comparison_of_routes_holds_no_message_without_a_pause(lab: Lab) -> None:
+    """With so many marks and flows, it lasts longer than the 250 ms for which packets can be held."""
+    network, cluster = lab.create_network(), lab.cluster
+    namespace = network.hosts[0].namespace
+    namespace.run_ip(*(f"rule add fwmark {mark} table 7" for mark in range(1, 9)))
+    network.set_rules(
+        "aliases", f"ip daddr 10.99.0.0/16 dnat to {network.hosts[1].address}", hook=DESTINATION_NAT_HOOK
+    )
+    pair = lab.start_pair(network)
+    for index in range(600):
+        destination = pair.to_server._replace(to=f"10.99.{index // 200}.{index % 200 + 1}:{PORT}")
+        assert cluster.send_and_wait(pair.client, destination).event == "confirmed"
+    outcome_sets = []
+    for index in range(4):
+        load = cluster.add_load(Load(pair.client, [destination], 25, timeouts_ms=(150,)))
+        cluster.run_for(0.2)
+        namespace.run_ip(f"route add blackhole 192.0.2.{index}")
+        cluster.run_for(0.3)
+        load.stop()
+        cluster.run_for(1)
+        outcome_sets.append({cluster.wait_for_outcome(each) for each in load.indices})
+    # A hold follows nearly every change, unlike a delay of the machine.
+    assert outcome_sets.count({CONFIRMED_FRAMED}) >= 3, outcome_sets

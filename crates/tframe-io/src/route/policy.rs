@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxBuildHasher;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use tframe_proto::{FlowOrigin, TcpParameters};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
+use tframe_proto::{FlowOrigin, Nanos, TcpParameters};
 
 use super::query::{Route, RouteQuery, SocketOwner};
 use super::rules::{Labels, Rules, dump_route_tos_values};
@@ -45,6 +45,12 @@ struct Shared {
     /// Set from before the thread reads notifications until `generation` reflects them.
     is_updating: AtomicBool,
     generation: AtomicU64,
+    /// When `generation` last increased.
+    change_time: AtomicU64,
+    /// The last generation whose change was made while the process was stopped.
+    pause_generation: AtomicU64,
+    /// Has the descriptors of `list_watched`.
+    epoll: OwnedFd,
     /// Written after each increase of `generation`, and never read.
     change_event: OwnedFd,
 }
@@ -70,6 +76,27 @@ impl Shared {
             || netlink::is_readable(&self.tos_notifications)
     }
 
+    fn list_watched<'a>(&'a self, stop_reader: &'a PipeReader) -> [BorrowedFd<'a>; 4] {
+        [
+            stop_reader.as_fd(),
+            self.rule_notifications.as_fd(),
+            self.tos_notifications.as_fd(),
+            self.route_notifications.as_fd(),
+        ]
+    }
+
+    /// Waits for an event of `watched`. Returns whether it occurred while the process was stopped or
+    /// frozen, which interrupts `epoll_wait`, unlike `poll`.
+    fn wait_for_event(&self, watched: &mut [PollFd<'_>], timeout: Option<Timespec>) -> bool {
+        loop {
+            let mut events = [std::mem::MaybeUninit::uninit()];
+            let was_stopped = epoll::wait(&self.epoll, &mut events, timeout.as_ref()).is_err();
+            if poll(watched, Some(&Timespec::default())) != Ok(0) || !was_stopped {
+                return was_stopped;
+            }
+        }
+    }
+
     /// Runs until `stop_reader` hangs up.
     fn follow_changes(
         &self,
@@ -83,7 +110,7 @@ impl Shared {
             SocketAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
         };
         let (route_notifications, mut is_dump_due) = (&self.route_notifications, false);
-        let mut tos_values = Some(tos_values);
+        let (mut tos_values, mut was_stopped) = (Some(tos_values), false);
         loop {
             // Without conditions, the device's own resolver follows every route that matters.
             let has_conditions = (self.lock_state().rules.as_ref())
@@ -97,20 +124,20 @@ impl Shared {
                 };
             }
             if has_conditions {
-                self.generation.fetch_add(1, Ordering::Release);
+                self.change_time.store(crate::get_time(), Ordering::Relaxed);
+                let generation = self.generation.fetch_add(1, Ordering::Release) + 1;
+                if was_stopped {
+                    self.pause_generation.store(generation, Ordering::Relaxed);
+                }
                 // The counter cannot reach its maximum.
                 _ = rustix::io::write(&self.change_event, &1_u64.to_ne_bytes());
             }
             self.is_updating.store(false, Ordering::SeqCst);
-            let mut watched = [
-                stop_reader.as_fd(),
-                self.rule_notifications.as_fd(),
-                self.tos_notifications.as_fd(),
-                route_notifications.as_fd(),
-            ]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+            let mut watched = self
+                .list_watched(stop_reader)
+                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
             let timeout = RETRY_INTERVAL.try_into().ok().filter(|_| is_dump_due);
-            _ = poll(&mut watched, timeout.as_ref());
+            was_stopped = self.wait_for_event(&mut watched, timeout);
             if !watched[0].revents().is_empty() && rustix::io::read(stop_reader, &mut [0]) == Ok(0)
             {
                 return;
@@ -162,9 +189,20 @@ impl PolicyRoutes {
             route_notifications: netlink::open_notifications(&[])?,
             is_updating: AtomicBool::new(false),
             generation: AtomicU64::new(0),
+            change_time: AtomicU64::new(0),
+            pause_generation: AtomicU64::new(0),
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             change_event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         });
         let ((stop_reader, stop_writer), owner) = (io::pipe()?, SocketOwner::read_current()?);
+        for descriptor in shared.list_watched(&stop_reader) {
+            epoll::add(
+                &shared.epoll,
+                descriptor,
+                epoll::EventData::new_u64(0),
+                epoll::EventFlags::IN,
+            )?;
+        }
         let thread_state = shared.clone();
         let thread = std::thread::Builder::new().name("tframe-rules".into());
         thread
@@ -207,6 +245,16 @@ impl PolicyRoutes {
     /// become true for a flow.
     pub fn get_generation(&self) -> u64 {
         self.shared.generation.load(Ordering::Acquire)
+    }
+
+    /// Returns when the generation last increased.
+    pub fn get_change_time(&self) -> Nanos {
+        self.shared.change_time.load(Ordering::Relaxed)
+    }
+
+    /// Returns the last generation whose change was made while the process was stopped.
+    pub fn get_pause_generation(&self) -> u64 {
+        self.shared.pause_generation.load(Ordering::Relaxed)
     }
 
     /// Returns whether [`get_generation`](Self::get_generation) reflects every change so far.

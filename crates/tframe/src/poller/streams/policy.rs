@@ -18,7 +18,9 @@ const CHECK_INTERVAL_NS: Nanos = 1_000_000;
 /// After so long without a transmission, the process may have been stopped, with the threads that follow
 /// routes and rules.
 const PAUSE_NS: Nanos = 20_000_000;
-/// How long packets then wait for those threads.
+/// An engine in the daemon that sees a change this late has been suspended.
+const CLIENT_PAUSE_NS: Nanos = 100_000_000;
+/// How long packets wait for those threads and for the comparison after a pause.
 const MAX_HOLD_NS: Nanos = 250_000_000;
 /// Routes are compared in slices of this length, or of one flow.
 const SLICE_NS: Nanos = 500_000;
@@ -45,7 +47,6 @@ pub(super) struct PolicyChecks {
     /// The generation of the last comparison that has ended, and the one that packets wait for.
     finished_generation: u64,
     required_generation: u64,
-    last_slice_at: Nanos,
     /// The flows whose routes are still to be compared.
     unchecked_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
     /// When `enforce_routes` is due.
@@ -110,11 +111,12 @@ impl Streams {
         if !routes.is_current() {
             return false;
         }
-        let generation = routes.get_generation();
+        let (generation, pause_generation) =
+            (routes.get_generation(), routes.get_pause_generation());
         self.enforce_routes(now, engine);
         let checks = &self.policy;
         (checks.route_generation >= generation || !checks.unchecked_flows.is_empty())
-            && checks.finished_generation >= checks.required_generation
+            && checks.finished_generation >= checks.required_generation.max(pause_generation)
     }
 
     /// Ends the flows that a new IPsec policy covers.
@@ -173,12 +175,15 @@ impl Streams {
         let is_finished = |checks: &PolicyChecks| {
             checks.unchecked_flows.is_empty() && checks.route_generation == generation
         };
+        // The daemon runs no engine for a client that is stopped.
+        if self.delegated.is_some()
+            && checks.slice_at.is_none()
+            && now >= routes.get_change_time() + CLIENT_PAUSE_NS
+        {
+            checks.required_generation = generation;
+        }
         if is_finished(checks) || now < checks.reserve_slice(now) {
             return;
-        }
-        // Packets do not wait for the comparisons that follow each other while routes keep changing.
-        if now >= std::mem::replace(&mut checks.last_slice_at, now) + PAUSE_NS {
-            checks.required_generation = generation;
         }
         // Unlike the clock, the CPU time excludes a pause of the process.
         let (deadline, start_cpu_ns) = (read_clock() + SLICE_NS, read_cpu_time());
@@ -201,7 +206,7 @@ impl Streams {
         }
         revoke_flows(now, engine, &diverted_flows);
         if checks.unchecked_flows.is_empty() {
-            checks.finished_generation = checks.route_generation;
+            checks.finished_generation = checks.finished_generation.max(checks.route_generation);
         }
         (checks.slice_at, checks.last_slice_ns) = (None, read_cpu_time() - start_cpu_ns);
         if !is_finished(checks) {
