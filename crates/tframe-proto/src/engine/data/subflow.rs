@@ -160,7 +160,7 @@ impl Subflow {
             return None;
         }
         let peer_deadline = lease.convert_peer_time(id.deadline)?;
-        if now.abs_diff(peer_deadline) < lease.get_uncertainty() {
+        if now >= peer_deadline && now - peer_deadline < lease.get_uncertainty() {
             return None;
         }
         let deadline = peer_deadline.min(id.call_deadline);

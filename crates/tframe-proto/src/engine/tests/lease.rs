@@ -98,6 +98,28 @@ fn named_sender_needs_a_round_trip_after_a_silence() {
 }
 
 #[test]
+fn message_that_is_read_after_half_of_its_timeout_needs_no_round_trip() {
+    let mut pair = create_silent_pair(250 * MILLISECOND);
+    let options = crate::SendOptions {
+        tag: 1,
+        timeout_ns: 25 * MILLISECOND,
+    };
+    (pair.engines[0].send(
+        pair.now,
+        super::get_address(1).into(),
+        b"late".into(),
+        options,
+    ))
+    .unwrap();
+    let arrival = pair.now + 16 * MILLISECOND;
+    forward_packets(&mut pair, 0, arrival);
+    let Some(crate::Event::Message(message)) = pair.engines[1].poll_event_deferred(arrival) else {
+        panic!("the message is held");
+    };
+    assert!(pair.engines[1].renew_validity(arrival, message.id) > Some(arrival));
+}
+
+#[test]
 fn drift_during_sparse_sends_fails_no_short_timeout() {
     for (has_default_name, length) in [(true, 100), (false, 100), (false, 1_000_000)] {
         let mut pair = if has_default_name {
