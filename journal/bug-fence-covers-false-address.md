@@ -6,7 +6,7 @@ A superseded endpoint refuses the peer that told it so, and that peer's successo
 
 | Seeds | Cause | State |
 |---|---|---|
-| 12910, 39608, 118112 | The fenced peer advertised another endpoint's address, at which it had never answered | That endpoint is refused only if it starts later and advertises the address too |
+| 12910, 39608, 118112 | The fenced peer advertised another endpoint's address, at which it had never answered | These pass. That endpoint is refused if it starts later and advertises the address too, as in seed 21003418, which passed before [advertised addresses were fenced](bug-fence-skips-advertised-port.md) |
 | 136480 | A process starts later, falsely advertises the fenced peer's port of their NAT address, and dials | Open |
 
 **Attempt.** In 2617a1e the endpoint dialled that port, and accepted the process if another endpoint answered. The seed passed. But a model-run test then started a real replacement, which connected before the port moved to it. It delivered 40 of 40 messages of the superseded sender, in 3 of 3 runs, so the change was undone.
