@@ -7,7 +7,8 @@ of the shutdown, so a server that replies and returns from `main` failed a call 
 
 **Fix.** The drop waits for each reply whose caller is in another process. The process keeps a list of its endpoints, whose incarnations identify the local callers.
 
-**Cost.** A server's exit can wait for a paused caller until the reply's timeout, as it does for a send.
+**Cost.** A server's exit can wait for a paused caller until the reply's timeout, as it does for a send. A model-run test of this fix found that a parent which waits for its server's exit before it
+awaits the call now blocks for 5 s and loses the reply, in 13 of 13 runs. At aa69945 it got the reply in 11 of 13. The changelog has the upgrade step.
 
 **Open.** A reply to a caller of the same process still gets 100 ms. A program may drop its server and then await the call, on one thread or in one task, which works today. Waiting would block it for the reply's
 whole timeout and lose the reply, and the endpoint cannot tell that caller from a late one. Letting the engines outlive the drop would keep the port bound. Such a server calls `shut_down` first.

@@ -25,7 +25,7 @@ one. The handle ends it when the replies before that request are confirmed. It r
 **Test.** `long_first_request_is_received_although_later_replies_fill_the_budget`.
 
 **Open.** An attached caller's daemon numbers a long request only after its copy, so the server takes it for the last call: 36 of 100 calls failed in both runs. Engines that reorder a caller's requests by more than
-the budget would do the same. Two fixes were rejected on paper, and none was built. Keeping short calls behind the copy breaks the promise that a long message delays no short one. Ordering requests by deadline fails
+the budget do the same: a model-run test with three engines stalled in 1 of 209 runs. Two fixes were rejected on paper, and none was built. Keeping short calls behind the copy breaks the promise that a long message delays no short one. Ordering requests by deadline fails
 if the first call has the longer timeout. The caller's order would have to be on the wire. `long_first_request_of_an_attached_caller_passes_later_replies` is the expected failure.
 
 ## The caller's engines reorder its calls
