@@ -43,6 +43,8 @@ pub struct Session {
     pub(super) holding_time: HoldingTimeReporter,
     pub(super) inbox: Inbox,
     pub(super) received_count: u64,
+    /// The message count at the last `update_use_time`, and its result.
+    last_use: (u64, Nanos),
     /// Replies that the application has not confirmed. A drain waits for them.
     pub(super) unconfirmed_replies: u32,
     /// Long messages in progress on the current path.
@@ -71,6 +73,7 @@ impl Session {
             holding_time: HoldingTimeReporter::default(),
             inbox: Inbox::default(),
             received_count: 0,
+            last_use: (0, 0),
             unconfirmed_replies: 0,
             reassembly: None,
             failed_replies: FailedReplies::default(),
@@ -137,6 +140,16 @@ impl Session {
 
     pub fn get_received_count(&self) -> u64 {
         self.received_count
+    }
+
+    /// Returns the time of the path's last arrival, as of the last call that found a new message or path.
+    pub fn update_use_time(&mut self) -> Option<Nanos> {
+        let path = self.path.as_ref()?;
+        let message_count = self.get_sent_count() + self.received_count;
+        if message_count != self.last_use.0 || self.last_use.1 < path.get_open_time() {
+            self.last_use = (message_count, path.get_receive_time());
+        }
+        Some(self.last_use.1)
     }
 
     pub fn get_unresolved_count(&self) -> usize {

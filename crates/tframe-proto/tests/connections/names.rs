@@ -338,3 +338,27 @@ fn flow_budget_evicts_a_named_client_only_if_it_can_be_dialled() {
         );
     }
 }
+
+#[test]
+fn keepalives_do_not_count_as_use_of_a_path() {
+    let mut network = Network::default();
+    let server = network.start_process_with("server", 1, |config| config.limits.flow_budget = 5);
+    let clients = Vec::from_iter((2..8).map(|host| network.start_process("", host)));
+    let (idle_clients, active_clients) = clients.split_at(3);
+    for &client in idle_clients {
+        network.processes[client].listener_address = None;
+        assert_eq!(network.send_to_host(client, 1), Ok(()));
+    }
+    let eviction_counts = [(); 6].map(|()| {
+        for &client in active_clients {
+            assert_eq!(network.send_to_host(client, 1), Ok(()));
+            network.run_for(SECOND);
+        }
+        network.processes[server]
+            .engine
+            .get_counters()
+            .paths_evicted
+    });
+    assert!(eviction_counts[0] > 0);
+    assert_eq!(eviction_counts[2], eviction_counts[5]);
+}

@@ -9,14 +9,15 @@ use crate::timeouts::{CLOSING_TIMEOUT_NS, FLOW_BUDGET_CHECK_NS};
 const MAX_DIAL_BACK_CHECKS: usize = 8;
 
 impl Engine {
-    /// Returns the time of the last arrival and the index of each path that may be evicted.
-    fn iter_evictable_paths(&self, now: Nanos) -> impl Iterator<Item = (Nanos, u32)> {
-        self.data.subflows.iter().filter_map(move |subflow| {
-            let received_at = subflow.session.get_path()?.get_receive_time();
-            let check = &subflow.dial_back;
+    /// Returns the time of the last use and the index of each path that may be evicted. A keepalive is no use.
+    fn list_evictable_paths(&mut self, now: Nanos) -> Vec<(Nanos, u32)> {
+        let indices = self.data.subflows.list_indices();
+        Vec::from_iter(indices.into_iter().filter_map(|index| {
+            let subflow = self.data.subflows.get_mut(index)?;
+            let (used_at, check) = (subflow.session.update_use_time()?, &subflow.dial_back);
             (subflow.is_idle(now) && (!check.is_named || check.get_result() == Some(true)))
-                .then_some((received_at, subflow.id.index))
-        })
+                .then_some((used_at, index))
+        }))
     }
 
     /// Checks whether the named initiators of the `count` least recently used paths can be dialled.
@@ -47,7 +48,7 @@ impl Engine {
     pub(crate) fn evict_path(&mut self, now: Nanos) -> bool {
         self.control.budget_check_at = self.control.budget_check_at.min(now + FLOW_BUDGET_CHECK_NS);
         self.check_named_paths(now, MAX_DIAL_BACK_CHECKS);
-        if let Some((_, index)) = self.iter_evictable_paths(now).min() {
+        if let Some((_, index)) = self.list_evictable_paths(now).into_iter().min() {
             self.close_idle_path(now, index);
             return true;
         }
@@ -72,7 +73,7 @@ impl Engine {
         drop(directory);
         self.control.budget_check_at = now + FLOW_BUDGET_CHECK_NS;
         self.check_named_paths(now, path_count - limit);
-        let mut paths = Vec::from_iter(self.iter_evictable_paths(now));
+        let mut paths = self.list_evictable_paths(now);
         paths.sort_unstable();
         for &(_, index) in paths.iter().take(path_count - limit) {
             self.close_idle_path(now, index);
