@@ -221,17 +221,23 @@ def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
     assert re.search(rf'WARN {prefix} Fallback peer="server".* cause=".+"', log), log
 
 
-@pytest.mark.parametrize("mode", ["embedded", "attached"])
+@pytest.mark.parametrize("mode", ["embedded", "attached", "attached_without_chown"])
 def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> None:
     cluster, network = lab.cluster, lab.create_network()
-    config = INTERFACES[1]
-    if mode == "attached":
-        config += f'\ndaemon = "{Daemon(lab, network.hosts[0]).socket_path}"'
+    config, can_frame = f"{INTERFACES[1]}\n{METRICS_CONFIG}", mode != "attached_without_chown"
+    if mode != "embedded":
+        daemon = Daemon(lab, network.hosts[0], wrapper="" if can_frame else "setpriv --bounding-set=-chown")
+        config += f'\ndaemon = "{daemon.socket_path}"'
     server = cluster.start_process("server", network.hosts[1], config=INTERFACES[1])
     client = cluster.start_process(
         "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
     )
-    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
+    assert (cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED) == can_frame
+    if mode == "embedded":
+        status = client.host.namespace.fetch_page(METRICS_PORT, "/status")
+    else:
+        status = daemon.run_tframe("stat --json client")
+    assert ("setuid" in status) != can_frame, status
     cluster.check_promises()
 
 

@@ -4,7 +4,7 @@ import socket
 
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
-from tframe_checker.network import PORT, Host
+from tframe_checker.network import PORT, SYN_ONLY, Host
 from tframe_checker.process import PipeProcess
 from tframe_checker.record import Outcome
 
@@ -86,6 +86,19 @@ def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
         server = cluster.start_process(f"server{port}", host, port=port)
         lab.check_delivery(client, by_address(server)._replace(to=f"server.example:{port}"), server)
     cluster.check_promises()
+
+
+def test_lost_syn_does_not_select_a_dead_address(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    live_host, dead_host = network.hosts[1:]
+    client = start_client(
+        lab, network.hosts[0], f"{live_host.address} server.example\n{dead_host.address} server.example\n"
+    )
+    server = cluster.start_process("server", live_host)
+    network.set_rules(
+        "loss", f"ip daddr {dead_host.address} drop", f"{SYN_ONLY} numgen inc mod 1000000 0 drop"
+    )
+    lab.check_delivery(client, by_host_name(server), server)
 
 
 def test_forced_tcp_applies_to_every_address_of_a_name(lab: Lab) -> None:

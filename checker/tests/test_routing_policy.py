@@ -12,7 +12,7 @@ from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
-from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
+from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, PENDING, Outcome
 
 MESSAGE_BYTES = 1000
@@ -344,6 +344,17 @@ def test_rule_that_denies_incoming_packets_applies_to_a_flow(lab: Lab) -> None:
     require_promise(outcome.event == "failed", f"{outcome} from a prohibited source")
 
 
+def test_rule_that_denies_a_mark_of_incoming_packets_applies_to_a_flow(lab: Lab) -> None:
+    pair = lab.start_pair(lab.create_network())
+    namespace = pair.server.host.namespace
+    namespace.set_rules("marks", "mark set 5", hook="prerouting priority mangle")
+    namespace.run_ip("rule add priority 100 table local", "rule delete priority 0")
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 20)
+    namespace.run_ip(f"rule add priority 10 fwmark 5 iif {HOST_INTERFACE} prohibit")
+    lab.cluster.run_for(1)
+    lab.check_undelivered([lab.cluster.send(pair.client, pair.to_server, 100, 500)])
+
+
 def test_route_with_tos_keeps_a_new_connection_in_the_kernel(lab: Lab) -> None:
     links = TwoLinks(lab, "ip", lab.create_network().hosts)
     links.add_output_rule("route", f"tcp dport {PORT} ip dscp set 4")
@@ -407,7 +418,7 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
 
 @pytest.mark.usefixtures("raise_priority")
 def test_comparison_of_routes_holds_no_message_without_a_pause(lab: Lab) -> None:
-    """With so many marks and flows, it lasts longer than the 250 ms for which packets can be held."""
+    """With so many marks and flows, it lasts longer than the timeout of a send."""
     network, cluster = lab.create_network(), lab.cluster
     namespace = network.hosts[0].namespace
     namespace.run_ip(*(f"rule add fwmark {mark} table 7" for mark in range(1, 9)))
@@ -420,7 +431,7 @@ def test_comparison_of_routes_holds_no_message_without_a_pause(lab: Lab) -> None
         assert cluster.send_and_wait(pair.client, destination).event == "confirmed"
     outcome_sets = []
     for index in range(4):
-        load = cluster.add_load(Load(pair.client, [destination], 25, timeouts_ms=(150,)))
+        load = cluster.add_load(Load(pair.client, [destination], 25, timeouts_ms=(80,)))
         cluster.run_for(0.2)
         namespace.run_ip(f"route add blackhole 192.0.2.{index}")
         cluster.run_for(0.3)

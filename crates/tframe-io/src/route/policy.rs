@@ -393,15 +393,20 @@ impl PolicyRoutes {
             }
         }
         // The device does not report where packets arrive, so this assumes a symmetric route.
-        let is_input_denied = rules.has_input_rules
-            && (flow_route.and_then(Route::get_interface))
-                .is_some_and(|index| !query.accepts_answer(netlink, index));
-        Some(match denied_classes.is_empty() && !is_input_denied {
-            true => 0,
-            false => {
-                FxBuildHasher.hash_one((rules.digest, denied_classes, is_input_denied)) as u32 | 1
-            }
-        })
+        let input_interface =
+            (flow_route.and_then(Route::get_interface)).filter(|_| rules.has_input_rules);
+        let denied_inputs = Vec::from_iter(rules.classes.iter().filter(|&&labels| {
+            input_interface
+                .is_some_and(|index| !RouteQuery { labels, ..query }.accepts_answer(netlink, index))
+        }));
+        Some(
+            match denied_classes.is_empty() && denied_inputs.is_empty() {
+                true => 0,
+                false => {
+                    FxBuildHasher.hash_one((rules.digest, denied_classes, denied_inputs)) as u32 | 1
+                }
+            },
+        )
     }
 }
 

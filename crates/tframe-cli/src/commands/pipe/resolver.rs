@@ -134,7 +134,7 @@ impl Resolver {
     }
 }
 
-/// Connects to each of `addresses` but the last until one accepts, and returns those that did not. A
+/// Connects to each of `addresses` until one accepts, and returns those before it, or none. A
 /// send would wait for a silent address until its timeout, and then have no time for the next.
 fn list_silent_addresses(local_ip: IpAddr, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
     let connect = |address: SocketAddr| {
@@ -144,9 +144,8 @@ fn list_silent_addresses(local_ip: IpAddr, addresses: &[SocketAddr]) -> Vec<Sock
         socket.bind(&SocketAddr::new(local_ip, 0).into())?;
         socket.connect_timeout(&address.into(), CONNECT_TIMEOUT)
     };
-    let count = addresses.len().saturating_sub(1).min(MAX_TESTED_ADDRESSES);
-    let candidates = addresses[..count].iter().copied();
-    candidates
-        .take_while(|&address| connect(address).is_err())
-        .collect()
+    let mut candidates = addresses.iter().take(MAX_TESTED_ADDRESSES);
+    let live_index =
+        candidates.position(|&address| addresses.len() == 1 || connect(address).is_ok());
+    addresses[..live_index.unwrap_or(0)].to_vec()
 }
