@@ -1,12 +1,13 @@
 //! Telling a firewall that blocks each flow after its verification from a NAT that has lost its table.
 //!
-//! Either restarts a long message. A limit on bytes or packets does so at the same point of each flow.
+//! Either restarts a long message. A limit on a flow's bytes, packets or time lets a replacement, which is
+//! busy from its start, deliver at least as much as the flow before it.
 
 use crate::path::PathLoss;
 
 /// This many failed flows during one long message count as a block, wherever they ended.
 const MAX_LOSS_COUNT: u8 = 3;
-/// Two flows ended at the same point if their bytes differ by at most one part in this many.
+/// Under such a limit, a replacement may still deliver fewer bytes by one part in this many.
 const BYTE_TOLERANCE_DIVISOR: u64 = 8;
 
 #[derive(Default)]
@@ -31,7 +32,6 @@ impl LateBlockDetector {
         self.loss_count = self.loss_count.saturating_add(1);
         // A flow that is reset at once costs no stall timeout, so there is time for a third.
         self.loss_count >= MAX_LOSS_COUNT
-            || (loss != PathLoss::Forgotten
-                && bytes.abs_diff(last_bytes) <= bytes / BYTE_TOLERANCE_DIVISOR)
+            || (loss != PathLoss::Forgotten && bytes + bytes / BYTE_TOLERANCE_DIVISOR >= last_bytes)
     }
 }

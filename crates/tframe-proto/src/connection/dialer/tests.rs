@@ -396,7 +396,8 @@ fn falls_back_after(loss: PathLoss, delivered_bytes: &[u64]) -> bool {
 }
 
 #[test]
-fn two_restarts_of_a_long_message_are_a_block_only_if_both_flows_stall_at_one_point() {
+fn two_restarts_of_a_long_message_are_a_block_only_if_the_second_flow_delivers_as_much() {
+    assert!(falls_back_after(PathLoss::Stalled, &[400_000, 1_000_000]));
     assert!(falls_back_after(PathLoss::Stalled, &[1_000_000, 950_000]));
     assert!(!falls_back_after(PathLoss::Stalled, &[1_000_000, 800_000]));
     assert!(!falls_back_after(PathLoss::Forgotten, &[1_000_000; 2]));
@@ -493,7 +494,7 @@ fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
 #[test]
 #[should_panic(expected = "the rebindings count as a block")]
 fn three_rebindings_during_a_long_message_cause_no_fallback() {
-    let has_fallen_back = falls_back_after(PathLoss::Stalled, &[1_000_000, 3_000_000, 500_000]);
+    let has_fallen_back = falls_back_after(PathLoss::Stalled, &[3_000_000, 1_000_000, 500_000]);
     assert!(!has_fallen_back, "the rebindings count as a block");
 }
 
