@@ -1,7 +1,8 @@
 """Long messages finish on kernel TCP, also on slow links and behind firewalls that block late."""
 
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
+from tframe_checker.load import Load, by_address
 from tframe_checker.network import FRAMED, Network
 from tframe_checker.payload import MAX_BYTES
 
@@ -37,3 +38,23 @@ def test_probe_does_not_restart_a_long_message(lab: Lab) -> None:
     network = create_slow_network(lab, 10)
     network.set_rules("block", f"{FRAMED} ct packets > 20 reject with tcp reset")
     check_long_message(lab, network, MAX_BYTES, 6000)
+
+
+@expect_failure("responder-send-delays-late-fallback", is_race=True)
+def test_responders_long_message_by_address_falls_back_within_a_second(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    network.router.set_sysctl("net.netfilter.nf_conntrack_acct", 1)
+    network.set_rules("block", f"{FRAMED} ct bytes > 1000000 drop")
+    for _ in range(10):
+        pair = lab.start_pair(network)
+        lab.connect_pair(pair)
+        cluster.add_load(Load(pair.server, [by_address(pair.client)], 50))
+        cluster.run_for(0.2)
+        index = cluster.send(pair.server, by_address(pair.client), MAX_BYTES, 20_000)
+        assert cluster.wait_for_outcome(index).event == "confirmed"
+        delay_s = cluster.record.outcome_times[index] - cluster.record.submit_times[index]
+        # The transfers themselves may take 0.3 s.
+        require_promise(delay_s < 1.3, f"the message took {delay_s:.2f} s")
+        cluster.stop_loads()
+        for process in (pair.client, pair.server):
+            assert cluster.terminate_process(process) == 0

@@ -108,6 +108,28 @@ def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> 
     require_framing(lab, [pair.client], by_address(server), 3)
 
 
+@expect_failure("refused-dials-exhaust-dial-ports", is_race=True)
+def test_downtime_causes_no_fallback_behind_a_rule_that_records_syns(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    key = "ip saddr . tcp sport . tcp dport"
+    network.set_rules(
+        "recent",
+        f"{SYN_ONLY} {key} @tuples drop",
+        f"{SYN_ONLY} update @tuples {{ {key} }}",
+        objects=f"set tuples {{ typeof {key}; flags dynamic, timeout; timeout 120s; }}",
+    )
+    pair = lab.start_pair(network)
+    server = pair.server
+    cluster.add_load(Load(pair.client, [pair.to_server], 50))
+    for _ in range(4):
+        cluster.run_for(0.7)
+        assert cluster.terminate_process(server) == 0
+        cluster.run_for(1)
+        server = cluster.start_process(server.name, server.host)
+    cluster.stop_loads()
+    require_framing(lab, [pair.client], by_address(server), 3)
+
+
 def test_window_rewriting_in_one_direction_causes_no_fallback(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     server = cluster.start_process("server", network.hosts[1])
