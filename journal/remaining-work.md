@@ -6,6 +6,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 | Remainder | Evidence |
 | --- | --- |
+| Sparse sends with 25 ms timeouts to a [`Poller` that is polled every 16 ms](bug-periodic-poller-misses-short-timeouts.md) fail by up to 27% in some runs | Reproduced, by up to 11% at aa69945; not traced |
 | A long message to a [rarely polled `Poller`](bug-rare-poller-long-message.md) can still restart at each poll on a path that never waits: kernel TCP, an unproved address, or fail-fast messages | Read in the code |
 | A client behind a one-way firewall that finds the firewall's table full closes its own unused path, and is unreachable until it sends | Read in the code; [the bug](bug-evicted-one-way-client-never-redials.md) |
 | Recovery of 3,600 sessions took 1.17 to 2.12 s, and wall-clock overload by 200 senders had a goodput of 0 to 0.2 | Not measured since aa69945; [silent-connections.md](silent-connections.md), [overload.md](overload.md) |
