@@ -264,6 +264,24 @@ fn forwarded_port_that_is_not_advertised_takes_no_second_connection() {
     assert_eq!(counters.paths_opened, 1, "the pair has a second connection");
 }
 
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
+#[test]
+#[should_panic(expected = "the fence check has failed the send")]
+fn fence_check_fails_no_fail_fast_send_to_an_unrelated_peer() {
+    let mut network = Network::default();
+    let receiver = network.start_process("", 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.processes[predecessor].engine.set_fail_fast(true);
+    network.start_process("named", 5);
+    assert_eq!(network.send_to_host(predecessor, 5), Ok(()));
+    network.start_process("", 6);
+    let outcome = network.send_to_host(predecessor, 6);
+    assert_eq!(outcome, Ok(()), "the fence check has failed the send");
+}
+
 /// Lets a successor of `predecessor` reach `receiver_host`, and kills it.
 fn supersede_shard(network: &mut Network, predecessor: usize, receiver_host: u8) {
     let successor = network.start_process_with("shard", 3, |config| config.fencing_token = Some(1));
