@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
@@ -386,7 +386,16 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
     links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
 
 
-@pytest.mark.parametrize("mode", ["embedded", "attached"])
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "embedded",
+        "attached",
+        pytest.param(
+            "attached_late_change", marks=expect_failure("route-churn-hides-client-pause", is_race=True)
+        ),
+    ],
+)
 @pytest.mark.usefixtures("raise_priority")
 def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) -> None:
     """With so many marks, each flow takes a slice of its own."""
@@ -397,7 +406,7 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
     host = network.hosts[0]
     client = (
         Daemon(lab, host).spawn_client("client")
-        if mode == "attached"
+        if mode != "embedded"
         else cluster.spawn_process("client", host)
     )
     servers = [
@@ -407,12 +416,19 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
     assert {cluster.send_and_wait(client, by_address(server)) for server in servers} == {CONFIRMED_FRAMED}
     cluster.run_for(0.1)
     client.stop()
-    cluster.run_for(0.2)
+    if mode != "embedded":
+        # The daemon suspends the engine after 100 ms.
+        cluster.run_for(0.2)
     namespace.run_ip("route add prohibit default table 7")
-    cluster.run_for(0.1)
     indices = [cluster.send(client, by_address(server), 100, 1000) for server in servers]
     cluster.run_for(0.05)
+    if mode == "attached":
+        cluster.run_for(0.1)
+        # A recent change must not hide the earlier one.
+        namespace.run_ip("route add blackhole 192.0.2.1")
     client.resume()
+    events = [cluster.wait_for_outcome(index).event for index in indices]
+    require_promise("confirmed" not in events, f"outcomes on a prohibited route: {events}")
     lab.check_undelivered(indices)
 
 

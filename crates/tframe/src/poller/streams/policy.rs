@@ -175,14 +175,16 @@ impl Streams {
         let is_finished = |checks: &PolicyChecks| {
             checks.unchecked_flows.is_empty() && checks.route_generation == generation
         };
+        if is_finished(checks) {
+            return;
+        }
         // The daemon runs no engine for a client that is stopped.
-        if self.delegated.is_some()
-            && checks.slice_at.is_none()
-            && now >= routes.get_change_time() + CLIENT_PAUSE_NS
-        {
+        let due_at =
+            (checks.slice_at).unwrap_or_else(|| routes.get_change_time(checks.route_generation));
+        if self.delegated.is_some() && now >= due_at + CLIENT_PAUSE_NS {
             checks.required_generation = generation;
         }
-        if is_finished(checks) || now < checks.reserve_slice(now) {
+        if now < checks.reserve_slice(now) {
             return;
         }
         // Unlike the clock, the CPU time excludes a pause of the process.
