@@ -19,4 +19,4 @@ work, so the promise demands a refusal. The checker's test last failed 2 of its 
 
 An application that limits its own concurrency can use `send_when_ready`, `call_when_ready` or `create_client`, which are exempt.
 
-**Test.** `closed_loop_that_reaches_its_limit_slowly_is_not_refused` is the expected failure, in virtual time.
+**Test.** `closed_loop_that_reaches_its_limit_slowly_is_not_refused` is the expected failure, in virtual time. At full size, the checker's test is one too, but only for its refusals.

@@ -8,11 +8,12 @@ from pathlib import Path
 import pytest
 
 from tframe_checker.cluster import APPLICATIONS
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.network import HOST_INTERFACE, PORT, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
-from tframe_checker.record import CONFIRMED_FRAMED
+from tframe_checker.record import CONFIRMED_FRAMED, REFUSED
 
 # An MTU of 1,500 less the IP and TCP headers and the timestamp option.
 SEGMENT_BYTES = 1448
@@ -27,7 +28,11 @@ def create_nat_network(lab: Lab) -> Network:
 
 @pytest.mark.parametrize("gro", ["on", "off"], ids=lambda value: f"gro_{value}")
 @pytest.mark.parametrize("tso", ["on", "off"], ids=lambda value: f"tso_{value}")
-def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: str, gro: str) -> None:
+def test_one_flow_carries_mixed_messages_without_invalid_packets(
+    lab: Lab, request: pytest.FixtureRequest, tso: str, gro: str
+) -> None:
+    if lab.is_full:
+        request.applymarker(expect_failure("closed-loop-refused-by-slow-reader", is_race=True))
     network = create_nat_network(lab)
     for host in network.hosts:
         host.set_offloads(f"tso {tso} gro {gro}")
@@ -44,7 +49,9 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: 
     for load in loads:
         lab.cluster.add_load(load)
     lab.cluster.wait_until(lambda: all(load.is_finished for load in loads), 900, "end of the load")
-    lab.check_all_framed()
+    lab.cluster.check_promises(allow_failures=True)
+    outcomes = set(lab.cluster.record.outcome_counts)
+    assert outcomes - {REFUSED} == {CONFIRMED_FRAMED}, lab.cluster.summarize()
 
     client_bytes = sum(lab.cluster.record.lengths[index] for index in loads[0].indices)
     invalid_count, syn_count = network.get_hit_count("invalid"), network.get_hit_count("syns")
@@ -57,6 +64,7 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: 
     assert network.get_hit_count("masquerading") > 0
     assert invalid_count == 0, network.describe_invalid_packets()
     assert syn_count == 1
+    require_promise(REFUSED not in outcomes, lab.cluster.summarize())
     assert client_bytes > 2**32 or not lab.is_full
 
 
