@@ -282,6 +282,26 @@ fn fence_check_fails_no_fail_fast_send_to_an_unrelated_peer() {
     assert_eq!(outcome, Ok(()), "the fence check has failed the send");
 }
 
+/// See `journal/bug-lost-syns-bypass-fence-check.md`.
+#[test]
+#[should_panic(expected = "the restarted receiver has delivered")]
+fn superseded_sender_stays_refused_while_the_forwarded_port_is_silent() {
+    let mut network = Network::default();
+    let receiver = network.start_process("", 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.kill_process(receiver);
+    network.processes[receiver].is_partitioned = true;
+    let restarted = network.start_process("", 9);
+    _ = network.send_to_host(restarted, 2);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), restarted));
+    let name = tframe_proto::format_default_name(get_address(9), restarted as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    assert!(outcome.is_err(), "the restarted receiver has delivered");
+}
+
 /// Lets a successor of `predecessor` reach `receiver_host`, and kills it.
 fn supersede_shard(network: &mut Network, predecessor: usize, receiver_host: u8) {
     let successor = network.start_process_with("shard", 3, |config| config.fencing_token = Some(1));
