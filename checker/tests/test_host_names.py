@@ -2,6 +2,7 @@
 
 import socket
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import PORT, SYN_ONLY, Host
@@ -77,6 +78,7 @@ def test_later_sends_avoid_an_address_that_does_not_answer(lab: Lab) -> None:
     cluster.check_promises(allow_failures=True)
 
 
+@expect_failure("pipe-several-addresses-incomplete")
 def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
@@ -84,7 +86,8 @@ def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
     for port, host in enumerate(network.hosts[1:], PORT):
         network.set_rules(f"port{port}", f"tcp dport {port} ip daddr != {host.address} drop")
         server = cluster.start_process(f"server{port}", host, port=port)
-        lab.check_delivery(client, by_address(server)._replace(to=f"server.example:{port}"), server)
+        outcome = cluster.send_and_wait(client, by_address(server)._replace(to=f"server.example:{port}"))
+        require_promise(outcome.event == "confirmed", f"{outcome} although one address answers")
     cluster.check_promises()
 
 

@@ -1,12 +1,10 @@
 //! Host name look-ups that do not block the engine.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
-
-use socket2::{Domain, Socket, Type};
 
 use crate::endpoint::resolve_addresses;
 
@@ -16,12 +14,7 @@ const ERROR_LIFETIME: Duration = Duration::from_millis(250);
 /// Also the limit on running look-ups.
 const MAX_CACHE_ENTRIES: usize = 4096;
 
-/// How long a look-up waits for one of a name's first `MAX_TESTED_ADDRESSES` to answer a SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
-const MAX_TESTED_ADDRESSES: usize = 3;
-
-/// The time, and the addresses with those of them that did not answer.
-type Answer = (Instant, Result<(Vec<SocketAddr>, Vec<SocketAddr>), String>);
+type Answer = (Instant, Result<Vec<SocketAddr>, String>);
 
 #[derive(Default)]
 struct Entry {
@@ -62,18 +55,12 @@ impl Resolver {
         if let Some(entry) = self.cache.get_mut(text) {
             match entry.answer.get() {
                 None => return Poll::Pending,
-                Some((time, Ok((addresses, silent_addresses))))
-                    if time.elapsed() < CACHE_LIFETIME =>
-                {
-                    for &address in silent_addresses {
-                        let failure_time = entry.failure_times.entry(address).or_insert(*time);
-                        *failure_time = (*failure_time).max(*time);
-                    }
+                Some((time, Ok(addresses))) if time.elapsed() < CACHE_LIFETIME => {
                     let mut addresses = addresses.clone();
                     addresses.sort_by_key(|address| entry.failure_times.get(address));
                     return Poll::Ready(Ok(addresses));
                 }
-                Some((_, Ok((addresses, _)))) => entry
+                Some((_, Ok(addresses))) => entry
                     .failure_times
                     .retain(|address, _| addresses.contains(address)),
                 Some((time, Err(error))) if time.elapsed() < ERROR_LIFETIME => {
@@ -106,46 +93,13 @@ impl Resolver {
         let answer = Arc::new(OnceLock::new());
         let (host, local_ip) = (text.to_owned(), self.local_address.ip());
         let (result_slot, waker) = (answer.clone(), self.waker.clone());
-        let entry = self.cache.get(text);
-        // The sends to a name that is in use show which address answers, and must not wait for a test.
-        let is_in_use = matches!(entry.and_then(|entry| entry.answer.get()),
-            Some((time, Ok(_))) if time.elapsed() < 2 * CACHE_LIFETIME);
-        let failure_times = entry
-            .map(|entry| entry.failure_times.clone())
-            .unwrap_or_default();
-        let add_silent_addresses = move |addresses: Vec<SocketAddr>| {
-            let mut candidates = if is_in_use {
-                Vec::new()
-            } else {
-                addresses.clone()
-            };
-            candidates.sort_by_key(|address| failure_times.get(address));
-            (addresses, list_silent_addresses(local_ip, &candidates))
-        };
         std::thread::Builder::new().spawn(move || {
-            let result = resolve_addresses(&host, Some(local_ip))
-                .map(add_silent_addresses)
-                .map_err(|error| format!("{error:#}"));
+            let result =
+                resolve_addresses(&host, Some(local_ip)).map_err(|error| format!("{error:#}"));
             result_slot.get_or_init(|| (Instant::now(), result));
             waker.wake();
         })?;
         self.cache.entry(text.into()).or_default().answer = answer;
         Ok(())
     }
-}
-
-/// Connects to each of `addresses` until one accepts, and returns those before it, or none. A
-/// send would wait for a silent address until its timeout, and then have no time for the next.
-fn list_silent_addresses(local_ip: IpAddr, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
-    let connect = |address: SocketAddr| {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        // A RST frees firewall entries sooner than a FIN.
-        socket.set_linger(Some(Duration::ZERO))?;
-        socket.bind(&SocketAddr::new(local_ip, 0).into())?;
-        socket.connect_timeout(&address.into(), CONNECT_TIMEOUT)
-    };
-    let mut candidates = addresses.iter().take(MAX_TESTED_ADDRESSES);
-    let live_index =
-        candidates.position(|&address| addresses.len() == 1 || connect(address).is_ok());
-    addresses[..live_index.unwrap_or(0)].to_vec()
 }
