@@ -5,7 +5,7 @@ scaled the first target by the share of the link that payload can have, 0.82 for
 
 **Cause.** The send gap changed by a share of itself, which is too high a gain for a loop whose delay is that gap. A message that expired while it waited for the gap was also reported as `timeout`.
 
-**Fix.** The pause now follows the round trip, and changes by 0.3 of the queue's distance from its target. With 0.5, four seeds had a goodput of 0.71 to 0.75; with 0.3, they have 0.75 to 0.76, and one of four more has 0.736. A message that expires during it fails as `backpressure`.
+**Fix.** The pause now follows the round trip, and changes by 0.3 of the queue's distance from its target. With 0.5, four seeds had a goodput of 0.71 to 0.75; with 0.3, they have 0.75 to 0.76, and one of four more has 0.736. The gain was lowered because the goodput test fell to 0.734, against its bound of 0.738, after changes to keepalives and acknowledgments. A model-run test on real processes (40 senders, 5 Mb/s) found no gain from all these changes together: 0.67 to 0.76, against 0.72 to 0.76 before. A message that expires during it fails as `backpressure`.
 
 | 180 senders, simulated, seeds 1 and 2 | Goodput | Refused share | p99 a second later |
 | --- | --- | --- | --- |

@@ -8,4 +8,4 @@
 - **Cost.** About three dials per second to each departed peer for 10 minutes, and at most 100 per second and engine. One probe per path that becomes idle; without probes, as with TCP-only endpoints, one closed firewall entry. An undialable client sends three keepalives a second.
 - **Limits.** Both sides need protocol 4. A rule that is added after a successful check is noticed only on the next path.
 - **Tests.** `client_behind_a_one_way_firewall_redials`, `idle_client_behind_a_one_way_firewall_recovers_within_a_second` and `redials_to_a_departed_peer_are_bounded` in `crates/tframe-proto/tests/connections/redials.rs`; the simulator's `firewalled_client_is_reached_within_a_second`; `test_client_that_cannot_be_dialled_is_reached_again`.
-- **Changed tests.** The silence of the lease tests now starts after the check. `drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream` now closes the stream before the check, which its peer would pass. Their assertions are the same.
+- **Changed tests.** The silence of the lease tests now starts after the check. `drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream` now blocks the check, which its peer would pass. Their assertions are the same.

@@ -43,13 +43,21 @@ fn check_drain_after_partition(drain_timeout_ns: Nanos) {
 
 #[test]
 fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
-    for is_dialable in [false, true] {
+    for (idle_ns, is_dialable) in [
+        (0, false),
+        (SECOND, false),
+        (5 * SECOND, false),
+        (SECOND, true),
+    ] {
         let mut pair = create_pair();
         pair.engines[0].set_forced_tcp(pair.now, None, true);
         pair.run(100 * MILLISECOND);
         let [(side, stream), _] = *pair.connections.last().unwrap();
         // Only the dial-back check of an idle path shows that the peer can be dialled.
-        pair.run(if is_dialable { SECOND } else { 0 });
+        match is_dialable {
+            true => pair.run(idle_ns),
+            false => pair.run_disconnected(idle_ns),
+        }
         pair.connections.clear();
         pair.engines[side].handle_stream_closed(pair.now, stream, false);
         pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);
