@@ -347,3 +347,27 @@ fn outage_is_not_taken_for_a_full_table() {
         }
     }
 }
+
+/// See `journal/bug-full-table-closes-one-way-client-path.md`.
+#[test]
+#[should_panic(expected = "the client has evicted its path and has not redialled")]
+fn client_behind_a_one_way_firewall_is_reachable_after_a_full_table() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    let destination = Destination::Name("client");
+    assert_eq!(network.send_message(server, destination, SECOND), Ok(()));
+    network.is_table_full = true;
+    // The unanswered dial to host 3 starts the client's `TableCheck`.
+    assert!(network.send_to_host(client, 3).is_err());
+    network.run_for(20 * SECOND);
+    network.is_table_full = false;
+    network.run_for(30 * SECOND);
+    let outcome = network.send_message(server, destination, 15 * SECOND);
+    let counters = network.processes[client].engine.get_counters();
+    assert!(
+        outcome.is_ok() || counters.paths_evicted == 0,
+        "the client has evicted its path and has not redialled: {outcome:?}"
+    );
+    assert_eq!(outcome, Ok(()));
+}

@@ -45,6 +45,20 @@ fn firewalled_client_is_reached_within_a_second() {
     check_seeds(TrafficKind::FirewalledClientStrict, 0..200);
 }
 
+/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
+#[test]
+#[should_panic(expected = "Failed(Unreachable, No)")]
+fn send_to_a_firewalled_client_outlasts_a_pause() {
+    check_seeds(TrafficKind::FirewalledClientStrict, [2686]);
+}
+
+/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
+#[test]
+#[should_panic(expected = "Failed(Unreachable, No)")]
+fn send_to_a_firewalled_client_outlasts_repeated_partitions() {
+    check_seeds(TrafficKind::FirewalledClientStrict, [341]);
+}
+
 #[test]
 fn established_flows_work_with_a_full_table() {
     check_seeds(TrafficKind::FullTable, 0..200);
