@@ -189,6 +189,36 @@ fn name_that_is_forced_before_its_peer_connects_is_never_framed() {
     }
 }
 
+/// Replaces side 0 with an endpoint called `name`, and connects it to side 1.
+fn connect_new_client(pair: &mut Pair, name: &str, incarnation: u64) {
+    let mut config = Config::new(name.to_owned(), get_address(0), incarnation, incarnation);
+    config.dial_ports = Vec::from_iter((0..8).map(|index| 40_000 + 8 * incarnation as u16 + index));
+    config.has_separate_link = true;
+    pair.engines[0] = Engine::create_group(config, pair.now).remove(0);
+    pair.connections.clear();
+    pair.events[0].clear();
+    pair.run(crate::SECOND);
+    pair.send_to(1, 0, 10);
+    pair.run(crate::SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0], "name = {name}");
+}
+
+/// See `journal/bug-forced-name-ignored-after-eviction.md`.
+#[test]
+#[should_panic(expected = "the forced peer must use kernel TCP")]
+fn forced_tcp_applies_to_the_name_of_an_evicted_peer() {
+    let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[1].config);
+    config.limits.max_peers = 1;
+    pair.engines[1] = Engine::create_group(config, 0).remove(0);
+    connect_new_client(&mut pair, "client", 3);
+    connect_new_client(&mut pair, "other", 4);
+    pair.engines[1].set_forced_tcp(pair.now, Some(Destination::Name("client")), true);
+    connect_new_client(&mut pair, "client", 5);
+    let path = pair.engines[0].list_peers()[0].path.unwrap();
+    assert_eq!(path, PathKind::Tcp, "the forced peer must use kernel TCP");
+}
+
 #[test]
 fn dial_that_reaches_a_forced_peer_continues_on_kernel_tcp() {
     let mut pair = Pair::new();

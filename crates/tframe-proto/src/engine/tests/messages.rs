@@ -2,8 +2,8 @@ use super::{Pair, create_engine, create_payload, get_address};
 use crate::wire::packet::Segment;
 use crate::wire::tag;
 use crate::{
-    Delivery, Destination, Event, FailureReason, MILLISECOND, MessageKind, SECOND, SendError,
-    SendOptions,
+    Config, Delivery, Destination, Engine, Event, FailureReason, MILLISECOND, MessageKind, SECOND,
+    SendError, SendOptions,
 };
 
 #[test]
@@ -45,23 +45,49 @@ fn an_endpoint_can_send_to_itself() {
     assert_eq!(pair.list_confirmed_tags(), [1, 2]);
 }
 
+fn drop_tagged_segment(packet: Vec<u8>) -> Vec<Vec<u8>> {
+    let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
+        !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
+    });
+    if is_tagged { Vec::new() } else { vec![packet] }
+}
+
 #[test]
 fn a_hole_in_a_long_message_does_not_delay_a_short_one() {
     let mut pair = Pair::new();
-    let drop_tagged = |packet: Vec<u8>| {
-        let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
-            !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
-        });
-        if is_tagged { Vec::new() } else { vec![packet] }
-    };
     pair.send_to(1, 1, 4 << 20);
-    pair.run_with(MILLISECOND, drop_tagged);
+    pair.run_with(MILLISECOND, drop_tagged_segment);
     pair.send_to(1, 2, 500);
-    pair.run_with(MILLISECOND / 10, drop_tagged);
+    pair.run_with(MILLISECOND / 10, drop_tagged_segment);
     assert_eq!(pair.list_confirmed_tags(), [2]);
     // The flow is replaced by one that uses chunk frames.
-    pair.run_with(SECOND, drop_tagged);
+    pair.run_with(SECOND, drop_tagged_segment);
     assert_eq!(pair.list_confirmed_tags(), [2, 1]);
+}
+
+/// See `journal/bug-small-mtu-short-waits-for-long.md`.
+#[test]
+#[should_panic(expected = "each short message must be confirmed during the loss")]
+fn stalled_long_message_delays_no_short_one_at_an_mtu_of_1000() {
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let config = Config {
+            mtu: 1000,
+            ..Config::clone(&engine.config)
+        };
+        *engine = Engine::create_group(config, 0).remove(0);
+    }
+    pair.send_to(1, 0, 4 << 20);
+    pair.run_with(MILLISECOND, drop_tagged_segment);
+    // One message is too few: the first two are confirmed without delay.
+    for tag in 1..=20 {
+        pair.send_to(1, tag, 1000);
+        pair.run_with(MILLISECOND, drop_tagged_segment);
+        assert!(
+            pair.list_confirmed_tags().contains(&tag),
+            "each short message must be confirmed during the loss: tag = {tag}"
+        );
+    }
 }
 
 #[test]
@@ -168,7 +194,7 @@ fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
     let mut pair = Pair::new();
     for round in 0..3 {
         let mut dropped_count = 0;
-        let mut drop_tagged = |packet: Vec<u8>| {
+        let mut drop_tagged_segment = |packet: Vec<u8>| {
             let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
                 !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
             });
@@ -187,7 +213,7 @@ fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
         // The hole lasts 150 ms, which is past the timeout and below the stall timer.
         for tag in 150 * round..150 * (round + 1) {
             pair.send_to(1, tag, 500);
-            pair.run_with(MILLISECOND, &mut drop_tagged);
+            pair.run_with(MILLISECOND, &mut drop_tagged_segment);
             assert_eq!(pair.list_confirmed_tags().last(), Some(&tag));
         }
         assert!(dropped_count > 0, "round {round} had no hole");
