@@ -194,7 +194,7 @@ fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
     let mut pair = Pair::new();
     for round in 0..3 {
         let mut dropped_count = 0;
-        let mut drop_tagged_segment = |packet: Vec<u8>| {
+        let mut drop_tagged = |packet: Vec<u8>| {
             let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
                 !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
             });
@@ -213,7 +213,7 @@ fn short_messages_pass_repeated_holes_of_messages_that_time_out() {
         // The hole lasts 150 ms, which is past the timeout and below the stall timer.
         for tag in 150 * round..150 * (round + 1) {
             pair.send_to(1, tag, 500);
-            pair.run_with(MILLISECOND, &mut drop_tagged_segment);
+            pair.run_with(MILLISECOND, &mut drop_tagged);
             assert_eq!(pair.list_confirmed_tags().last(), Some(&tag));
         }
         assert!(dropped_count > 0, "round {round} had no hole");
