@@ -9,7 +9,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Sparse sends with 25 ms timeouts to a [`Poller` that is polled every 16 ms](bug-periodic-poller-misses-short-timeouts.md) fail by up to 27% in some runs | Reproduced, by up to 11% at aa69945; not traced |
 | A long message to a [rarely polled `Poller`](bug-rare-poller-long-message.md) can still restart at each poll on a path that never waits: kernel TCP, an unproved address, or fail-fast messages | Read in the code |
 | With named endpoints in churn of the flow budget on 500 kb/s links, 219 to 528 of 800 fail-fast sends are confirmed, against 719 to 733 before the [dial-back check](bug-one-way-firewall-no-redial.md) and the fixes beside it | Three runs of a model-run test, not traced |
-| Below an MTU of about 1,100, a short message that exceeds one record waits for a stalled long one. Forcing or releasing TCP by the name of an evicted peer is ignored. [Long calls at ten times a link's capacity](bug-link-overload-long.md) lose goodput | Reproduced; no fix was tried |
+| [Long calls at ten times a link's capacity](bug-link-overload-long.md) lose goodput | Reproduced; no fix was tried |
 | Recovery of 3,600 sessions took 1.17 to 2.12 s, and wall-clock overload by 200 senders had a goodput of 0 to 0.2 | Not measured since aa69945; [silent-connections.md](silent-connections.md), [overload.md](overload.md) |
 
 ## Speed and features
