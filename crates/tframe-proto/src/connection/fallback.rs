@@ -118,7 +118,7 @@ impl FallbackPolicy {
         }
     }
 
-    /// Handles a flow that was closed while idle, and so has carried all of its messages.
+    /// Handles a flow that worked until an eviction or a reconnect ended it.
     pub(super) fn handle_flow_finished(&mut self) {
         self.early_failure_count = 0;
     }

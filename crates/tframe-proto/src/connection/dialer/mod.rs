@@ -512,7 +512,13 @@ impl Dialer {
             // The silence counts as the wait for the flow budget, so that a fallback takes no longer.
             self.budget_wait_start = Some(path.received_at);
         }
-        if loss == PathLoss::Goodbye && path.kind == PathKind::Framed {
+        let is_reconnect = matches!(
+            loss,
+            PathLoss::Revoked | PathLoss::Rejected(Rejection::Retry)
+        );
+        let has_worked =
+            loss == PathLoss::Goodbye || (is_reconnect && path.received_at >= established_at);
+        if has_worked && path.kind == PathKind::Framed {
             self.fallback.handle_flow_finished();
         }
         if !is_orderly && loss != PathLoss::Revoked && path.kind == PathKind::Framed {

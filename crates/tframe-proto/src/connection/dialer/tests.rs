@@ -516,3 +516,18 @@ fn replacement_of_a_stalled_flow_does_not_wait_for_the_flow_budget() {
     fixture.stall_flow(false, SECOND);
     assert!(fixture.dialer.may_exceed_budget(fixture.now));
 }
+
+#[test]
+fn early_failures_between_reconnects_cause_no_fallback() {
+    for reconnect in [PathLoss::Revoked, PathLoss::Rejected(Rejection::Retry)] {
+        let mut fixture = Fixture::new();
+        for _ in 0..10 {
+            fixture.stall_flow(true, 0);
+            assert!(fixture.plan_dial().segment_limit.is_some());
+            let mut path = fixture.open_path(PathKind::Framed, true);
+            fixture.now += SECOND / 5;
+            path.received_at = fixture.now;
+            (fixture.dialer).handle_path_lost(fixture.now, path, reconnect, &mut fixture.random);
+        }
+    }
+}
