@@ -6,6 +6,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 | Remainder | Evidence |
 | --- | --- |
+| Where pings are dropped, a fallback takes 2 s if another peer resumed from a pause 0.1 s before the block. No send fails | Reproduced |
 | Sparse sends with 25 ms timeouts to a [`Poller` that is polled every 16 ms](bug-periodic-poller-misses-short-timeouts.md) fail by up to 27% in some runs | Reproduced, by up to 11% at aa69945; not traced |
 | A long message to a [rarely polled `Poller`](bug-rare-poller-long-message.md) can still restart at each poll on a path that never waits: kernel TCP, an unproved address, or fail-fast messages | Read in the code |
 | With named endpoints in churn of the flow budget on 500 kb/s links, 219 to 528 of 800 fail-fast sends are confirmed, against 719 to 733 before the [dial-back check](bug-one-way-firewall-no-redial.md) and the fixes beside it | Three runs of a model-run test, not traced |
