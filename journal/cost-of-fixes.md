@@ -14,4 +14,5 @@ aa69945 and 5b6ce7f ran alternately, three times each, on an otherwise idle 32-v
 | `rate` | Bytes of memory per peer, fixed costs included | 4,264 (4,254–4,280) | 5,048 (5,038–5,048) |
 
 Every run of `demo` and `bench` delivered every message. Only the memory per peer changed by more than the range.
+At 447afea, three more alternated runs of that `bench` delivered every message, with a short p99 of 107 µs (96–129) against 122 (121–131).
 Each bug's file states what its fix costs in availability.
