@@ -20,6 +20,8 @@ pub enum DialFailure {
     FramingDeclined,
     /// The handshake succeeded, and the session that it reached kept another path.
     Redundant,
+    /// The handshake succeeded, and this side cannot accept the peer before its fence check ends.
+    FenceCheckPending,
     /// A refusal or another endpoint answered at an address that the peer is not known to have.
     Inconclusive,
     /// The peer shares no protocol version. This is its highest.
@@ -52,9 +54,12 @@ impl DialFailure {
         self.has_next_step()
             || matches!(
                 self,
-                Self::Lost(
-                    PathLoss::Stalled | PathLoss::Revoked | PathLoss::Rejected(Rejection::Retry)
-                )
+                Self::FenceCheckPending
+                    | Self::Lost(
+                        PathLoss::Stalled
+                            | PathLoss::Revoked
+                            | PathLoss::Rejected(Rejection::Retry)
+                    )
             )
     }
 

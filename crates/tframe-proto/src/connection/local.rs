@@ -8,7 +8,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 use super::fence_checks::MAX_FENCE_DIALS;
-use super::incarnation::{Incarnation, Location, PROCESS_BITS, is_default_name};
+use super::incarnation::{Incarnation, Location, PROCESS_BITS, StartTime, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
 use crate::config::Config;
@@ -190,8 +190,27 @@ enum Fence {
     Addresses([SocketAddr; 2]),
     /// An address that the peer advertises, whether or not it has answered there.
     Advertised(SocketAddr),
-    /// A translated address of the peer. Its successor may state other addresses, so only a dial reveals it.
+    /// A translated address at which the peer has answered. Its successor may state other addresses, so
+    /// only a dial reveals it.
     Translated(SocketAddr),
+}
+
+/// When a fenced peer is known to have run.
+#[derive(Clone, Copy, Debug, Default, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FenceTimes {
+    /// The start of the connection that carried its report.
+    pub opened_at: Nanos,
+    /// The latest such time.
+    pub running_at: Nanos,
+}
+
+impl FenceTimes {
+    /// Returns whether `start` may be that of the peer's successor. A restart follows `running_at`, whatever
+    /// the drift. A replacement may also start while the peer runs.
+    fn covers_start(self, start: StartTime, drift_divisor: u64) -> bool {
+        start.may_follow(self.running_at, drift_divisor)
+            || start.may_follow(self.opened_at, u64::MAX)
+    }
 }
 
 /// A peer that has reported a successor of this process. It outlives the engine that learned of it.
@@ -200,7 +219,7 @@ pub struct FencedPeer {
     name: String,
     /// For a default name, what matches the peer's successors.
     address_fence: Option<Fence>,
-    running_at: Nanos,
+    times: FenceTimes,
 }
 
 #[derive(Debug)]
@@ -216,8 +235,7 @@ pub struct LocalIdentity {
     root_secret: Secret,
     /// The highest path epoch seen or assigned.
     epoch: u64,
-    /// Each with a time at which its peer was running.
-    fences: LinkedHashMap<Fence, Nanos, FxBuildHasher>,
+    fences: LinkedHashMap<Fence, FenceTimes, FxBuildHasher>,
     /// Those that `take_new_fence` has not returned.
     new_fences: VecDeque<FencedPeer>,
 }
@@ -302,7 +320,7 @@ impl LocalIdentity {
     /// endpoint. Returns whether that is new.
     pub fn add_fence(
         &mut self,
-        running_at: Nanos,
+        times: FenceTimes,
         name: &str,
         incarnation: u64,
         location: Location,
@@ -313,7 +331,7 @@ impl LocalIdentity {
         }
         let process_name = get_process_name(name, incarnation);
         let fenced_at = self.fences.get(&Fence::Name(process_name.clone())).copied();
-        let running_at = fenced_at.unwrap_or(running_at);
+        let times = fenced_at.unwrap_or(times);
         let address_fences = match is_default_name(name, incarnation) {
             true => Vec::from_iter(
                 list_address_fences(location, dialled_addresses)
@@ -333,7 +351,7 @@ impl LocalIdentity {
             let peer = FencedPeer {
                 name: process_name.clone(),
                 address_fence,
-                running_at,
+                times,
             };
             self.insert_fence(peer.clone());
             if self.new_fences.len() == MAX_FENCES {
@@ -350,9 +368,9 @@ impl LocalIdentity {
 
     pub fn insert_fence(&mut self, peer: FencedPeer) {
         if let Some(fence) = peer.address_fence {
-            self.fences.entry(fence).or_insert(peer.running_at);
+            self.fences.entry(fence).or_insert(peer.times);
         }
-        self.fences.insert(Fence::Name(peer.name), peer.running_at);
+        self.fences.insert(Fence::Name(peer.name), peer.times);
         while self.fences.len() > MAX_FENCES {
             self.fences.pop_front();
         }
@@ -375,7 +393,7 @@ impl LocalIdentity {
         let location = peer.location;
         let may_follow = |fence, drift_divisor| {
             (self.fences.get(&fence))
-                .is_some_and(|&time| peer.start.may_follow(time, drift_divisor))
+                .is_some_and(|times| times.covers_start(peer.start, drift_divisor))
         };
         is_default_name(&hellos.remote.name, peer.id)
             && (iter_address_keys(location, hellos.get_dialled_address()).any(|addresses| {
@@ -397,12 +415,21 @@ impl LocalIdentity {
         if !is_default_name(name, peer.id) {
             return Vec::new();
         }
+        // The successor of a peer that advertised the address normally does so too. Any stranger can
+        // advertise one, and must not lock out the peers at other IP addresses by leaving it silent.
+        let needs_dial = |address: SocketAddr| {
+            address.ip() == peer.location.observed_ip
+                || !self.fences.contains_key(&Fence::Advertised(address))
+        };
         let addresses = self
             .fences
             .iter()
             .rev()
-            .filter_map(|(fence, &time)| match *fence {
-                Fence::Translated(address) if peer.start.may_follow(time, CLOCK_RATE_DIVISOR) => {
+            .filter_map(|(fence, times)| match *fence {
+                Fence::Translated(address)
+                    if times.covers_start(peer.start, CLOCK_RATE_DIVISOR)
+                        && needs_dial(address) =>
+                {
                     Some(address)
                 }
                 _ => None,
@@ -417,12 +444,11 @@ fn list_address_fences(
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
 ) -> Vec<Fence> {
     let mut fences = Vec::from_iter(location.get_advertised_address().map(Fence::Advertised));
-    for addresses in iter_address_keys(location, dialled_addresses) {
-        fences.push(Fence::Addresses(addresses));
-        if addresses[1] != location.addresses[1] {
-            fences.push(Fence::Translated(addresses[1]));
-        }
-    }
+    let dialled_addresses = Vec::from_iter(dialled_addresses);
+    let translated =
+        (dialled_addresses.iter().copied()).filter(|&address| address != location.addresses[1]);
+    fences.extend(translated.map(Fence::Translated));
+    fences.extend(iter_address_keys(location, dialled_addresses).map(Fence::Addresses));
     fences
 }
 

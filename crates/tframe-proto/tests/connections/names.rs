@@ -181,13 +181,9 @@ fn receiver_that_restarts_with_other_addresses_is_found_at_its_forwarded_port() 
             let predecessor = network.start_process("shard", 2);
             assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
             supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+            let unrelated = network.start_process("", 5);
+            assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
             network.kill_process(receiver);
-            // The forwarded port is silent, and then refuses.
-            for host in [5, 6] {
-                let unrelated = network.start_process("", host);
-                assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
-                network.forwarded_address = None;
-            }
             network.run_for(2 * SECOND);
             let restarted = start_receiver(&mut network, 9);
             let outcome = match is_dialled {
@@ -264,16 +260,20 @@ fn forwarded_port_that_is_not_advertised_takes_no_second_connection() {
     assert_eq!(counters.paths_opened, 1, "the pair has a second connection");
 }
 
-/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
-#[test]
-#[should_panic(expected = "the fence check has failed the send")]
-fn fence_check_fails_no_fail_fast_send_to_an_unrelated_peer() {
-    let mut network = Network::default();
+/// Returns a default-named receiver behind `PUBLIC_HOST`, and a sender that it has superseded.
+fn start_fenced_pair(network: &mut Network) -> (usize, usize) {
     let receiver = network.start_process("", 1);
     network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
     let predecessor = network.start_process("shard", 2);
     assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
-    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    supersede_shard(network, predecessor, PUBLIC_HOST);
+    (receiver, predecessor)
+}
+
+#[test]
+fn fence_check_fails_no_fail_fast_send_to_an_unrelated_peer() {
+    let mut network = Network::default();
+    let (_, predecessor) = start_fenced_pair(&mut network);
     network.processes[predecessor].engine.set_fail_fast(true);
     network.start_process("named", 5);
     assert_eq!(network.send_to_host(predecessor, 5), Ok(()));
@@ -282,24 +282,111 @@ fn fence_check_fails_no_fail_fast_send_to_an_unrelated_peer() {
     assert_eq!(outcome, Ok(()), "the fence check has failed the send");
 }
 
+#[test]
+fn superseded_sender_stays_refused_while_the_forwarded_port_is_silent_or_closed() {
+    for is_closed in [false, true] {
+        let mut network = Network::default();
+        let (receiver, predecessor) = start_fenced_pair(&mut network);
+        network.kill_process(receiver);
+        network.processes[receiver].is_partitioned = true;
+        network.forwarded_address.take_if(|_| is_closed);
+        let restarted = network.start_process("", 9);
+        _ = network.send_message(restarted, get_address(2).into(), 30 * SECOND);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), restarted));
+        let name = tframe_proto::format_default_name(get_address(9), restarted as u64 + 1);
+        let result = network.start_send(predecessor, Destination::Name(&name), SECOND);
+        assert_eq!(
+            result,
+            Err(FailureReason::Unreachable),
+            "is_closed is {is_closed}"
+        );
+        assert_eq!(
+            network.send_to_host(predecessor, 9),
+            Err(FailureReason::Rejected)
+        );
+    }
+}
+
 /// See `journal/bug-lost-syns-bypass-fence-check.md`.
 #[test]
-#[should_panic(expected = "the restarted receiver has delivered")]
-fn superseded_sender_stays_refused_while_the_forwarded_port_is_silent() {
+#[should_panic(expected = "the replacement has delivered")]
+fn superseded_sender_is_refused_once_the_port_moves_to_a_connected_peer() {
     let mut network = Network::default();
-    let receiver = network.start_process("", 1);
+    let (receiver, predecessor) = start_fenced_pair(&mut network);
+    let replacement = network.start_process("", 9);
+    _ = network.send_to_host(replacement, 2);
+    network.kill_process(receiver);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), replacement));
+    let name = tframe_proto::format_default_name(get_address(9), replacement as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    assert!(outcome.is_err(), "the replacement has delivered");
+}
+
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
+#[test]
+#[should_panic(expected = "the fence check has failed the send")]
+fn unanswered_fence_check_fails_no_send_to_an_unrelated_peer() {
+    let mut network = Network::default();
+    let (receiver, predecessor) = start_fenced_pair(&mut network);
+    network.processes[receiver].is_partitioned = true;
+    network.start_process("", 6);
+    let outcome = network.send_to_host(predecessor, 6);
+    assert_eq!(outcome, Ok(()), "the fence check has failed the send");
+}
+
+#[test]
+fn unanswered_fence_check_delays_only_later_default_names_until_an_answer() {
+    let mut network = Network::default();
+    network.start_process("", 5);
+    let (receiver, predecessor) = start_fenced_pair(&mut network);
+    network.processes[receiver].is_partitioned = true;
+    network.start_process("named", 6);
+    network.start_process("", 7);
+    let outcomes = [5, 6, 7].map(|host| network.send_to_host(predecessor, host));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(FailureReason::Unreachable)]);
+    network.processes[receiver].is_partitioned = false;
+    assert_eq!(network.send_to_host(predecessor, 7), Ok(()));
+}
+
+#[test]
+fn silent_advertised_address_delays_only_peers_at_its_ip_address() {
+    let mut network = Network::default();
+    let receiver = start_translated_process(&mut network, 1);
     network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
     let predecessor = network.start_process("shard", 2);
     assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
     supersede_shard(&mut network, predecessor, PUBLIC_HOST);
-    network.kill_process(receiver);
     network.processes[receiver].is_partitioned = true;
-    let restarted = network.start_process("", 9);
-    _ = network.send_to_host(restarted, 2);
-    network.forwarded_address = Some((get_address(PUBLIC_HOST), restarted));
-    let name = tframe_proto::format_default_name(get_address(9), restarted as u64 + 1);
-    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
-    assert!(outcome.is_err(), "the restarted receiver has delivered");
+    let [unrelated, restarted] = [5, 9].map(|host| network.start_process("", host));
+    network.processes[restarted].source_address = get_address(PUBLIC_HOST);
+    let outcome = network.send_message(unrelated, get_address(2).into(), 10 * MILLISECOND);
+    assert_eq!(outcome, Ok(()));
+    assert!(network.send_to_host(restarted, 2).is_err());
+}
+
+#[test]
+fn drift_allowance_does_not_fence_a_peer_that_started_before_the_receiver() {
+    for is_known in [false, true] {
+        let mut network = Network::default();
+        let [backend, receiver] = [5, 1].map(|host| start_translated_process(&mut network, host));
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        let predecessor = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        match is_known {
+            true => assert_eq!(network.send_to_host(backend, 2), Ok(())),
+            false => network.run_for(100 * SECOND),
+        }
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        network.run_for(200 * SECOND);
+        let now = network.now;
+        network.processes[backend].engine.reconnect_all(now);
+        assert_eq!(
+            network.send_to_host(backend, 2),
+            Ok(()),
+            "is_known is {is_known}"
+        );
+    }
 }
 
 /// Lets a successor of `predecessor` reach `receiver_host`, and kills it.

@@ -176,6 +176,28 @@ fn fence_excludes_a_peer_that_falsely_advertises_its_address() {
     assert_no_violation(136_480);
 }
 
+/// See `journal/bug-fence-covers-false-address.md`.
+#[test]
+#[should_panic(expected = "host 3 received nothing from host 0")]
+fn fence_excludes_a_later_backend_that_advertises_the_load_balancer() {
+    assert_no_violation(74_272);
+}
+
+/// See `journal/bug-fence-covers-false-address.md`.
+#[test]
+#[should_panic(expected = "host 1 received nothing from host 0")]
+fn fence_excludes_a_later_backend_that_answers_at_the_load_balancer() {
+    assert_no_violation(182_994);
+}
+
+/// See `journal/bug-fence-covers-earlier-peer.md`.
+#[test]
+fn fence_excludes_a_peer_that_started_before_it() {
+    for seed in [30_224, 21_222_228] {
+        assert_no_violation(seed);
+    }
+}
+
 /// See `journal/bug-half-open-socket-delays-proof.md`.
 #[test]
 fn half_open_socket_delays_no_reconnection() {

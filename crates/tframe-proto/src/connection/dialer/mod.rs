@@ -661,7 +661,9 @@ impl Dialer {
             | DialFailure::SlowVerification
             | DialFailure::SegmentTooLarge
             | DialFailure::FramingDeclined => return None,
-            DialFailure::Redundant | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
+            DialFailure::Redundant
+            | DialFailure::FenceCheckPending
+            | DialFailure::Lost(PathLoss::Rejected(Rejection::UseTcp)) => {
                 self.schedule_dial(now + add_jitter(random, MIN_DIAL_BACKOFF_NS));
                 return None;
             }

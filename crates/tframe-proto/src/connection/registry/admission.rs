@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::{Registry, SubflowKey};
 use crate::Nanos;
-use crate::connection::local::HelloPair;
+use crate::connection::local::{FenceTimes, HelloPair};
 use crate::event::{PeerId, SubflowId};
 use crate::timeouts::{FORGET_NS, LEASE_NS};
 use crate::wire::frame::Rejection;
@@ -108,14 +108,9 @@ impl Registry {
             is_initiator: true,
         };
         self.fence_checks
-            .record_answer(sent.recipient_address, Some(answer.incarnation));
+            .record_answer(sent.recipient_address, answer.incarnation);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
-    }
-
-    /// Records that no endpoint listens at `address`.
-    pub fn record_refusal(&mut self, address: SocketAddr) {
-        self.fence_checks.record_answer(address, None);
     }
 
     /// Admits this endpoint as the peer of `dialer`, whose `address` is its own.
@@ -132,7 +127,7 @@ impl Registry {
             is_initiator: true,
         };
         self.fence_checks
-            .record_answer(address, Some(hellos.local.incarnation));
+            .record_answer(address, hellos.local.incarnation);
         let mut admission = self.assign_subflow(hellos, Some(dialer), engine)?;
         let Admission {
             hellos,
@@ -174,7 +169,13 @@ impl Registry {
         if is_fenced && let Some(address) = hellos.get_dialled_address() {
             // The peer's successor may answer at this address too.
             let location = hellos.get_remote_location();
-            (self.local).add_fence(0, &remote.name, remote.incarnation, location, [address]);
+            (self.local).add_fence(
+                FenceTimes::default(),
+                &remote.name,
+                remote.incarnation,
+                location,
+                [address],
+            );
         }
         if is_fenced || remote.name == hellos.local.name {
             return Err(AdmissionError::Rejected(Rejection::Denied));
@@ -305,7 +306,10 @@ impl Registry {
                 .is_some_and(|incumbent| incumbent.location != location);
         !is_doubtful
             && self.local.add_fence(
-                opened_at,
+                FenceTimes {
+                    opened_at,
+                    running_at: opened_at,
+                },
                 &hello.name,
                 hello.incarnation,
                 location,
@@ -330,8 +334,13 @@ impl Registry {
             incumbent.is_some_and(|incumbent| {
                 let verified_address = alternate_address
                     .filter(|&address| address != incumbent.location.stated_address);
+                let lease_end = peer.succession.get_lease().get_end().unwrap_or(0);
+                let running_at = opened_at.max(lease_end.saturating_sub(LEASE_NS));
                 self.local.add_fence(
-                    opened_at,
+                    FenceTimes {
+                        opened_at,
+                        running_at,
+                    },
                     &peer.name,
                     incumbent.id,
                     incumbent.location,

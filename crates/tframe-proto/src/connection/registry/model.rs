@@ -198,7 +198,7 @@ impl State {
                     };
                 }
             }
-            Verdict::Redundant => {}
+            Verdict::Redundant | Verdict::FenceCheckPending => {}
         }
     }
 

@@ -124,6 +124,7 @@ impl Node {
         let bind = match self.evaluate_handshake(now, now, &admissions[0], None) {
             Verdict::Accept(acceptance) => acceptance.bind,
             Verdict::Redundant => return Ok(ids),
+            Verdict::FenceCheckPending => return Err(Rejection::Retry),
             Verdict::Reject(rejection) => return Err(rejection),
         };
         let Verdict::Reject(rejection) =

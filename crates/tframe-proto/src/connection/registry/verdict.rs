@@ -5,13 +5,14 @@ use std::cmp::Ordering;
 use super::claim_index::Claim;
 use super::{Admission, Connection, Notice, Notices, Registry};
 use crate::Nanos;
+use crate::connection::fence_checks::FenceStatus;
 use crate::connection::incarnation::{Incarnation, StartTime, is_default_name};
 use crate::connection::succession::{Decision, Reachability};
 use crate::event::{PathKind, SubflowId};
 use crate::session::SharedLease;
-use crate::timeouts::LEASE_NS;
+use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS};
 use crate::wire::frame::Rejection;
-use crate::wire::hello::{Bind, Credentials};
+use crate::wire::hello::Bind;
 
 /// How an admitted handshake ended.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +43,8 @@ pub enum Verdict {
     Accept(Acceptance),
     /// The subflow has a connection that is at least as good.
     Redundant,
+    /// A fence check will shortly decide on the peer, so the initiator dials again.
+    FenceCheckPending,
     Reject(Rejection),
 }
 
@@ -57,8 +60,10 @@ impl Registry {
         let verdict = self
             .accept_handshake(now, admission, completion, notices)
             .unwrap_or_else(Verdict::Reject);
-        if !matches!(verdict, Verdict::Reject(Rejection::Retry))
-            && let Some(entry) = self.get_entry_mut(admission.subflow)
+        if !matches!(
+            verdict,
+            Verdict::FenceCheckPending | Verdict::Reject(Rejection::Retry)
+        ) && let Some(entry) = self.get_entry_mut(admission.subflow)
         {
             entry.admitted_at = None;
         }
@@ -82,7 +87,25 @@ impl Registry {
         if !self.is_current(admission) {
             return Err(Rejection::Retry);
         }
-        self.verify_identity(now, admission, completion, &credentials, notices)?;
+        let candidate = Incarnation {
+            id: hellos.remote.incarnation,
+            fencing_token: hellos.remote.fencing_token,
+            start: StartTime {
+                asked_at: completion.hello_sent_at,
+                answered_at: now,
+                age_ns: credentials.age_ns,
+            },
+            start_on_own_clock: credentials.started_at,
+            location: hellos.get_remote_location(),
+            secret: self.local.unmask_secret(hellos, &credentials),
+        };
+        match self.check_fences(now, admission, candidate, notices) {
+            FenceStatus::Unfenced => {}
+            FenceStatus::Pending if hellos.is_initiator => return Ok(Verdict::FenceCheckPending),
+            FenceStatus::Pending | FenceStatus::Unanswered => return Err(Rejection::Retry),
+            FenceStatus::Fenced => return Err(Rejection::Denied),
+        }
+        self.verify_identity(now, admission, candidate, notices)?;
         let lease = (self.peers.get(admission.peer))
             .map(|peer| peer.succession.get_lease().clone())
             .filter(|lease| self.is_current(admission) && lease.extend(lease_end))
@@ -187,36 +210,45 @@ impl Registry {
         })
     }
 
+    /// Returns whether `candidate` is the successor of a peer that has superseded this endpoint.
+    fn check_fences(
+        &mut self,
+        now: Nanos,
+        admission: &Admission,
+        mut candidate: Incarnation,
+        notices: &mut Notices,
+    ) -> FenceStatus {
+        // The allowance for drift grows with the age, so an earlier measurement is more precise.
+        if let Some(peer) = self.peers.get(admission.peer)
+            && let Some(incumbent) = peer.succession.get_incumbent()
+            && (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret)
+        {
+            candidate.start.refine(incumbent.start, CLOCK_RATE_DIVISOR);
+        }
+        if self
+            .local
+            .is_successor_fenced(&admission.hellos, &candidate)
+        {
+            return FenceStatus::Fenced;
+        }
+        let dials = self
+            .local
+            .list_fence_dials(&admission.hellos.remote.name, &candidate);
+        self.fence_checks
+            .evaluate_candidate(now, candidate.id, &dials, |address| {
+                notices.push((admission.subflow, Notice::VerifyAddress(address)))
+            })
+    }
+
     /// Succeeds if the peer holds its name.
     fn verify_identity(
         &mut self,
         now: Nanos,
         admission: &Admission,
-        completion: &Completion,
-        credentials: &Credentials,
+        candidate: Incarnation,
         notices: &mut Notices,
     ) -> Result<(), Rejection> {
         let hellos = &admission.hellos;
-        let candidate = Incarnation {
-            id: hellos.remote.incarnation,
-            fencing_token: hellos.remote.fencing_token,
-            start: StartTime {
-                asked_at: completion.hello_sent_at,
-                answered_at: now,
-                age_ns: credentials.age_ns,
-            },
-            start_on_own_clock: credentials.started_at,
-            location: hellos.get_remote_location(),
-            secret: self.local.unmask_secret(hellos, credentials),
-        };
-        if self.local.is_successor_fenced(hellos, &candidate) {
-            return Err(Rejection::Denied);
-        }
-        let dials = self.local.list_fence_dials(&hellos.remote.name, &candidate);
-        self.fence_checks
-            .evaluate_candidate(now, candidate.id, &dials, |address| {
-                notices.push((admission.subflow, Notice::VerifyAddress(address)))
-            })?;
         let (mut subflows, mut reachability) = (Vec::new(), Reachability::Forgotten);
         for (id, entry) in self.iter_accepted(admission.peer) {
             subflows.push(id);

@@ -168,6 +168,10 @@ impl Engine {
         match self.evaluate_binding(now, &binding, &mut notices) {
             Verdict::Accept(acceptance) => self.accept_binding(now, binding, acceptance),
             Verdict::Redundant => self.close_path(binding.path, PathLoss::Replaced),
+            Verdict::FenceCheckPending => {
+                result = DialResult::Failed(DialFailure::FenceCheckPending);
+                self.close_path(binding.path, PathLoss::Replaced);
+            }
             Verdict::Reject(rejection) => {
                 result = DialResult::Failed(DialFailure::Lost(PathLoss::Rejected(rejection)));
                 self.counters.dropped_handshake += u64::from(dialer.is_none());

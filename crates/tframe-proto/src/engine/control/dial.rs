@@ -258,12 +258,6 @@ impl Engine {
         };
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
         let address_state = subflow.dialer.redial.get_address_state();
-        if let (DialResult::Failed(DialFailure::Lost(PathLoss::Refused)), Some(address)) =
-            (result, subflow.dialer.address)
-        {
-            self.group
-                .with_registry(|registry| registry.record_refusal(address));
-        }
         let failure = match result {
             DialResult::Failed(failure)
                 if address_state == AddressState::TryingAlternate
@@ -342,6 +336,7 @@ impl Engine {
             failure,
             DialFailure::FramingDeclined
                 | DialFailure::Redundant
+                | DialFailure::FenceCheckPending
                 | DialFailure::Lost(PathLoss::Rejected(_))
         ) {
             self.group.lock_directory().end_probe(now, id);
