@@ -234,7 +234,7 @@ impl Program for TrafficProgram {
                     ..
                 } => {
                     self.unresolved_count -= 1;
-                    self.application.record_refusal();
+                    self.application.record_late_refusal();
                 }
                 Event::Failed { .. } => {
                     self.unresolved_count -= 1;

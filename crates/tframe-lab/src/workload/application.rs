@@ -194,6 +194,11 @@ impl Application {
         self.recorder.counts.refused += 1;
     }
 
+    /// Counts any earlier message that the transport accepted and then refused.
+    pub fn record_late_refusal(&mut self) {
+        self.recorder.counts.refused += 1;
+    }
+
     /// Counts a message that the transport accepted and then reported as failed.
     pub fn record_failure(&mut self) {
         self.recorder.counts.failed += 1;

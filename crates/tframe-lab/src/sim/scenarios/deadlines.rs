@@ -226,6 +226,18 @@ mod tests {
         );
     }
 
+    #[test]
+    fn refusals_by_the_receiver_make_no_delivery_count_as_corrupted() {
+        let figures = run_overload(Overload {
+            link_mbps: 100,
+            length: 64 << 10,
+            sender_count: 1,
+            factor: 2,
+            ..MANY_LONG_SENDERS
+        });
+        assert!(figures.iter().all(Figure::is_met), "{figures:?}");
+    }
+
     fn run_overload(overload: Overload) -> Vec<Figure> {
         let mut options = ScenarioOptions {
             seed: 1,
