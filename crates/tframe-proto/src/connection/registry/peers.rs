@@ -35,6 +35,13 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Iterates over the addresses by which the operator may have named the peer.
+    fn iter_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let incumbent = self.succession.get_incumbent();
+        let stated = incumbent.and_then(|incumbent| incumbent.location.get_dial_address());
+        self.forced_addresses.iter().copied().chain(stated)
+    }
+
     /// Records that the operator has forced the peer to TCP by naming `address`.
     pub fn force_by_address(&mut self, address: Option<std::net::SocketAddr>) {
         self.is_forced_tcp = true;
@@ -118,6 +125,12 @@ impl PeerTable {
             return;
         }
         let incumbent = peer.succession.get_incumbent();
+        // A failed first handshake must not end the forcing of the name.
+        if incumbent.is_none() && peer.is_forced_tcp && peer.forced_addresses.is_empty() {
+            let name = peer.name.clone();
+            self.forced_names.insert(name);
+            return self.remove_peer(id);
+        }
         if incumbent.is_none_or(|incumbent| is_default_name(&peer.name, incumbent.id)) {
             return self.remove_peer(id);
         }
@@ -155,19 +168,69 @@ impl super::Registry {
         }
     }
 
+    /// Sets whether a peer without an accepted subflow is forced to TCP. Returns the subflows that a
+    /// release affects: they hold its addresses, and would force it again at its next handshake.
+    pub fn set_forced_peer(&mut self, id: PeerId, is_forced: bool) -> Vec<SubflowId> {
+        let Some(peer) = self.peers.get_mut(id) else {
+            return Vec::new();
+        };
+        peer.is_forced_tcp = is_forced;
+        if is_forced {
+            return Vec::new();
+        }
+        let addresses = Vec::from_iter(peer.iter_addresses());
+        peer.forced_addresses.clear();
+        let holders = Vec::from_iter(
+            (addresses.into_iter())
+                .filter_map(|address| self.find_address(address))
+                .filter(|holder| self.entries[holder.index as usize].key.is_none()),
+        );
+        for &holder in &holders {
+            self.set_forced_tcp(holder, false);
+        }
+        holders
+    }
+
+    /// Like `list_aliases`, for a peer without an accepted subflow.
+    pub fn list_peer_aliases(&self, id: PeerId) -> (Vec<Arc<str>>, Vec<SocketAddr>) {
+        (self.peers.get(id))
+            .map(|peer| (vec![peer.name.clone()], peer.iter_addresses().collect()))
+            .unwrap_or_default()
+    }
+
     /// Returns the names and the stated or forced addresses of the peer of `id`, and of the peers that
     /// have the address of `id` among those.
     pub fn list_aliases(&mut self, id: SubflowId) -> (Vec<Arc<str>>, Vec<SocketAddr>) {
         let (mut names, mut addresses, address) = (Vec::new(), Vec::new(), self.get_address(id));
         for peer in self.peers.iter_mut() {
-            let incumbent = peer.succession.get_incumbent();
-            let stated = incumbent.and_then(|incumbent| incumbent.location.get_dial_address());
-            let known = peer.forced_addresses.iter().copied().chain(stated);
-            if peer.subflows.contains(&id) || known.clone().any(|other| Some(other) == address) {
+            if peer.subflows.contains(&id)
+                || peer.iter_addresses().any(|other| Some(other) == address)
+            {
                 names.push(peer.name.clone());
-                addresses.extend(known);
+                addresses.extend(peer.iter_addresses());
             }
         }
         (names, addresses)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forced_name_outlives_a_failed_first_handshake() {
+        let mut table = PeerTable::default();
+        table.forced_names.insert("client".into());
+        let subflow = SubflowId {
+            index: 0,
+            generation: 1,
+        };
+        for _ in 0..2 {
+            let peer = table.add_subflow("client", subflow);
+            assert!(table.get(peer).unwrap().is_forced_tcp);
+            table.remove_subflow(peer, subflow);
+            assert_eq!(table.find_name("client"), None);
+        }
     }
 }

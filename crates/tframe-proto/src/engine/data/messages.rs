@@ -313,13 +313,16 @@ impl Engine {
         now: Nanos,
         destination: Destination<'_>,
     ) -> (Vec<std::sync::Arc<str>>, Vec<SocketAddr>) {
-        self.convert_destination(destination)
-            .and_then(|target| self.resolve_target(now, target))
-            .map(|id| {
-                self.group
-                    .with_registry(|registry| registry.list_aliases(id))
+        let Ok(target) = self.convert_destination(destination) else {
+            return Default::default();
+        };
+        let subflow = self.resolve_target(now, target);
+        self.group
+            .with_registry(|registry| match (subflow, target) {
+                (Ok(id), _) => registry.list_aliases(id),
+                (Err(_), Target::Peer(peer)) => registry.list_peer_aliases(peer),
+                (Err(_), _) => Default::default(),
             })
-            .unwrap_or_default()
     }
 
     /// Moves one peer, or with `None` all of this engine's peers and its later ones, to kernel TCP or back.
@@ -332,6 +335,17 @@ impl Engine {
         match destination.map(|destination| self.convert_destination(destination)) {
             Some(Ok(target)) => {
                 let Ok(id) = self.resolve_target(now, target) else {
+                    if let Target::Peer(peer) = target {
+                        let holders = (self.group)
+                            .with_registry(|registry| registry.set_forced_peer(peer, forced));
+                        for holder in holders {
+                            self.route_command(
+                                now,
+                                Target::Subflow(holder),
+                                Command::ApplyForcedTcp,
+                            );
+                        }
+                    }
                     return;
                 };
                 let others = self.group.with_registry(|registry| {

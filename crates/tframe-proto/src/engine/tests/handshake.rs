@@ -203,20 +203,41 @@ fn connect_new_client(pair: &mut Pair, name: &str, incarnation: u64) {
     assert_eq!(pair.list_confirmed_tags(), [0], "name = {name}");
 }
 
-/// See `journal/bug-forced-name-ignored-after-eviction.md`.
 #[test]
-#[should_panic(expected = "the forced peer must use kernel TCP")]
 fn forced_tcp_applies_to_the_name_of_an_evicted_peer() {
-    let mut pair = Pair::new();
-    let mut config = Config::clone(&pair.engines[1].config);
-    config.limits.max_peers = 1;
-    pair.engines[1] = Engine::create_group(config, 0).remove(0);
-    connect_new_client(&mut pair, "client", 3);
-    connect_new_client(&mut pair, "other", 4);
-    pair.engines[1].set_forced_tcp(pair.now, Some(Destination::Name("client")), true);
-    connect_new_client(&mut pair, "client", 5);
-    let path = pair.engines[0].list_peers()[0].path.unwrap();
-    assert_eq!(path, PathKind::Tcp, "the forced peer must use kernel TCP");
+    let (name, address) = (Destination::Name("client"), get_address(0).into());
+    for (forced_before, forced_after) in [
+        (None, None),
+        (Some(name), None),
+        (Some(address), None),
+        (None, Some(address)),
+    ] {
+        let mut pair = Pair::new();
+        let mut config = Config::clone(&pair.engines[1].config);
+        config.limits.max_peers = 1;
+        pair.engines[1] = Engine::create_group(config, 0).remove(0);
+        for (client, incarnation, forced) in
+            [("client", 3, forced_before), ("other", 4, forced_after)]
+        {
+            connect_new_client(&mut pair, client, incarnation);
+            if forced.is_some() {
+                pair.engines[1].set_forced_tcp(pair.now, forced, true);
+            }
+        }
+        let is_forced = forced_before.or(forced_after).is_none();
+        pair.engines[1].set_forced_tcp(pair.now, Some(name), is_forced);
+        assert_eq!(
+            pair.engines[1].list_aliases(pair.now, name).1,
+            [get_address(0)]
+        );
+        connect_new_client(&mut pair, "client", 5);
+        let path = pair.engines[0].list_peers()[0].path.unwrap();
+        assert_eq!(
+            path == PathKind::Tcp,
+            is_forced,
+            "{forced_before:?}, {forced_after:?}"
+        );
+    }
 }
 
 #[test]
