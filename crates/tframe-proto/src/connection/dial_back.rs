@@ -4,7 +4,7 @@
 //! shows that its name is in use. Its addresses reveal NAT, but not a firewall.
 
 use crate::Nanos;
-use crate::timeouts::{FORGET_NS, MIN_DIAL_BACK_INTERVAL_NS};
+use crate::timeouts::{FORGET_NS, MIN_DIAL_BACK_INTERVAL_NS, NAT_KEEPALIVE_NS};
 
 /// Belongs to one path. The responder runs the check, and the initiator records its result.
 #[derive(Default)]
@@ -34,6 +34,12 @@ impl DialBackCheck {
 
     pub fn is_due(&self, now: Nanos) -> bool {
         self.is_dialable != Some(true) && now >= self.next_step_at
+    }
+
+    /// Records the initiator's request. It is repeated at the keepalive interval, because a lost probe
+    /// gives no result.
+    pub fn record_request(&mut self, now: Nanos) {
+        self.next_step_at = now + NAT_KEEPALIVE_NS;
     }
 
     /// Records a step that always ends with a result.

@@ -37,6 +37,7 @@ impl Engine {
         }
         if subflow.session.get_path()?.is_initiator() {
             (subflow.session).push_control(Frame::DialBack(DialBack::Request));
+            subflow.dial_back.record_request(now);
             return Some(());
         }
         let is_verified = subflow.has_verified_address;

@@ -239,3 +239,16 @@ fn drain_on_a_stream_waits_until_the_peer_has_read_the_last_receipts() {
     assert!(pair.engines[0].is_closed());
     assert_eq!(list_failures(&pair.events[1]), []);
 }
+
+#[test]
+fn repeated_eviction_attempts_send_one_dial_back_request() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(100 * MILLISECOND);
+    let mut packets = Packets::default();
+    for _ in 0..20 {
+        pair.engines[0].evict_path(pair.now);
+        pair.engines[0].transmit(pair.now, &mut packets);
+    }
+    assert_eq!(packets.0.len(), 1);
+}
