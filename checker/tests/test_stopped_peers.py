@@ -40,8 +40,9 @@ def test_stopped_peers_delay_no_recovery_or_fallback(lab: Lab, fault: str) -> No
     cluster.check_promises(allow_failures=True)
 
 
+@pytest.mark.parametrize("interval_s", [0.1, 1])
 @pytest.mark.usefixtures("raise_priority")
-def test_earlier_pause_of_another_peer_delays_no_fallback(lab: Lab) -> None:
+def test_earlier_pause_of_another_peer_delays_no_fallback(lab: Lab, interval_s: float) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     network.set_rules(
         "pings", f"{SYN_ONLY} tcp option maxseg exists accept", f"oifname port1 {SYN_ONLY} drop"
@@ -53,7 +54,7 @@ def test_earlier_pause_of_another_peer_delays_no_fallback(lab: Lab) -> None:
     cluster.send(client, by_address(slow_peer), 100, 5000)
     cluster.run_for(0.8)
     slow_peer.resume()
-    cluster.run_for(1)
+    cluster.run_for(interval_s)
     network.set_rules("block", f"oifname port1 {FRAMED} drop")
     start = time.monotonic()
     index = cluster.send(client, by_address(server), 100, 10_000)

@@ -27,6 +27,8 @@ pub struct Ping {
     /// When the first and the last of the latest consecutive prompt answers arrived.
     prompt_answers: Option<(Nanos, Nanos)>,
     was_answered: bool,
+    /// Whether the process has promptly answered a test connection that followed unanswered pings.
+    is_filtered: bool,
 }
 
 impl Ping {
@@ -96,6 +98,7 @@ impl PingTable {
             max_delay_ns: 0,
             prompt_answers: None,
             was_answered: false,
+            is_filtered: false,
         };
         self.addresses.insert(sequence, key.get_remote());
         self.pings.insert(key.get_remote(), ping);
@@ -112,7 +115,14 @@ impl PingTable {
 
     /// Returns whether a ping to `address` without an answer suggests a slow peer rather than a filter.
     pub fn is_reliable(&self, now: Nanos, address: SocketAddr) -> bool {
-        self.has_late_answers(now) || self.was_answered(address)
+        let is_filtered = (self.pings.get(&address)).is_some_and(|ping| ping.is_filtered);
+        (self.has_late_answers(now) && !is_filtered) || self.was_answered(address)
+    }
+
+    pub fn record_filtered(&mut self, address: SocketAddr) {
+        if let Some(ping) = self.get_mut(address) {
+            ping.is_filtered = true;
+        }
     }
 
     pub fn was_answered(&self, address: SocketAddr) -> bool {

@@ -56,10 +56,10 @@ impl<K: Copy + PartialEq> StallCanary<K> {
         is_due
     }
 
-    /// Returns whether a waiting flow may test its peer now. Tests are paced, and those that are
-    /// `is_repeated` much more, because an outage fails all of them.
-    pub fn admit_test(&mut self, now: Nanos, is_repeated: bool) -> bool {
-        if is_repeated {
+    /// Returns whether a waiting flow may test its peer now. Tests are paced, and much more with
+    /// `is_failure_likely`, as in an outage or an overload.
+    pub fn admit_test(&mut self, now: Nanos, is_failure_likely: bool) -> bool {
+        if is_failure_likely {
             let is_due = now >= self.next_retest_at;
             if is_due {
                 self.next_retest_at = now + MAX_STALL_CHECK_NS;

@@ -33,14 +33,12 @@ impl Engine {
     fn begin_stall_test(&mut self, now: Nanos, id: SubflowId, wait_start: Nanos) -> Option<()> {
         let dialer = &mut self.data.subflows.find(id)?.dialer;
         let (wait, canary) = (&mut dialer.stall_wait, &mut self.control.canary);
-        // The late answers of other peers only postpone the test.
-        let trusts_pings = match now < wait_start + CANARY_INTERVAL_NS {
-            true => (self.group.lock_directory().pings).is_reliable(now, dialer.address?),
-            false => (self.group.lock_directory().pings).was_answered(dialer.address?),
-        };
+        // The late answers of other peers suggest an overload, which more connections would prolong.
+        let may_be_overloaded = now < wait_start + CANARY_INTERVAL_NS
+            && self.group.lock_directory().pings.has_late_answers(now);
         if wait.is_testing
-            || trusts_pings
-            || !canary.admit_test(now, wait.tested_at >= Some(wait_start))
+            || (self.group.lock_directory().pings).was_answered(dialer.address?)
+            || !canary.admit_test(now, may_be_overloaded || wait.tested_at >= Some(wait_start))
         {
             return None;
         }
@@ -74,6 +72,7 @@ impl Engine {
         }
         wait.forbid(now);
         path.get_flow_mut()?.postpone_stall(now + MIN_RESPONSIVE_NS);
+        (self.group.lock_directory().pings).record_filtered(subflow.dialer.address?);
         Some(())
     }
 
