@@ -70,6 +70,14 @@ pub enum PathLoss {
     Replaced,
 }
 
+impl PathLoss {
+    /// Returns whether the peer's host ends a path of `kind` in this way after the process has exited.
+    /// Only a running process resets a flow with an acknowledgment.
+    pub fn may_follow_exit(self, kind: PathKind) -> bool {
+        self == Self::Forgotten || (self == Self::ResetByPeer && kind == PathKind::Tcp)
+    }
+}
+
 #[expect(
     clippy::large_enum_variant,
     reason = "flows are the common case and are on the hot path"

@@ -155,18 +155,35 @@ fn drain_outlasts_a_firewall_that_briefly_refuses_its_dials() {
     }
 }
 
+#[test]
+fn drain_waits_for_a_busy_peer_that_has_reset_its_flow() {
+    check_drain_after_reset(false);
+}
+
 /// See `journal/bug-drain-abandons-client-after-reset.md`.
 #[test]
 #[should_panic(expected = "the drain has ended before its timeout")]
-fn drain_waits_for_a_busy_peer_that_has_reset_its_flow() {
+fn drain_waits_for_a_busy_peer_that_has_reset_its_stream() {
+    check_drain_after_reset(true);
+}
+
+fn check_drain_after_reset(is_stream: bool) {
     let mut pair = Pair::new();
+    pair.engines[0].set_forced_tcp(pair.now, None, is_stream);
     pair.send_to(1, 0, 10);
     pair.run(100 * MILLISECOND);
     assert_eq!(pair.list_confirmed_tags(), [0]);
+    let ends = std::mem::take(&mut pair.connections)[0];
     pair.send_to(1, 1, 10);
     pair.run_disconnected(MILLISECOND);
-    pair.engines[0].revoke_flows(pair.now, |_, _| true);
     // Only the reset arrives.
+    if is_stream {
+        for (side, stream) in ends {
+            pair.engines[side].handle_stream_closed(pair.now, stream, false);
+        }
+    } else {
+        pair.engines[0].revoke_flows(pair.now, |_, _| true);
+    }
     pair.is_disconnected = true;
     pair.run(MILLISECOND);
     pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
@@ -175,4 +192,6 @@ fn drain_waits_for_a_busy_peer_that_has_reset_its_flow() {
         !pair.engines[1].is_closed(),
         "the drain has ended before its timeout"
     );
+    pair.run(SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }
