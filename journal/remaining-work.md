@@ -6,10 +6,8 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 | Remainder | Evidence |
 | --- | --- |
-| Where pings are dropped, a fallback takes 2 s if another peer resumed from a pause 0.1 s before the block. No send fails | Reproduced |
 | Sparse sends with 25 ms timeouts to a [`Poller` that is polled every 16 ms](bug-periodic-poller-misses-short-timeouts.md) fail by up to 27% in some runs | Reproduced, by up to 11% at aa69945; not traced |
 | A long message to a [rarely polled `Poller`](bug-rare-poller-long-message.md) can still restart at each poll on a path that never waits: kernel TCP, an unproved address, or fail-fast messages | Read in the code |
-| With named endpoints in churn of the flow budget on 500 kb/s links, 219 to 528 of 800 fail-fast sends are confirmed, against 719 to 733 before the [dial-back check](bug-one-way-firewall-no-redial.md) and the fixes beside it | Three runs of a model-run test, not traced |
 | [Long calls at ten times a link's capacity](bug-link-overload-long.md) lose goodput | Reproduced; no fix was tried |
 | A cancelled call ended only after 2.5 s. Its request had been delivered, and its reply failed as `peer_restarted` | Once in a history of 8.7 million sends at 447afea; not traced |
 | At full size, `test_one_flow_carries_mixed_messages_without_invalid_packets` counts a second SYN, and `test_overload_is_refused_and_the_link_stays_full[framed]` fails at times | 2 of 4 cases at 447afea and none of 4 at f97859c; 1 of 2 runs at f97859c. Both on busy cores, not traced |
