@@ -169,6 +169,11 @@ impl RecordStore {
         self.release_after(id, |record| record.acknowledged_at = now);
     }
 
+    #[cfg(test)]
+    pub fn count_used_records(&self) -> usize {
+        self.records.len() - self.free.len()
+    }
+
     /// Frees the buffers of records that have long been unused.
     pub fn trim_buffers(&mut self, now: Nanos) {
         if now < self.trim_at {

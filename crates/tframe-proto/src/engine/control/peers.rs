@@ -244,7 +244,10 @@ impl Engine {
             .former_holders
             .remove_subflow(id);
         self.delivery.events.reset_sender(id.index);
-        self.detach_peer(id.index);
+        if let Some(mut subflow) = self.detach_peer(id.index) {
+            // The transmission queue still refers to the records of messages that never left.
+            (subflow.session).visit_records(|id| self.data.records.release(*id));
+        }
         self.control.moved_subflows.remove(&id.index);
     }
 

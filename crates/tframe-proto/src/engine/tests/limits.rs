@@ -54,3 +54,18 @@ fn new_subflow_does_not_inherit_the_pause_at_its_index() {
     pair.run(crate::SECOND);
     assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }
+
+#[test]
+fn forgotten_subflow_frees_the_records_of_its_unsent_messages() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(SECOND);
+    pair.send_to(1, 0, 10);
+    pair.run_disconnected(2 * SECOND);
+    // These wait in the old incarnation's subflow, which has lost its path, and then move to the successor's.
+    (1..=100).for_each(|tag| pair.send_to(1, tag, 1000));
+    pair.engines[1] = super::create_engine(1, 3, pair.now);
+    pair.run(3 * SECOND);
+    assert_eq!(pair.list_confirmed_tags().len(), 101);
+    assert_eq!(pair.engines[0].data.records.count_used_records(), 0);
+}
