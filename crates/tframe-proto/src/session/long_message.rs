@@ -6,6 +6,7 @@ use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::congestion::compute_priority;
 use crate::driver::Output;
+use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::path::{Carrier, Class, PacketWriter, Path, RecordBatch};
 use crate::wire::checksum::Digest;
 use crate::wire::frame::{Frame, MAX_CHUNK_HEADER_BYTES, MAX_CONTROL_BYTES, Role};
@@ -57,6 +58,11 @@ impl LongMessage {
 
     pub fn get_data(&self) -> &Bytes {
         &self.data
+    }
+
+    /// Returns whether the message is sent in chunks only because the path's segments are small.
+    pub fn is_short(&self) -> bool {
+        self.data.len() <= SHORT_MESSAGE_BYTES
     }
 
     pub fn get_finish_time(&self) -> Option<Nanos> {
@@ -157,7 +163,11 @@ impl LongMessage {
         writer: &mut PacketWriter<'_, impl Output>,
     ) {
         let segment_size = path.get_segment_size();
-        let segment_count = (max_bytes.min(path.get_room(Class::Long)) / segment_size).max(1);
+        let class = match self.is_unscheduled && self.is_short() {
+            true => Class::Short,
+            false => Class::Long,
+        };
+        let segment_count = (max_bytes.min(path.get_room(class)) / segment_size).max(1);
         let key = path.get_send_key();
         match path.get_carrier_mut() {
             Carrier::Flow(flow) if self.slot != 0 => {
@@ -180,7 +190,7 @@ impl LongMessage {
                     self.write_chunk(segment_size, &mut records[id].bytes);
                     batch.push(id);
                 }
-                path.send_records(now, &batch, Class::Long, records, writer);
+                path.send_records(now, &batch, class, records, writer);
             }
             Carrier::Stream(stream) => {
                 while stream.get_room() > 0 && self.has_granted_bytes() {

@@ -55,6 +55,7 @@ impl Session {
             matches!(message.body, Body::Delivered) || message.get_sent_time(records).is_some()
         });
         self.sendable.clear();
+        self.segmented.clear();
         for number in unsent_numbers {
             self.resend_message(now, number, records);
         }
@@ -201,6 +202,7 @@ impl Session {
     fn release_idle_memory(&mut self) {
         self.outbox.shrink_to_fit();
         self.sendable.shrink_to_fit();
+        self.segmented.shrink_to_fit();
         self.reassembly
             .take_if(|reassembly| !reassembly.has_bound_slots());
         if let Some(path) = &mut self.path {

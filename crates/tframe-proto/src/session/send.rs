@@ -86,9 +86,12 @@ impl Session {
 
     /// Announces a long message on the current path, if there is one.
     pub(super) fn start_long_message(&mut self, now: Nanos, number: u64) {
+        let queue = match self.outbox.get_long_message(number) {
+            Some((message, _)) if message.is_short() => &mut self.segmented,
+            _ => &mut self.sendable,
+        };
         // Behind a backlog the receiver chooses what to start, so that nothing expires in transit.
-        let has_backlog = self
-            .sendable
+        let has_backlog = queue
             .peek()
             .and_then(|&Reverse((_, first))| self.outbox.get_long_message(first))
             .is_some_and(|(first, accepted_at)| {
@@ -133,8 +136,11 @@ impl Session {
             if self.lease.is_renewal_due(now) {
                 path.push_control_with(Frame::Padding, AckPolicy::Background);
             }
-            let priority = message.update_priority(self.settings.age_priority);
-            self.sendable.push(Reverse((priority, number)));
+            let priority = match message.is_short() {
+                true => 0,
+                false => message.update_priority(self.settings.age_priority),
+            };
+            queue.push(Reverse((priority, number)));
         }
     }
 
@@ -229,13 +235,46 @@ impl Session {
             });
         }
         path.flush(now, writer);
-        has_more_messages
-            || ((path.has_control()
-                || path
-                    .get_flow()
-                    .is_some_and(|flow| flow.has_repairs(Class::Short)))
-                && !writer.has_capacity())
-            || self.is_resync_due()
+        let is_blocked = (path.has_control()
+            || path
+                .get_flow()
+                .is_some_and(|flow| flow.has_repairs(Class::Short)))
+            && !writer.has_capacity();
+        let has_more_chunks = !self.segmented.is_empty()
+            && self.transmit_segmented(now, limit.max_bytes, records, writer);
+        has_more_messages || has_more_chunks || is_blocked || self.is_resync_due()
+    }
+
+    /// Sends one burst of the oldest message in `segmented`. Returns whether more can follow without input.
+    #[cold]
+    fn transmit_segmented(
+        &mut self,
+        now: Nanos,
+        max_bytes: usize,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> bool {
+        while let (Some(path), Some(&Reverse((_, number)))) =
+            (&mut self.path, self.segmented.peek())
+        {
+            if let Some(Outgoing {
+                submission,
+                body: Body::Long(message),
+                ..
+            }) = self.outbox.get_mut(number)
+                && message.has_granted_bytes()
+            {
+                let timeout_ns = submission.deadline.saturating_sub(submission.accepted_at);
+                let has_room = path.admit_unscheduled(now, timeout_ns) >= path.get_segment_size();
+                if has_room && writer.has_capacity() {
+                    writer.record_short_messages();
+                    message.send_burst(now, max_bytes, path, records, writer);
+                }
+                return has_room;
+            }
+            self.segmented.pop();
+        }
+        false
     }
 
     /// Returns the priority and remaining bytes of the long data that can be sent now. Repairs

@@ -38,6 +38,8 @@ pub struct Session {
     pub(super) queries: QuerySchedule,
     /// Long messages with granted bytes to send, by priority.
     pub(super) sendable: BinaryHeap<Reverse<(u64, u64)>>,
+    /// Like `sendable`, for the short messages that exceed a record of the path and need no grant.
+    pub(super) segmented: BinaryHeap<Reverse<(u64, u64)>>,
     pub(super) announcements: AnnouncementWindow,
     pub(super) granted_at: Nanos,
     pub(super) holding_time: HoldingTimeReporter,
@@ -68,6 +70,7 @@ impl Session {
             outbox: Outbox::default(),
             queries: QuerySchedule::default(),
             sendable: BinaryHeap::new(),
+            segmented: BinaryHeap::new(),
             announcements: AnnouncementWindow::default(),
             granted_at: 0,
             holding_time: HoldingTimeReporter::default(),

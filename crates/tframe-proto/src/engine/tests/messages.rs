@@ -65,9 +65,7 @@ fn a_hole_in_a_long_message_does_not_delay_a_short_one() {
     assert_eq!(pair.list_confirmed_tags(), [2, 1]);
 }
 
-/// See `journal/bug-small-mtu-short-waits-for-long.md`.
 #[test]
-#[should_panic(expected = "each short message must be confirmed during the loss")]
 fn stalled_long_message_delays_no_short_one_at_an_mtu_of_1000() {
     let mut pair = Pair::new();
     for engine in &mut pair.engines {
