@@ -118,6 +118,7 @@ test_back_ends!(
     long_message_waits_for_the_lease_of_a_paused_sender,
     cancel_spares_a_reply_with_the_same_tag,
     cancelled_reply_ends_its_call,
+    cancellation_ends_a_call_whose_reply_waits_for_a_paused_server,
     long_request_never_follows_its_cancellation,
 );
 
@@ -144,6 +145,27 @@ fn wait_for_message(poller: &mut Poller) -> Message {
         Event::Message(message) => message,
         event => panic!("expected a message, got {event:?}"),
     }
+}
+
+fn cancellation_ends_a_call_whose_reply_waits_for_a_paused_server(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let (address, client) = (server.get_info().address, client.with_timeout(TIMEOUT / 4));
+    let calls = [100, 100_000, 100, 100_000].map(|length| {
+        let call = client.call(address, b"request").unwrap();
+        let request = wait_for_message(&mut server);
+        (server.reply(request.id, &vec![7; length][..], SendOptions::default())).unwrap();
+        call
+    });
+    let pause_time = Instant::now() + Duration::from_millis(100);
+    while Instant::now() < pause_time {
+        server.wait(Some(Duration::from_millis(1)));
+    }
+    // Two calls are cancelled while their replies are valid, and two after the lease has ended.
+    calls[..2].iter().for_each(tframe::Call::cancel);
+    sleep(Duration::from_millis(1000));
+    calls[2..].iter().for_each(tframe::Call::cancel);
+    let results = calls.map(|call| call.wait().map(drop).map_err(|failure| failure.reason));
+    assert_eq!(results, [Err(FailureReason::Cancelled); 4]);
 }
 
 fn receipts_of_a_batch_leave_after_its_return(back_end: &BackEnd) {

@@ -128,14 +128,17 @@ impl Engine {
                 requested_at,
                 move_count,
             } => {
+                // A repeated command must spare a later send that reuses the tag.
+                let selects_any_send = includes_replies || move_count.is_none();
+                if selects_any_send {
+                    peer.held.cancel_calls(engine, tag);
+                }
                 let failures =
                     peer.session
                         .cancel_messages(now, tag, &mut self.data.records, |submission| {
                             submission.ticket.engine == engine
                                 && (includes_replies || !submission.is_reply())
-                                && (includes_replies
-                                    || move_count.is_none()
-                                    || submission.accepted_at < requested_at)
+                                && (selects_any_send || submission.accepted_at < requested_at)
                         });
                 if peer.former_engines != 0 && move_count != Some(peer.move_count) {
                     let engine_mask = peer.former_engines & !(1 << self.index) | 1 << engine;
@@ -156,6 +159,7 @@ impl Engine {
                 self.delivery
                     .events
                     .report_failures(failures, &mut self.counters);
+                self.request_held_scan(now, id.index);
             }
             Command::Refuse(request, Refusal::ReplyTooLarge) => peer
                 .session

@@ -421,7 +421,7 @@ impl Reassembly {
         Some(bytes)
     }
 
-    /// Places the new segments of a tagged packet, and returns the number of their message.
+    /// Places the new segments of a tagged packet, and returns the number of their message if there are any.
     pub fn place_tagged(
         &mut self,
         window: u16,
@@ -432,6 +432,7 @@ impl Reassembly {
     ) -> Option<u64> {
         let slot = self.slots.get(tag::get_slot(window));
         let segment_size = flow.get_receive_segment_size();
+        let mut placed_number = None;
         flow.receive_tagged(
             packet,
             ack_deadline,
@@ -456,6 +457,7 @@ impl Reassembly {
                             let is_placed =
                                 is_whole && message.place_segments(position, offset, data);
                             if is_placed {
+                                placed_number = Some(number);
                                 // Bytes in a hole have left the network's queues too.
                                 self.window
                                     .add_arrival(message.get_received_end() - previous_end);
@@ -470,10 +472,7 @@ impl Reassembly {
                 }
             },
         );
-        match slot {
-            Slot::Bound { number } => Some(number),
-            _ => None,
-        }
+        placed_number
     }
 
     /// Places a chunk whose record ends at `position`, and returns whether it was expected.
@@ -501,10 +500,12 @@ impl Reassembly {
         is_placed
     }
 
-    pub fn set_checksum(&mut self, number: u64, checksum: u64) {
-        if let Some(message) = self.messages.get_mut(&number) {
+    /// Returns whether the checksum completes its message. Otherwise it is no progress.
+    pub fn set_checksum(&mut self, number: u64, checksum: u64) -> bool {
+        self.messages.get_mut(&number).is_some_and(|message| {
             message.set_checksum(checksum);
-        }
+            message.is_complete()
+        })
     }
 
     /// Records progress of a message, and removes it if all its bytes and its checksum have arrived.

@@ -163,6 +163,17 @@ impl Connection {
         }
     }
 
+    /// Asks the engine to fail the send with the daemon's `tag`, after it has got back that call's reply.
+    pub(super) fn cancel_send(&mut self, target: Target, tag: u64) {
+        let reply = (self.renewing)
+            .extract_if(|_, message| message.kind == MessageKind::Reply { tag })
+            .next();
+        if let Some((_, reply)) = reply {
+            self.return_message(reply);
+        }
+        self.commands.push(Command::Cancel(target, tag));
+    }
+
     fn return_message(&mut self, message: Message) {
         let Message {
             id,

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tframe_proto::{Delivery, FailureReason, PathKind, SendError};
@@ -34,6 +35,8 @@ impl From<SendError> for Failure {
 pub(super) struct Ticket {
     channel: Arc<Channel>,
     tag: Option<u64>,
+    /// Whether [`Call::cancel`] has been called.
+    is_call_cancelled: AtomicBool,
 }
 
 impl Ticket {
@@ -41,14 +44,20 @@ impl Ticket {
         Self {
             channel,
             tag: Some(tag),
+            is_call_cancelled: false.into(),
         }
     }
 
     fn poll(&mut self, context: &Context<'_>) -> Poll<Result<Success, Failure>> {
         let tag = self.tag.expect("future polled after completion");
-        let outcome = ready!(self.channel.poll_outcome(tag, context));
-        self.tag = None;
-        Poll::Ready(outcome)
+        let outcome = self.channel.poll_outcome(tag, context);
+        if outcome.is_ready() {
+            self.tag = None;
+        } else if *self.is_call_cancelled.get_mut() {
+            // A reply that preceded the cancellation may have gone back to the engine for a lease renewal.
+            self.cancel();
+        }
+        outcome
     }
 
     fn cancel(&self) {
@@ -116,6 +125,7 @@ impl Call {
 
     /// Cancels the call. The outcome says whether the request may have been delivered.
     pub fn cancel(&self) {
+        self.0.is_call_cancelled.store(true, Ordering::Relaxed);
         self.0.cancel();
     }
 }

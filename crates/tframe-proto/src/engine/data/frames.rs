@@ -473,8 +473,8 @@ impl Engine {
         }
     }
 
-    /// Offers the held messages after a lease frame, or soon if the last scan was too recent.
-    fn request_held_scan(&mut self, now: Nanos, index: u32) {
+    /// Offers the held messages now, or soon if the last scan was too recent.
+    pub(crate) fn request_held_scan(&mut self, now: Nanos, index: u32) {
         let subflow = self.data.subflows.get_mut(index);
         if subflow.is_some_and(|subflow| subflow.held.request_scan(now)) {
             self.offer_held_messages(now, index);
@@ -543,10 +543,11 @@ impl Engine {
                 }
             }
             Some(Frame::Finish { number, checksum }) => {
-                if let Some(reassembly) = session.get_reassembly_mut() {
-                    reassembly.set_checksum(number, checksum);
+                if (session.get_reassembly_mut())
+                    .is_some_and(|reassembly| reassembly.set_checksum(number, checksum))
+                {
+                    return self.complete_long_message(now, index, number);
                 }
-                return self.complete_long_message(now, index, number);
             }
             Some(Frame::Grant {
                 number,

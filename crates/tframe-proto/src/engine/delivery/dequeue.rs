@@ -432,7 +432,7 @@ impl Engine {
         for held in subflow.held.take_all(&mut self.delivery.receive_budget) {
             let (subflows, budget) = (&mut self.data.subflows, &mut self.delivery.receive_budget);
             match subflows.get_mut(index) {
-                _ if now >= held.expires_at => {
+                _ if now >= held.expires_at || held.is_call_cancelled => {
                     self.refuse_held_message(now, held, Refusal::LeaseExpired)
                 }
                 Some(subflow) if subflow.is_cancelled(held.message.id) => {}
@@ -451,7 +451,9 @@ impl Engine {
     #[cold]
     fn refuse_held_message(&mut self, now: Nanos, held: HeldMessage, refusal: Refusal) {
         let id = held.message.id;
-        let (refusal, reason) = if now >= id.call_deadline {
+        let (refusal, reason) = if held.is_call_cancelled {
+            (Refusal::CallEnded, FailureReason::Cancelled)
+        } else if now >= id.call_deadline {
             (Refusal::CallEnded, FailureReason::Timeout)
         } else {
             (refusal, FailureReason::ReplyFailed)

@@ -29,6 +29,8 @@ pub struct HeldMessage {
     pub drop_at: Nanos,
     /// Whether this is only the record of a dropped reply.
     pub is_dropped: bool,
+    /// Whether this is a reply whose call has been cancelled. `HeldMessages::take_all` sets it.
+    pub is_call_cancelled: bool,
     /// What a dropped reply had reserved. Its repetition has the same precedence.
     dropped_reservation: Option<Reservation>,
 }
@@ -41,6 +43,7 @@ impl HeldMessage {
             expires_at: Nanos::MAX,
             drop_at: Nanos::MAX,
             is_dropped: false,
+            is_call_cancelled: false,
             dropped_reservation: None,
             message,
             ticket,
@@ -97,8 +100,11 @@ pub struct HeldMessages {
     messages: Vec<HeldMessage>,
     /// By number.
     dropped_replies: BTreeMap<u64, HeldMessage>,
+    /// By the engine and the tag of each cancellation since the last scan, the length of `messages` at that
+    /// time. A later call may have the same tag.
+    cancellations: BTreeMap<(u32, u64), usize>,
     expiry_at: Nanos,
-    /// No lease frame causes a scan before this time.
+    /// No request causes a scan before this time.
     requested_scan_at: Nanos,
 }
 
@@ -107,6 +113,7 @@ impl Default for HeldMessages {
         Self {
             messages: Vec::new(),
             dropped_replies: BTreeMap::new(),
+            cancellations: BTreeMap::new(),
             expiry_at: Nanos::MAX,
             requested_scan_at: 0,
         }
@@ -183,11 +190,25 @@ impl HeldMessages {
         self.expiry_at = Nanos::MAX;
         let mut messages = std::mem::take(&mut self.messages);
         messages.extend(std::mem::take(&mut self.dropped_replies).into_values());
+        let cancellations = std::mem::take(&mut self.cancellations);
+        for (index, held) in messages.iter_mut().enumerate() {
+            held.is_call_cancelled = (held.ticket)
+                .and_then(|ticket| cancellations.get(&(ticket.engine, ticket.tag)))
+                .is_some_and(|&length| index < length || held.is_dropped);
+        }
         messages
     }
 
-    /// Returns whether a lease frame may cause a scan now, and otherwise schedules one. A peer can send
-    /// such frames much faster than many messages are scanned.
+    /// Makes the next scan end the calls with `tag` that `engine` has accepted, if their replies are held.
+    pub fn cancel_calls(&mut self, engine: u32, tag: u64) {
+        if !self.is_empty() {
+            self.cancellations
+                .insert((engine, tag), self.messages.len());
+        }
+    }
+
+    /// Returns whether a lease frame or a cancellation may cause a scan now, and otherwise schedules one.
+    /// Both can come much faster than many messages are scanned.
     pub fn request_scan(&mut self, now: Nanos) -> bool {
         if self.get_length() <= MAX_UNLIMITED_SCAN_LENGTH {
             return true;

@@ -3,8 +3,9 @@
 use super::cancellation::{count_cancellations, start_calls};
 use super::deadlines::create_connected_pair;
 use super::{Packets, Pair};
+use crate::timeouts::RESERVATION_TIMEOUT_NS;
 use crate::wire::frame::{Frame, MAX_INTEGER, Role};
-use crate::{MILLISECOND, SECOND};
+use crate::{Config, Engine, MILLISECOND, SECOND};
 
 const ONE_WAY: Role = Role::OneWay {
     deadline_us: MAX_INTEGER,
@@ -98,4 +99,33 @@ fn repeated_receipt_visits_no_call_again() {
     let runs = [0..500, 0..MAX_INTEGER, 0..MAX_INTEGER]
         .map(|mut numbers| session.take_receipt_run(&mut numbers));
     assert_eq!(runs, [Some(1..500), Some(500..1001), None]);
+}
+
+#[test]
+fn repeated_finish_keeps_no_scarce_receive_memory() {
+    const LENGTH: usize = 1 << 20;
+    // A `Finish` of the granted message, and of one that waits for memory.
+    for finished_number in [5, 6] {
+        let mut pair = Pair::new();
+        let mut config = Config::clone(&pair.engines[1].config);
+        config.limits.receive_long_bytes = LENGTH;
+        pair.engines[1] = Engine::create_group(config, 0).remove(0);
+        pair.send_to(1, 0, 10);
+        pair.run(10 * MILLISECOND);
+        let announcements = [5, 6].map(|number| Frame::Announce {
+            number,
+            role: ONE_WAY,
+            length: LENGTH as u64,
+            unscheduled: false,
+        });
+        push_frames(&mut pair, announcements);
+        pair.run(10 * MILLISECOND);
+        assert_eq!(pair.engines[1].get_receive_usage(), (0, LENGTH));
+        for _ in 0..4 {
+            let (number, checksum) = (finished_number, 0);
+            push_frames(&mut pair, [Frame::Finish { number, checksum }]);
+            pair.run(RESERVATION_TIMEOUT_NS / 3);
+        }
+        assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::deadlines::list_failures;
 use super::{Pair, create_payload, get_address};
 use crate::{
     Config, Delivery, Destination, Engine, Event, FailureReason, Limits, MILLISECOND, Message,
@@ -160,6 +161,37 @@ fn held_reply_fails_its_call_when_it_expires() {
         assert_eq!(count_failures(&pair), 0);
         pair.run_disconnected(200 * MILLISECOND);
         assert_eq!(count_failures(&pair), count);
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
+    }
+}
+
+#[test]
+fn cancellation_ends_a_call_whose_reply_is_held() {
+    // The long replies have been dropped by the time of the cancellation.
+    for (count, length) in [(2, 100), (10, 100), (6, LONG_BYTES)] {
+        let mut pair = create_small_pair();
+        let replies = dequeue_replies(&mut pair, count, length, 60 * SECOND);
+        pair.run_disconnected(400 * MILLISECOND);
+        for reply in replies {
+            pair.engines[0].requeue(pair.now, reply);
+        }
+        pair.run_disconnected(3 * SECOND);
+        for tag in 1..count {
+            pair.engines[0].cancel(pair.now, get_address(1).into(), tag);
+        }
+        pair.run_disconnected(MILLISECOND);
+        assert_eq!(
+            list_failures(&std::mem::take(&mut pair.events[0])),
+            vec![(FailureReason::Cancelled, Delivery::Yes); count as usize - 1]
+        );
+
+        pair.run(3 * SECOND);
+        let kinds = Vec::from_iter(take_messages(&mut pair, 0).iter().map(|reply| reply.kind));
+        assert_eq!(kinds, [MessageKind::Reply { tag: 0 }]);
+        assert_eq!(
+            list_failures(&pair.events[1]),
+            vec![(FailureReason::Cancelled, Delivery::No); count as usize - 1]
+        );
         assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
     }
 }

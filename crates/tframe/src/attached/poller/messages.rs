@@ -329,10 +329,11 @@ impl AttachedPoller {
 
     fn cancel_sends(&mut self, target: Target, application_tag: u64, includes_replies: bool) {
         for tag in self.sends.list_tags(application_tag, includes_replies) {
-            match self.sends.cancel_unsent(tag, &target) {
-                Some(failure) => self.queue_failures(vec![failure]),
+            if let Some(failure) = self.sends.cancel_unsent(tag, &target) {
+                self.queue_failures(vec![failure]);
+            } else if let Some(connection) = &mut self.connection {
                 // The engine knows which targets stand for the same peer.
-                None => self.push_command(Command::Cancel(target.clone(), tag)),
+                connection.cancel_send(target.clone(), tag);
             }
         }
     }
