@@ -11,3 +11,5 @@ pass for a second. Sorting alone would not do: requests that were already in the
 **Cost.** A sort of the caller's queue at each resumption. Under overload, a caller that was blocked in the last second is not served newest first.
 
 **Test.** `requests_of_a_blocked_caller_stay_in_order`.
+
+**Not a bug.** A model-run test made 30,000 short tower calls before it awaited any, and 8,192 failed after 5 s. We measured that 24,000 complete in 20 ms, and that `poll_ready` stops at exactly 24,576: the server's budget of 16,384 unread replies, plus the caller's of 8,192 open calls. Going further would need unbounded memory, or a receipt before the dequeue. `docs/library.md` states the bound.
