@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashlink::LinkedHashMap;
+use hashlink::{LinkedHashMap, LinkedHashSet};
 use rustc_hash::FxBuildHasher;
 
 use super::fence_checks::MAX_FENCE_DIALS;
@@ -19,6 +19,8 @@ use crate::wire::hello::{Credentials, Hello, SubflowNumber, write_address};
 
 /// Peers that are remembered to have reported a successor of this endpoint.
 const MAX_FENCES: usize = 1 << 16;
+/// Addresses to which the application is remembered to have sent.
+const MAX_DESTINATIONS: usize = 1 << 16;
 /// One handshake advances the epoch by at most this much, so that a peer cannot exhaust the epochs.
 const MAX_EPOCH_STEP: u64 = 1 << 32;
 
@@ -192,7 +194,13 @@ enum Fence {
     Advertised(SocketAddr),
     /// A translated address at which the peer has answered. Its successor may state other addresses, so
     /// only a dial reveals it.
-    Translated(SocketAddr),
+    Translated {
+        address: SocketAddr,
+        /// Whether peers at other IP addresses wait for that dial too. A stranger must not be able to lock
+        /// them out with a silent address, so the application must have chosen it. An advertised one needs
+        /// no such dial, because the successor advertises it too.
+        covers_other_ips: bool,
+    },
 }
 
 /// When a fenced peer is known to have run.
@@ -238,6 +246,8 @@ pub struct LocalIdentity {
     fences: LinkedHashMap<Fence, FenceTimes, FxBuildHasher>,
     /// Those that `take_new_fence` has not returned.
     new_fences: VecDeque<FencedPeer>,
+    /// The addresses that were dialled for the application, oldest first.
+    destinations: LinkedHashSet<SocketAddr, FxBuildHasher>,
 }
 
 impl LocalIdentity {
@@ -253,6 +263,7 @@ impl LocalIdentity {
             epoch: 0,
             fences: LinkedHashMap::default(),
             new_fences: VecDeque::new(),
+            destinations: LinkedHashSet::default(),
         }
     }
 
@@ -316,6 +327,15 @@ impl LocalIdentity {
         self.epoch
     }
 
+    pub fn record_destination(&mut self, address: SocketAddr) {
+        if !is_default_name(&self.name, self.incarnation)
+            && self.destinations.insert(address)
+            && self.destinations.len() > MAX_DESTINATIONS
+        {
+            self.destinations.pop_front();
+        }
+    }
+
     /// Records that the peer, which has answered at `dialled_addresses`, knows a successor of this
     /// endpoint. Returns whether that is new.
     pub fn add_fence(
@@ -334,7 +354,7 @@ impl LocalIdentity {
         let times = fenced_at.unwrap_or(times);
         let address_fences = match is_default_name(name, incarnation) {
             true => Vec::from_iter(
-                list_address_fences(location, dialled_addresses)
+                list_address_fences(location, dialled_addresses, &self.destinations)
                     .into_iter()
                     .map(Some),
             ),
@@ -415,20 +435,16 @@ impl LocalIdentity {
         if !is_default_name(name, peer.id) {
             return Vec::new();
         }
-        // The successor of a peer that advertised the address normally does so too. Any stranger can
-        // advertise one, and must not lock out the peers at other IP addresses by leaving it silent.
-        let needs_dial = |address: SocketAddr| {
-            address.ip() == peer.location.observed_ip
-                || !self.fences.contains_key(&Fence::Advertised(address))
-        };
         let addresses = self
             .fences
             .iter()
             .rev()
             .filter_map(|(fence, times)| match *fence {
-                Fence::Translated(address)
-                    if times.covers_start(peer.start, CLOCK_RATE_DIVISOR)
-                        && needs_dial(address) =>
+                Fence::Translated {
+                    address,
+                    covers_other_ips,
+                } if times.covers_start(peer.start, CLOCK_RATE_DIVISOR)
+                    && (covers_other_ips || address.ip() == peer.location.observed_ip) =>
                 {
                     Some(address)
                 }
@@ -442,12 +458,17 @@ impl LocalIdentity {
 fn list_address_fences(
     location: Location,
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
+    destinations: &LinkedHashSet<SocketAddr, FxBuildHasher>,
 ) -> Vec<Fence> {
     let mut fences = Vec::from_iter(location.get_advertised_address().map(Fence::Advertised));
     let dialled_addresses = Vec::from_iter(dialled_addresses);
     let translated =
         (dialled_addresses.iter().copied()).filter(|&address| address != location.addresses[1]);
-    fences.extend(translated.map(Fence::Translated));
+    fences.extend(translated.map(|address| Fence::Translated {
+        address,
+        covers_other_ips: destinations.contains(&address)
+            && location.get_advertised_address() != Some(address),
+    }));
     fences.extend(iter_address_keys(location, dialled_addresses).map(Fence::Addresses));
     fences
 }

@@ -365,6 +365,26 @@ fn silent_advertised_address_delays_only_peers_at_its_ip_address() {
 }
 
 #[test]
+fn address_that_only_a_stranger_has_stated_delays_no_peer_elsewhere() {
+    let mut network = Network::default();
+    let predecessor = network.start_process("shard", 2);
+    let stranger = network.start_process("stranger", PUBLIC_HOST);
+    let receiver = network.start_process("", 1);
+    for sender in [stranger, receiver] {
+        assert_eq!(network.send_to_host(sender, 2), Ok(()));
+    }
+    supersede_shard(&mut network, predecessor, 1);
+    // The redial of the stated address reaches the fenced receiver.
+    network.kill_process(stranger);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let outcome = network.send_message(predecessor, Destination::Name("stranger"), SECOND);
+    assert_eq!(outcome, Err(FailureReason::Rejected));
+    network.processes[receiver].is_partitioned = true;
+    let unrelated = network.start_process("", 5);
+    assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
+}
+
+#[test]
 fn drift_allowance_does_not_fence_a_peer_that_started_before_the_receiver() {
     for is_known in [false, true] {
         let mut network = Network::default();

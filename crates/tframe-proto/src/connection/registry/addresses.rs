@@ -22,6 +22,7 @@ impl Registry {
     pub fn add_address(&mut self, address: SocketAddr, engine: usize) -> Option<SubflowId> {
         let id = self.add_unaddressed_subflow(engine)?;
         self.bind_address(id, address, &mut Notices::new());
+        self.local.record_destination(address);
         Some(id)
     }
 
