@@ -1,7 +1,15 @@
-# The fence check fails sends to unrelated peers (open)
+# The fence check fails sends to unrelated peers (partly open)
 
 - **Found by** a model-run test of the fixes to the fence. It is a regression from [one of them](bug-fence-skips-advertised-port.md), which stays because it prevents a wrong delivery.
-- **Symptom.** An endpoint that a peer behind NAT has superseded fails its first fail-fast send to each later default-named peer. If the fenced address is silent, sends with a timeout of 300 ms fail too, in both directions.
-- **Cause,** from reading. While the fenced address is dialled, the new peer's handshake gets *retry*, which counts as a failed dial.
-- **Not tried.** Holding the handshake until the check ends, instead of rejecting it.
-- **Test.** `fence_check_fails_no_fail_fast_send_to_an_unrelated_peer` in `crates/tframe-proto/tests/connections/names.rs` is an expected failure.
+- **Symptom.** An endpoint that a peer behind NAT had superseded failed its first fail-fast send to each later default-named peer.
+- **Cause.** While the fenced address was dialled, the new peer's handshake ended with *retry*, which counted as a failed dial.
+- **Fix.** For the check's first 500 ms, the endpoint dials again without failing a message.
+- **Test.** `fence_check_fails_no_fail_fast_send_to_an_unrelated_peer` in `crates/tframe-proto/tests/connections/names.rs`.
+
+## What is open
+
+While no endpoint answers at the fenced address, sends to and from later default-named peers fail explicitly. That lasts for good if the receiver never returns. Named and earlier peers are not affected (`unanswered_fence_check_delays_only_later_default_names_until_an_answer`).
+
+Such a peer sends the same packets as the restarted receiver whose port loses SYNs. A timeout of 500 ms admitted both, and [delivered stale messages](bug-lost-syns-bypass-fence-check.md). An explicit failure in a process that was told to exit is the smaller harm. The expected failure is `unanswered_fence_check_fails_no_send_to_an_unrelated_peer`.
+
+A peer that dials still gets *retry* once, so one with protocol version 3 fails its first fail-fast send.

@@ -4,6 +4,6 @@
 - **Symptom.** A sender was superseded at a default-named receiver behind NAT. The receiver restarted with another private address, dialled the sender, and delivered its stale message, in 3 of 3 runs.
 - **Cause.** The fence held the forwarded port that the sender had dialled. The new process advertised another port, or none.
 - **Fix.** The fence also holds the advertised address. A later default-named peer that shares no address with a fenced one waits while each translated address in the fence is dialled, and is refused if it answers at one.
-- **Cost.** A superseded process makes those dials, at most 1,024, for each such peer. If one gets no answer, the peer waits 500 ms.
-- **Limit.** A process that shares no name or address with the receiver, and does not answer at its address when it connects, is taken for another endpoint. If the port moves to it later, sends to that address are refused, but sends to its name pass until its connection ends. A `name` or an `advertised_address` excludes that.
+- **Cost.** A superseded process makes those dials, at most 1,024, for each such peer. The peer [waits for their answers](bug-fence-check-fails-unrelated-sends.md).
+- **Limit.** A process that shares no name or address with the receiver [is admitted if another endpoint answers there](bug-lost-syns-bypass-fence-check.md).
 - **Tests.** `receiver_that_restarts_with_other_addresses_is_found_at_its_forwarded_port` and `fence_covers_an_advertised_address_that_was_neither_dialled_nor_a_source`.
