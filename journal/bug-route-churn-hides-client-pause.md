@@ -4,10 +4,10 @@
 
 **Cause.** The engine measured its lateness from the latest change.
 
-**Fix.** It measures from the first change that it has not seen, among the last 512, or from its overdue slice.
+**Failed attempt.** Measuring from the first unseen change still missed one that was made within 100 ms of the resumption: 4 of 8 flows delivered. Holding all packets after every suspension would delay idle clients, whose engines are suspended too.
 
-**Cost.** 8 KiB per endpoint.
+**Fix.** No time is measured. After a suspension or a pause, each flow that has not been compared with the last change is compared before its next packet. So a sparse sender waits for one comparison, and the limit of 250 ms on the wait is gone.
 
-**Open.** If the first change is within 100 ms of the resumption, only one slice of flows is compared before messages leave, as for a running sender. The test's `attached_late_change` case is an expected failure. Holding after every suspension was not built: an idle client's engine is suspended too.
+**Cost.** The packet that finds a denial is dropped, so its message fails as `unknown` instead of `no` (24 of 100). An idle client that sends on all its flows just after a change waits for their comparisons, within a quarter of its worker's time.
 
-**Test.** `test_paused_sender_applies_a_new_rule_to_all_its_flows[attached]` in `checker/tests/test_routing_policy.py`.
+**Test.** `test_paused_sender_applies_a_new_rule_to_all_its_flows` in `checker/tests/test_routing_policy.py`.

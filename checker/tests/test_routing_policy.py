@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
@@ -386,16 +386,7 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
     links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        "embedded",
-        "attached",
-        pytest.param(
-            "attached_late_change", marks=expect_failure("route-churn-hides-client-pause", is_race=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("mode", ["embedded", "attached", "attached_late_change"])
 @pytest.mark.usefixtures("raise_priority")
 def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) -> None:
     """With so many marks, each flow takes a slice of its own."""

@@ -51,6 +51,7 @@ pub(crate) struct IpLayout {
     pub(crate) ethertype: u16,
     pub(crate) header_bytes: usize,
     pub(crate) protocol: usize,
+    pub(crate) hop_limit: usize,
     pub(crate) source: usize,
     pub(crate) destination: usize,
     pub(crate) length: usize,
@@ -62,6 +63,7 @@ pub(crate) const IPV4: IpLayout = IpLayout {
     ethertype: libc::ETH_P_IP as u16,
     header_bytes: 20,
     protocol: 9,
+    hop_limit: 8,
     source: 12,
     destination: 16,
     length: 2,
@@ -71,6 +73,7 @@ pub(crate) const IPV6: IpLayout = IpLayout {
     ethertype: libc::ETH_P_IPV6 as u16,
     header_bytes: 40,
     protocol: 6,
+    hop_limit: 7,
     source: 8,
     destination: 24,
     length: 4,
@@ -125,7 +128,7 @@ pub(crate) fn get_low_bits(address: IpAddr) -> u32 {
 
 /// Returns the source and destination of a TCP packet that has no IP options.
 #[inline(always)]
-pub(crate) fn parse_flow(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
+pub fn parse_flow(packet: &[u8]) -> Option<(SocketAddr, SocketAddr)> {
     let layout = IpLayout::for_packet(packet);
     let ports = packet.get(layout.header_bytes..layout.header_bytes + 4)?;
     let parse = |offset: usize, port_offset| {

@@ -37,7 +37,7 @@ pub use device::{
 };
 pub use error::{Context, Error};
 pub use ethtool::{Offloads, set_offloads};
-pub use headers::complete_checksum;
+pub use headers::{complete_checksum, parse_flow};
 pub use interface::Interface;
 pub use ipsec::IpsecPolicies;
 pub use linger::{KernelStream, run_without_linger};

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxBuildHasher;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
-use tframe_proto::{FlowOrigin, Nanos, TcpParameters};
+use tframe_proto::{FlowOrigin, TcpParameters};
 
 use super::query::{Route, RouteQuery, SocketOwner};
 use super::rules::{Labels, Rules, dump_route_tos_values};
@@ -25,8 +25,6 @@ use crate::netlink::{self, Netlink, discard_notifications};
 
 /// The kernel gives no user this ID.
 const UNKNOWN_USER: u32 = u32::MAX;
-
-const TIMED_GENERATION_COUNT: usize = 1024;
 
 struct State {
     netlink: Netlink,
@@ -47,8 +45,6 @@ struct Shared {
     /// Set from before the thread reads notifications until `generation` reflects them.
     is_updating: AtomicBool,
     generation: AtomicU64,
-    /// When each of the last generations began, by its number modulo the length.
-    change_times: [AtomicU64; TIMED_GENERATION_COUNT],
     /// The last generation whose change was made while the process was stopped.
     pause_generation: AtomicU64,
     /// Has the descriptors of `list_watched`.
@@ -126,9 +122,6 @@ impl Shared {
                 };
             }
             if has_conditions {
-                let index =
-                    (self.generation.load(Ordering::Relaxed) + 1) as usize % TIMED_GENERATION_COUNT;
-                self.change_times[index].store(crate::get_time(), Ordering::Relaxed);
                 let generation = self.generation.fetch_add(1, Ordering::Release) + 1;
                 if was_stopped {
                     self.pause_generation.store(generation, Ordering::Relaxed);
@@ -193,7 +186,6 @@ impl PolicyRoutes {
             route_notifications: netlink::open_notifications(&[])?,
             is_updating: AtomicBool::new(false),
             generation: AtomicU64::new(0),
-            change_times: [const { AtomicU64::new(0) }; _],
             pause_generation: AtomicU64::new(0),
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             change_event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
@@ -249,13 +241,6 @@ impl PolicyRoutes {
     /// become true for a flow.
     pub fn get_generation(&self) -> u64 {
         self.shared.generation.load(Ordering::Acquire)
-    }
-
-    /// Returns when the successor of `generation` began, or a later time if that is forgotten.
-    pub fn get_change_time(&self, generation: u64) -> Nanos {
-        let oldest = (self.get_generation()).saturating_sub(TIMED_GENERATION_COUNT as u64 / 2);
-        let index = (generation.max(oldest) + 1) as usize % TIMED_GENERATION_COUNT;
-        self.shared.change_times[index].load(Ordering::Relaxed)
     }
 
     /// Returns the last generation whose change was made while the process was stopped.

@@ -183,6 +183,9 @@ impl HostedEndpoint {
         }
         let mut is_busy = self.queues.has_input();
         let now = read_clock();
+        if now - self.heard_at >= SUSPENSION_NS {
+            self.poller.split_streams().0.record_suspension();
+        }
         if now >= self.port_check_at {
             self.port_check_at = now + PORT_CHECK_INTERVAL_NS;
             self.poller

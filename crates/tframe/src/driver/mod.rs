@@ -40,6 +40,12 @@ pub trait Platform {
         PacketVerdict::Send
     }
 
+    /// Precedes each packet of a transmission with [`PacketVerdict::Verify`]. Returns whether the packet
+    /// with `headers` may leave, and whether the transmission may continue.
+    fn verify_packet(&mut self, _headers: &[u8]) -> (bool, bool) {
+        (true, true)
+    }
+
     /// Passes a bounded number of the device's packets to `handle_batch`. Returns whether there were any.
     #[inline]
     fn receive_packets(
@@ -280,13 +286,14 @@ impl Driver {
             platform,
             packet_budget,
             verdict,
+            is_held: verdict == PacketVerdict::Hold,
             has_written: false,
         };
         self.has_engine_changed = true;
         engine.transmit(now, &mut output);
         self.is_answering_backlog = output.packet_budget == 0;
 
-        output.has_written || verdict == PacketVerdict::Hold
+        output.has_written || output.is_held
     }
 
     /// Returns whether the last transmission stopped at its limit.
@@ -373,6 +380,8 @@ fn run_queued_actions(now: Nanos, engine: &mut Engine, platform: &mut impl Platf
 pub enum PacketVerdict {
     /// They go to the device.
     Send,
+    /// [`Platform::verify_packet`] decides on each.
+    Verify,
     /// They wait in the engine, which keeps polling.
     Hold,
     /// They are lost.
@@ -383,6 +392,7 @@ struct PlatformOutput<'a, P> {
     platform: &'a mut P,
     packet_budget: u64,
     verdict: PacketVerdict,
+    is_held: bool,
     has_written: bool,
 }
 
@@ -390,7 +400,7 @@ impl<P: Platform> Output for PlatformOutput<'_, P> {
     #[inline]
     fn has_capacity(&mut self) -> bool {
         self.packet_budget > 0
-            && self.verdict != PacketVerdict::Hold
+            && !self.is_held
             && self.platform.get_device().is_none_or(Device::has_capacity)
     }
 
@@ -398,9 +408,13 @@ impl<P: Platform> Output for PlatformOutput<'_, P> {
     fn send_packet(&mut self, packet: Packet<'_>) {
         self.has_written = true;
         self.packet_budget = self.packet_budget.saturating_sub(1);
-        if self.verdict != PacketVerdict::Drop
-            && let Some(device) = self.platform.get_device()
-        {
+        let mut is_permitted = self.verdict != PacketVerdict::Drop;
+        if matches!(self.verdict, PacketVerdict::Verify | PacketVerdict::Hold) {
+            let may_continue;
+            (is_permitted, may_continue) = self.platform.verify_packet(packet.headers);
+            self.is_held |= !may_continue;
+        }
+        if is_permitted && let Some(device) = self.platform.get_device() {
             device.send_packet(packet);
         }
     }

@@ -147,6 +147,10 @@ impl Platform for Backend {
         }
     }
 
+    fn verify_packet(&mut self, headers: &[u8]) -> (bool, bool) {
+        (self.streams.as_mut()).map_or((true, true), |streams| streams.verify_packet(headers))
+    }
+
     #[inline]
     fn receive_packets(
         &mut self,

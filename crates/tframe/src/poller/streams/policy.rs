@@ -3,8 +3,9 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::ops::Range;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tframe_io::Device;
 use tframe_proto::{Engine, FlowOrigin, Nanos};
 
@@ -18,9 +19,7 @@ const CHECK_INTERVAL_NS: Nanos = 1_000_000;
 /// After so long without a transmission, the process may have been stopped, with the threads that follow
 /// routes and rules.
 const PAUSE_NS: Nanos = 20_000_000;
-/// An engine in the daemon that sees a change this late has been suspended.
-const CLIENT_PAUSE_NS: Nanos = 100_000_000;
-/// How long packets wait for those threads and for the comparison after a pause.
+/// How long packets wait for those threads.
 const MAX_HOLD_NS: Nanos = 250_000_000;
 /// Routes are compared in slices of this length, or of one flow.
 const SLICE_NS: Nanos = 500_000;
@@ -44,9 +43,18 @@ pub(super) struct PolicyChecks {
     transmitted_at: Nanos,
     hold_deadline: Nanos,
     route_generation: u64,
-    /// The generation of the last comparison that has ended, and the one that packets wait for.
+    /// The generation of the last comparison that has ended, and the last one from a pause.
     finished_generation: u64,
     required_generation: u64,
+    /// Whether the daemon has suspended the engine since `required_generation` was updated.
+    was_suspended: bool,
+    /// The flows that must be compared with that generation before their next packet.
+    unverified_flows: FxHashMap<(u16, SocketAddr), FlowOrigin>,
+    /// Those of them that the current transmission has found to be diverted.
+    denied_flows: FxHashSet<(u16, SocketAddr)>,
+    /// The CPU time of such comparisons since their last reservation, and the end of that.
+    verification_ns: Nanos,
+    next_verification_at: Nanos,
     /// The flows whose routes are still to be compared.
     unchecked_flows: Vec<(u16, SocketAddr, FlowOrigin)>,
     /// When `enforce_routes` is due.
@@ -54,14 +62,17 @@ pub(super) struct PolicyChecks {
     last_slice_ns: Nanos,
 }
 
+/// Reserves the thread's time for `work_ns` of comparisons.
+fn reserve_time(now: Nanos, work_ns: Nanos) -> Range<Nanos> {
+    let start = RESERVED_UNTIL.get().max(now);
+    RESERVED_UNTIL.set(start + SLICE_INTERVAL_RATIO * work_ns);
+    start..RESERVED_UNTIL.get()
+}
+
 impl PolicyChecks {
     /// Returns the start of the engine's next slice.
     fn reserve_slice(&mut self, now: Nanos) -> Nanos {
-        *self.slice_at.get_or_insert_with(|| {
-            let start = RESERVED_UNTIL.get().max(now);
-            RESERVED_UNTIL.set(start + SLICE_INTERVAL_RATIO * self.last_slice_ns);
-            start
-        })
+        *(self.slice_at).get_or_insert_with(|| reserve_time(now, self.last_slice_ns).start)
     }
 }
 
@@ -99,10 +110,64 @@ impl Streams {
             }
             self.policy.hold_deadline = 0;
         }
-        PacketVerdict::Send
+        if self.policy.unverified_flows.is_empty() {
+            PacketVerdict::Send
+        } else {
+            self.prepare_verification(now, engine)
+        }
     }
 
-    /// Returns whether all flows have been compared with the rules that may date from a pause.
+    /// Reports that the daemon does not run the engine, because its client is idle or stopped.
+    pub(crate) fn record_suspension(&mut self) {
+        (self.policy.was_suspended, self.policy.transmitted_at) = (true, 0);
+    }
+
+    #[cold]
+    fn prepare_verification(&mut self, now: Nanos, engine: &mut Engine) -> PacketVerdict {
+        let checks = &mut self.policy;
+        revoke_flows(now, engine, &checks.denied_flows);
+        for flow in checks.denied_flows.drain() {
+            checks.unverified_flows.remove(&flow);
+        }
+        if checks.verification_ns >= SLICE_NS {
+            let work_ns = std::mem::take(&mut checks.verification_ns);
+            checks.next_verification_at = reserve_time(now, work_ns).end;
+        }
+        if self.delegated.is_some() && now < checks.next_verification_at {
+            PacketVerdict::Hold
+        } else {
+            PacketVerdict::Verify
+        }
+    }
+
+    /// See [`Platform::verify_packet`](crate::driver::Platform::verify_packet).
+    #[cold]
+    pub(in crate::poller) fn verify_packet(&mut self, headers: &[u8]) -> (bool, bool) {
+        let (Some(routes), Some((local, remote))) = (
+            self.ports.get_policy_routes(),
+            tframe_io::parse_flow(headers),
+        ) else {
+            return (true, true);
+        };
+        let (checks, flow) = (&mut self.policy, (local.port(), remote));
+        if let Some(&origin) = checks.unverified_flows.get(&flow)
+            && !checks.denied_flows.contains(&flow)
+        {
+            let start_cpu_ns = read_cpu_time();
+            if routes.may_divert_flow(local.port(), remote, origin) {
+                checks.denied_flows.insert(flow);
+            } else {
+                checks.unverified_flows.remove(&flow);
+            }
+            checks.verification_ns += read_cpu_time() - start_cpu_ns;
+        }
+        (
+            !checks.denied_flows.contains(&flow),
+            checks.verification_ns < SLICE_NS,
+        )
+    }
+
+    /// Returns whether the comparison with the rules that may date from a pause has begun.
     #[cold]
     fn apply_missed_rules(&mut self, now: Nanos, engine: &mut Engine) -> bool {
         let Some(routes) = self.ports.get_policy_routes() else {
@@ -111,12 +176,19 @@ impl Streams {
         if !routes.is_current() {
             return false;
         }
-        let (generation, pause_generation) =
-            (routes.get_generation(), routes.get_pause_generation());
+        let (generation, checks) = (routes.get_generation(), &mut self.policy);
+        let pause_generation = match std::mem::take(&mut checks.was_suspended) {
+            true => generation,
+            false => routes.get_pause_generation(),
+        };
+        if pause_generation > checks.required_generation.max(checks.finished_generation) {
+            checks.required_generation = pause_generation;
+            checks.unverified_flows = (engine.list_flows(now).into_iter())
+                .map(|(local_port, remote, origin)| ((local_port, remote), origin))
+                .collect();
+        }
         self.enforce_routes(now, engine);
-        let checks = &self.policy;
-        (checks.route_generation >= generation || !checks.unchecked_flows.is_empty())
-            && checks.finished_generation >= checks.required_generation.max(pause_generation)
+        self.policy.route_generation >= generation || !self.policy.unchecked_flows.is_empty()
     }
 
     /// Ends the flows that a new IPsec policy covers.
@@ -175,16 +247,7 @@ impl Streams {
         let is_finished = |checks: &PolicyChecks| {
             checks.unchecked_flows.is_empty() && checks.route_generation == generation
         };
-        if is_finished(checks) {
-            return;
-        }
-        // The daemon runs no engine for a client that is stopped.
-        let due_at =
-            (checks.slice_at).unwrap_or_else(|| routes.get_change_time(checks.route_generation));
-        if self.delegated.is_some() && now >= due_at + CLIENT_PAUSE_NS {
-            checks.required_generation = generation;
-        }
-        if now < checks.reserve_slice(now) {
+        if is_finished(checks) || now < checks.reserve_slice(now) {
             return;
         }
         // Unlike the clock, the CPU time excludes a pause of the process.
@@ -193,6 +256,7 @@ impl Streams {
             checks.route_generation = generation;
             checks.unchecked_flows = engine.list_flows(now);
         }
+        let is_conclusive = routes.is_current();
         let mut diverted_flows = FxHashSet::default();
         while let Some((local_port, remote, origin)) = checks.unchecked_flows.pop() {
             if routes.may_divert_flow(local_port, remote, origin) {
@@ -202,6 +266,10 @@ impl Streams {
                     checks.route_generation = 0;
                 }
             }
+            if is_conclusive {
+                checks.unverified_flows.remove(&(local_port, remote));
+                checks.denied_flows.remove(&(local_port, remote));
+            }
             if read_clock() >= deadline {
                 break;
             }
@@ -209,6 +277,9 @@ impl Streams {
         revoke_flows(now, engine, &diverted_flows);
         if checks.unchecked_flows.is_empty() {
             checks.finished_generation = checks.finished_generation.max(checks.route_generation);
+            if checks.finished_generation >= checks.required_generation {
+                (checks.unverified_flows, checks.denied_flows) = Default::default();
+            }
         }
         (checks.slice_at, checks.last_slice_ns) = (None, read_cpu_time() - start_cpu_ns);
         if !is_finished(checks) {
