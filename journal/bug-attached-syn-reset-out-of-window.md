@@ -1,12 +1,12 @@
 # The RST that withdrew an attached endpoint's SYN was out of the window
 
-Fixed, unless the host's output chain denies the client's loopback packets. [The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it.
+[The fix for repair mode](bug-client-socket-in-repair-mode.md) caused it.
 
 **Found by** a model's comparison of the manual's versions. A firewall that checks a RST's sequence number kept the half-open entries of an attached endpoint's unanswered dials until they timed out.
 
 **Cause.** The daemon read no sequence number from a socket that its client shares, so the RST had 0.
 
-**Fix.** A socket that is disconnected and connected again continues its sequence numbers, plus 2. The daemon connects the socket to port 0 of its own address, and reads that SYN from a packet socket on the loopback interface. The socket takes outgoing packets only during that call. The client gains no privilege, and gets a RST only for the destination that `SO_PEERNAME` shows. It can clear `O_NONBLOCK`, so the signal that ends a lingering close also ends this `connect`.
+**Fix.** A socket that is disconnected and connected again continues its sequence numbers, plus 2. The daemon connects the socket to port 0 of its own address, and reads that SYN from a packet socket. If the output chain drops it, the daemon connects the socket to the peer again instead, with a hop limit of 1, and withdraws that SYN too. The socket takes outgoing packets only during that call. The client gains no privilege, and gets a RST only for the destination that `SO_PEERNAME` shows. It can clear `O_NONBLOCK`, so the signal that ends a lingering close also ends this `connect`.
 
 | Other design | Why not |
 |---|---|
@@ -15,8 +15,6 @@ Fixed, unless the host's output chain denies the client's loopback packets. [The
 | Capture the real SYN | The kernel would clone every outgoing packet, and the SYN may wait for its neighbour |
 | Read the second SYN from a raw socket | It would depend on the input chain, and arrive later with RPS |
 
-**Cost.** One packet socket per device, and a SYN and a RST on the loopback interface per unanswered dial.
-
-**Open.** If the output chain drops that SYN, the RST still has 0. The test's `drop` case is an expected failure. A second SYN to the peer itself would pass the chain, but takes a capture on all interfaces and another firewall entry; it was not built.
+**Cost.** One packet socket per device, whose filter rejects each incoming packet at its second instruction. Each unanswered dial takes a SYN and a RST on the loopback interface, or else to the first hop. If the host both drops loopback packets and rewrites source ports, the daemon does not recognize the SYN, and the RST has 0.
 
 **Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

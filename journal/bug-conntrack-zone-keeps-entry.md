@@ -1,6 +1,4 @@
-# A conntrack zone keeps a handshake's entry established
-
-Fixed for IPv4, and open for IPv6.
+# A conntrack zone kept a handshake's entry established
 
 **Found by** a model's reading of the code, and then reproduced. The server's host put the packets of its interface in zone 5. After a new `drop` rule and `reconnect`, a kernel connection with the flow's ports was accepted as established; in zone 0 it was dropped. The client's own redials delivered none of 400 messages in 8 s, in one run.
 
@@ -8,10 +6,10 @@ Fixed for IPv4, and open for IPv6.
 
 **Fix.** `SO_ORIGINAL_DST` searches only zone 0, so its failure shows that the host may have others. The endpoint then also sends both packets on the flow's interface, with the route of 224.0.0.1 and a time to live of 0. The kernel discards them after the output chain. Their checksums are wrong, so a `reject` rule sends the peer nothing. Unlike ctnetlink, this needs no capability and no scan of the table.
 
-**Cost.** One system call per handshake, and five more on a host with zones or `notrack`.
+**Failed attempt for IPv6.** `ip6_finish_output2` discards only packets whose own destination is multicast. A build routed both packets to a reserved link-local address that no neighbour has. That closed the entry, but when the resolution failed, the host sent their source, the peer, two ICMPv6 errors about the live flow.
 
-**Open.** IPv6 discards only packets whose own destination is multicast. A build routed them to a reserved link-local address that no neighbour has. That closed the entry, but when the resolution failed, the host sent the peer two ICMPv6 errors about the live flow. A middlebox may end the flow for those, and hosts with `notrack` would send them too, so it was not kept.
+**Fix for IPv6.** The packets take that route in the endpoint's own name, so the errors stay on the host. An interface without neighbour resolution transmits them, so they have IP version 0, which the tracker ignores and every receiver discards.
 
-**Avoiding it.** Assign zones by address, or run `conntrack -D -s PEER` after adding a rule.
+**Cost.** One system call per handshake, and up to five more on a host with zones or `notrack`. With IPv6, such a host sends one neighbour solicitation per second until 3 s after its last handshake. On a tunnel, the next hop counts two header errors per handshake instead.
 
-**Test.** `test_handshake_leaves_no_established_entry` in `checker/tests/test_host_firewall.py`. `test_handshake_leaves_no_established_entry_on_either_host[ip6-5]` is an expected failure.
+**Test.** `test_handshake_leaves_no_established_entry` and `test_handshake_leaves_no_established_entry_on_either_host` in `checker/tests/test_host_firewall.py`, and the zone cases of `test_flow_leaves_no_entry_that_admits_a_later_connection`.

@@ -9,7 +9,7 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
@@ -97,10 +97,7 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     assert "TCP_REPAIR" not in read_trace()
 
 
-@pytest.mark.parametrize(
-    "loopback_verdict",
-    ["accept", pytest.param("drop", marks=expect_failure("attached-syn-reset-out-of-window"))],
-)
+@pytest.mark.parametrize("loopback_verdict", ["accept", "drop"])
 def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, loopback_verdict: str) -> None:
     network = lab.create_network()
     network.hosts[0].namespace.set_rules("host", f"oifname lo {loopback_verdict}", hook="output priority 0")
@@ -124,6 +121,7 @@ def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, loopback_
     resets, expected = list_sequences("rst"), {(each + 1) % 2**32 for each in list_sequences("syn")}
     assert expected
     require_promise(resets <= expected, f"RSTs have the sequence numbers {resets}, expected {expected}")
+    lab.cluster.wait_until(lambda: expected <= list_sequences("rst"), 20, "RST for each SYN")
 
 
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:

@@ -9,6 +9,7 @@ import pytest
 from test_guests import LENGTHS, TIMEOUT_MS, create_guest_pair
 
 from tframe_checker.guest import Guest
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import by_address
 from tframe_checker.network import PORT, Host
@@ -169,3 +170,18 @@ def test_handshake_in_a_vrf_needs_no_capability(lab: Lab, kernel: Path) -> None:
         return outcome == CONFIRMED_FRAMED and syn_counts != ("0", "0") and reset_counts == ("0", "0")
 
     lab.cluster.wait_until(has_silent_handshake, 30, "handshake without a RST")
+
+
+@expect_failure("probe-passes-rule-on-user")
+def test_daemons_probe_has_the_cgroup_of_its_client(lab: Lab, kernel: Path) -> None:
+    guests, cluster = GuestPair.create(lab, kernel), lab.cluster
+    guests.run_commands("ip address add {own} dev eth1; ip route add {peer} dev eth1")
+    guests.run_commands(f"""mount -t cgroup2 none /sys/fs/cgroup; mkdir /sys/fs/cgroup/daemon
+        mount -t tmpfs none /mnt; sh -c 'echo $$ >/sys/fs/cgroup/daemon/cgroup.procs
+            exec {cluster.binary} daemon --socket /mnt/socket' >/dev/null 2>&1 &
+        until [ -S /mnt/socket ]; do sleep 0.1; done""")
+    guests.run_commands("""nft 'table ip probes {{ chain rules {{ type filter hook output priority 0;
+        oifname eth1 tcp flags == syn socket cgroupv2 level 1 "daemon" counter; }}; }}'""")
+    guests.check_delivery(guests.start_endpoints('daemon = "/mnt/socket"'), CONFIRMED_FRAMED)
+    rules = guests.guests[1].run_command("nft list table ip probes")
+    require_promise("packets 0 " in rules, f"SYNs had the daemon's cgroup: {rules}")

@@ -23,7 +23,7 @@ spec:
             capabilities:
               drop: [ALL]
               # SYS_ADMIN lets the daemon open a device in a pod's network namespace.
-              add: [NET_RAW, NET_ADMIN, BPF, SYS_ADMIN, CHOWN]
+              add: [NET_RAW, NET_ADMIN, BPF, SYS_ADMIN, CHOWN, SETUID]
           volumeMounts:
             - {name: socket, mountPath: /run/tframe}
       volumes:

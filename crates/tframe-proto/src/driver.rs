@@ -143,6 +143,8 @@ pub enum CloseMode {
 pub struct TrackerClose {
     /// Packets for the endpoint's own address, which end the entry of the host's connection tracker.
     pub packets: Vec<Vec<u8>>,
+    /// With IPv6, packets from that address with the same effect. An ICMP error about them stays on the host.
+    pub outgoing_packets: Vec<Vec<u8>>,
     /// If this directly follows a [`CloseMode::Silent`], the sequence number of the first byte that the
     /// stream has received.
     pub stream_sequence: Option<u32>,

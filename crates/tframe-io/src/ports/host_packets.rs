@@ -14,26 +14,25 @@ impl Ports {
     /// kernel would send nothing, so dials to a dead host from new ports would fill the tables.
     pub fn abandon_connect(&self, stream: KernelStream, remote: SocketAddr) {
         // The other holder of a shared socket can connect it elsewhere, and bind it to another address.
-        let reset = stream
-            .local_addr()
-            .ok()
-            .filter(|local| {
-                local.ip() == self.address.ip() && stream::is_connecting(&stream, remote)
-            })
-            .map(|local| {
-                let sequence = match &self.sequence_reader {
-                    Some(reader) => reader.take_sequence(&stream),
-                    None if stream.is_shared() => None,
-                    None => stream::read_send_sequence(&stream).ok(),
-                };
-                // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
-                stream::build_reset(local, remote, sequence.unwrap_or(0), DEFAULT_HOP_LIMIT, &[])
-            });
+        let local = (stream.local_addr().ok()).filter(|local| {
+            local.ip() == self.address.ip() && stream::is_connecting(&stream, remote)
+        });
+        let resets = local.map_or([None, None], |local| {
+            let (sequence, second_reset) = match &self.sequence_reader {
+                Some(reader) => reader.take_sequence(&stream, remote),
+                None if stream.is_shared() => None,
+                None => stream::read_send_sequence(&stream).ok().zip(Some(None)),
+            }
+            // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
+            .unwrap_or_default();
+            let reset = stream::build_reset(local, remote, sequence, DEFAULT_HOP_LIMIT, &[]);
+            [Some(reset), second_reset]
+        });
         if let Some(routes) = &self.policy_routes {
             routes.record_user(&stream);
         }
         stream::close_stream(stream, CloseMode::Reset);
-        if let Some(reset) = reset {
+        for reset in resets.into_iter().flatten() {
             self.send_raw_packet(&reset);
         }
     }
@@ -58,7 +57,7 @@ impl Ports {
         let (Some(sockets), Some(routes)) = (&self.raw_sockets, &self.policy_routes) else {
             return;
         };
-        sockets.send_to_tracker(&close.packets, routes);
+        sockets.send_to_tracker(close, routes);
         if close.is_remote_translated {
             routes.follow_all_routes();
         }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 use rustix::net::RecvFlags;
 use rustix::thread::CapabilitySet;
 use socket2::{Domain, SockRef, Socket};
+use tframe_proto::TrackerClose;
 
 use super::replace_port;
 use crate::{PolicyRoutes, filter, headers, sys};
@@ -19,16 +20,22 @@ use crate::{PolicyRoutes, filter, headers, sys};
 const MAX_DIALLED_ADDRESSES: usize = 65_536;
 /// Every interface is a member.
 const ALL_HOSTS_GROUP: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 1);
+/// RFC 5453 reserves its interface identifier, so no neighbour has it.
+const ABSENT_NEIGHBOUR: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0xfdff, 0xffff, 0xffff, 0xffff);
+/// Above the bytes that can wait for that neighbour, which count against the sender.
+const SEND_BUFFER_BYTES: usize = 4 << 20;
 
-/// Makes firewall rules see `user_id` in the sockets of `open`. Without `CAP_SETUID` they see this process's.
-fn run_as_user<T>(user_id: u32, open: impl FnOnce() -> T) -> T {
+/// Makes firewall rules see `user_id` in the sockets of `open`, and returns the user that they see.
+/// Without `CAP_SETUID` that is this process's.
+fn run_as_user<T>(user_id: u32, open: impl FnOnce() -> T) -> (u32, T) {
     static CREDENTIAL_CHANGE: Mutex<()> = Mutex::new(());
+    let own_user_id = rustix::process::geteuid().as_raw();
     // A seccomp filter may forbid the calls below.
-    if user_id == rustix::process::geteuid().as_raw()
+    if user_id == own_user_id
         || !rustix::thread::capabilities(None)
             .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SETUID))
     {
-        return open();
+        return (own_user_id, open());
     }
     // The kernel disables the process's core dumps at each change.
     let (_guard, dumpable) = (
@@ -41,7 +48,7 @@ fn run_as_user<T>(user_id: u32, open: impl FnOnce() -> T) -> T {
     // SAFETY: As above.
     unsafe { libc::setfsuid(previous_user_id as u32) };
     _ = dumpable.and_then(rustix::process::set_dumpable_behavior);
-    result
+    (user_id, result)
 }
 
 /// An endpoint's raw sockets. The descriptor is readable when a claim probe has arrived.
@@ -83,7 +90,9 @@ impl RawSockets {
         let receiver = open_socket(libc::IPPROTO_TCP, (multicast, 0).into())?;
         // Packets that arrived before the filter was attached may be for any port.
         while rustix::net::recv(&receiver, &mut [0; 1], RecvFlags::DONTWAIT).is_ok() {}
-        let sender = run_as_user(user_id, || open_socket(libc::IPPROTO_RAW, address))?;
+        let (user_id, sender) = run_as_user(user_id, || open_socket(libc::IPPROTO_RAW, address));
+        let sender = sender?;
+        _ = sys::set_send_buffer(&sender, SEND_BUFFER_BYTES);
         // Routing rules see the current owner instead, and `PolicyRoutes` queries them for this process.
         _ = rustix::fs::fchown(&sender, Some(rustix::process::geteuid()), None);
         _ = sender.set_multicast_loop_v4(false);
@@ -120,9 +129,11 @@ impl RawSockets {
     /// Notes whether the tracker may keep the entry of `stream` in another zone than the default one.
     pub(super) fn check_zone(&self, stream: &TcpStream) {
         // The option searches only the default zone.
-        if self.address.is_ipv4()
-            && (SockRef::from(stream).original_dst_v4())
-                .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        let destination = match self.address {
+            SocketAddr::V4(_) => SockRef::from(stream).original_dst_v4(),
+            SocketAddr::V6(_) => SockRef::from(stream).original_dst_v6(),
+        };
+        if destination.is_err_and(|error| error.kind() == ErrorKind::NotFound)
             && self.may_have_entries()
         {
             self.has_other_zones.store(true, Ordering::Relaxed);
@@ -130,17 +141,38 @@ impl RawSockets {
     }
 
     /// Shows IP packets to the host's connection tracker. None leaves the host.
-    pub(super) fn send_to_tracker(&self, packets: &[Vec<u8>], routes: &PolicyRoutes) {
+    pub(super) fn send_to_tracker(&self, close: &TrackerClose, routes: &PolicyRoutes) {
         if !self.may_have_entries() {
             return;
         }
+        let packets = &close.packets;
         (packets.iter()).for_each(|packet| self.send_packet(self.address.ip(), packet));
         if self.has_other_zones.load(Ordering::Relaxed)
             && let Some((remote, local)) =
                 packets.first().and_then(|first| headers::parse_flow(first))
             && let Some(interface_index) = routes.find_interface(local.port(), remote)
         {
-            (packets.iter()).for_each(|packet| self.send_to_zone(interface_index, packet));
+            if local.is_ipv4() {
+                (packets.iter()).for_each(|packet| self.send_to_zone(interface_index, packet));
+            }
+            for packet in &close.outgoing_packets {
+                self.send_to_ipv6_zone(interface_index, remote.ip(), packet);
+            }
+        }
+    }
+
+    /// Like `send_to_zone`. The kernel discards the packet when it fails to resolve its next hop. A
+    /// tunnel resolves none, so the packet has IP version 0, which every receiver discards.
+    fn send_to_ipv6_zone(&self, interface_index: u32, remote: IpAddr, packet: &[u8]) {
+        let mut packet = packet.to_vec();
+        packet[0] = 0;
+        packet[headers::IPV6.header_bytes + headers::tcp::CHECKSUM] ^= 1;
+        let neighbour = SocketAddrV6::new(ABSENT_NEIGHBOUR, 0, 0, interface_index);
+        // A tunnel may have no link-local route.
+        if (self.sender.send_to(&packet, &neighbour.into()))
+            .is_err_and(|error| error.kind() == ErrorKind::NetworkUnreachable)
+        {
+            self.send_packet(remote, &packet);
         }
     }
 
@@ -148,9 +180,8 @@ impl RawSockets {
     /// The kernel discards it afterwards, because it has a multicast route and a time to live of 0.
     fn send_to_zone(&self, interface_index: u32, packet: &[u8]) {
         static INTERFACE_SELECTION: Mutex<()> = Mutex::new(());
-        const TIME_TO_LIVE_OFFSET: usize = 8;
         let mut packet = packet.to_vec();
-        packet[TIME_TO_LIVE_OFFSET] = 0;
+        packet[headers::IPV4.hop_limit] = 0;
         // The tracker verifies no outgoing packet's checksum. A `reject` rule does, and then answers nothing.
         packet[headers::IPV4.header_bytes + headers::tcp::CHECKSUM] ^= 1;
         let _guard = INTERFACE_SELECTION.lock();

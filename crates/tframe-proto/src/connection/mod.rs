@@ -43,4 +43,6 @@ pub use registry::{
 pub use secret::SecretGenerator;
 pub use stall::StallCanary;
 pub use table_check::{PathUsage, TableCheck};
-pub use takeover::{FramingSettings, build_flow_tracker_close, build_tracker_close};
+pub use takeover::{
+    FramingSettings, build_flow_tracker_close, build_outgoing_close, build_tracker_close,
+};

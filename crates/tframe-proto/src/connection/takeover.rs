@@ -9,7 +9,9 @@ use crate::path::{Flow, FlowKey, FlowSetup};
 use crate::timeouts::DISTANT_PEER_RTT_NS;
 use crate::wire::host_packet::{URG, build_packet, encode_kernel_timestamps};
 use crate::wire::offer::Offer;
-use crate::wire::packet::{ACK, FIN, RST, Segment, TIMESTAMP_OPTION_BYTES, TcpHeader, Timestamps};
+use crate::wire::packet::{
+    ACK, FIN, RST, SYN, Segment, TIMESTAMP_OPTION_BYTES, TcpHeader, Timestamps,
+};
 use crate::wire::{LOWEST_VERSION, MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES, VERSION, WINDOW_SCALE};
 use crate::{FlowOrigin, MILLISECOND, Nanos, TcpParameters};
 
@@ -244,6 +246,41 @@ pub fn build_flow_tracker_close(
     let options = encode_kernel_timestamps(0, 0);
     packets.extend(is_initiator.then(|| build_packet(local_ip, key.remote_ip, &header, &options)));
     packets
+}
+
+/// Returns [`TrackerClose::outgoing_packets`](crate::TrackerClose::outgoing_packets) for the connection
+/// with `key` and these next sequence numbers.
+///
+/// If the entry `may_be_closed`, a RST from this side makes the tracker take the peer's next SYN for
+/// the old connection. So a SYN then replaces the entry, and its RST deletes the unanswered one.
+pub fn build_outgoing_close(
+    key: FlowKey,
+    (sequence, acknowledgment): (u32, u32),
+    may_be_closed: bool,
+    local_ip: IpAddr,
+) -> Vec<Vec<u8>> {
+    let segments: &[_] = match (local_ip, may_be_closed) {
+        (IpAddr::V4(_), _) => &[],
+        (_, false) => &[(FIN | ACK | URG, 0), (RST | ACK, 1)],
+        (_, true) => &[(FIN | ACK | URG, 0), (RST | ACK, 1), (SYN, 1), (RST, 2)],
+    };
+    let build_segment = |&(flags, offset): &(u8, u32)| {
+        let header = TcpHeader {
+            source_port: key.local_port,
+            destination_port: key.remote_port,
+            sequence: sequence.wrapping_add(offset),
+            acknowledgment,
+            flags,
+            window: 0,
+        };
+        build_packet(
+            local_ip,
+            key.remote_ip,
+            &header,
+            &encode_kernel_timestamps(0, 0),
+        )
+    };
+    segments.iter().map(build_segment).collect()
 }
 
 fn build_peer_close(

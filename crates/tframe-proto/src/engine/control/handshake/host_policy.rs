@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::table::Entry;
-use crate::connection::{build_flow_tracker_close, build_tracker_close};
+use crate::connection::{build_flow_tracker_close, build_outgoing_close, build_tracker_close};
 use crate::engine::Engine;
 use crate::path::{FlowSetup, Path, Stream};
 use crate::{Action, FlowOrigin, Nanos, TrackerClose};
@@ -38,11 +38,17 @@ impl Engine {
     pub(crate) fn end_flow_tracking(&mut self, path: &mut Path) {
         let is_initiator = path.is_initiator();
         if let Some(flow) = path.get_flow_mut().filter(|_| self.config.has_raw_sockets) {
-            let packets = build_flow_tracker_close(flow, is_initiator, self.config.address.ip());
+            let local_ip = self.config.address.ip();
+            let packets = build_flow_tracker_close(flow, is_initiator, local_ip);
+            let header = flow.build_reset()[1].build_tcp_header();
+            let sequences = (header.sequence, header.acknowledgment);
+            let outgoing_packets =
+                build_outgoing_close(flow.get_key(), sequences, !is_initiator, local_ip);
             self.control
                 .actions
                 .push_back(Action::EndTracking(TrackerClose {
                     packets,
+                    outgoing_packets,
                     stream_sequence: None,
                     is_remote_translated: false,
                 }));
@@ -56,6 +62,12 @@ impl Engine {
             .actions
             .push_back(Action::EndTracking(TrackerClose {
                 packets: build_tracker_close(setup, self.config.address.ip()),
+                outgoing_packets: build_outgoing_close(
+                    stream.get_key(),
+                    (setup.local_sequence, setup.remote_sequence),
+                    false,
+                    self.config.address.ip(),
+                ),
                 stream_sequence: Some(setup.remote_sequence.wrapping_sub(received_bytes)),
                 is_remote_translated: stream.get_key().get_remote() != setup.key.get_remote(),
             }));
