@@ -11,7 +11,7 @@ import pytest
 from tframe_checker import deny_socket_option
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
-from tframe_checker.network import HOST_INTERFACE, PORT, SYN_ONLY, Host
+from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, SYN_ONLY, Host
 from tframe_checker.record import CONFIRMED_FRAMED, CONFIRMED_TCP
 
 SO_BUF_LOCK = 72
@@ -170,6 +170,25 @@ def test_no_packet_bypasses_a_routing_rule_for_marks(lab: Lab) -> None:
     exchange_framed_messages(lab, pair)
 
 
+def test_changes_among_many_ipsec_policies_fail_no_send(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    namespace = network.hosts[0].namespace
+    network.set_rules("aliases", f"ip daddr 10.99.0.0/16 dnat to {SERVER}", hook=DESTINATION_NAT_HOOK)
+    namespace.run_ip(
+        *(f"xfrm policy add dst 10.200.{i // 250}.{i % 250} dir out action block" for i in range(8000))
+    )
+    pair = lab.start_pair(network)
+    for index in range(400):
+        destination = pair.to_server._replace(to=f"10.99.{index // 200}.{index % 200 + 1}:{PORT}")
+        assert cluster.send_and_wait(pair.client, destination).event == "confirmed"
+    load = cluster.add_load(Load(pair.client, [destination], 50, timeouts_ms=(2000,)))
+    for action, verdict in [("add", "action allow"), ("delete", "")] * 75:
+        namespace.run_ip(f"xfrm policy {action} dst 10.99.0.0/16 dir out {verdict}")
+        cluster.run_for(0.015)
+    load.stop()
+    assert {cluster.wait_for_outcome(index) for index in load.indices} == {CONFIRMED_FRAMED}
+
+
 def test_translated_connection_stays_in_the_kernel_on_a_host_with_ipsec(lab: Lab) -> None:
     """An optional template passes clear text, as a tunnel's decrypted packets do."""
     network = lab.create_network()
@@ -183,20 +202,30 @@ def test_translated_connection_stays_in_the_kernel_on_a_host_with_ipsec(lab: Lab
 
 
 @pytest.mark.parametrize("hook", ["input", "output"])
-@pytest.mark.parametrize("route", ["ipv4", "ipv6", "same_host"])
+@pytest.mark.parametrize("route", ["ipv4", "ipv6", "ipv6_zone", "ipv6_zone_without_arp", "same_host"])
 def test_flow_leaves_no_entry_that_admits_a_later_connection(lab: Lab, route: str, hook: str) -> None:
     """A connection on the flow's ports is new to a rule that is added after `ct state established accept`."""
     network, cluster = lab.create_network(), lab.cluster
     hosts = [network.hosts[0], network.hosts[route != "same_host"]]
-    addresses = ["[fd88::1]", "[fd88::2]"] if route == "ipv6" else [host.address for host in hosts]
-    if route == "ipv6":
+    addresses = ["[fd88::1]", "[fd88::2]"] if "ipv6" in route else [host.address for host in hosts]
+    if "ipv6" in route:
         hosts[0].namespace.run_ip(
             f"link add direct type veth peer name direct netns {hosts[1].namespace.path}"
         )
         for host, address in zip(hosts, addresses, strict=True):
             host.namespace.set_sysctl("net.ipv6.conf.direct.disable_ipv6", 0)
             host.namespace.run_ip(f"address add {address[1:-1]}/64 dev direct nodad", "link set direct up")
+            if route.endswith("without_arp"):
+                # Like a tunnel, it resolves no neighbour and has no link-local route.
+                host.namespace.run_ip(
+                    "link set direct arp off address 02:00:00:00:00:01", "address flush dev direct scope link"
+                )
     namespace = hosts[hook == "input"].namespace
+    if "zone" in route:
+        namespace.run_nft("""table ip6 zones {
+            chain incoming { type filter hook prerouting priority raw; iifname direct ct zone set 5; }
+            chain outgoing { type filter hook output priority raw; oifname direct ct zone set 5; }
+        }""")
     namespace.run_nft(
         f"table inet host {{ chain rules {{ type filter hook {hook} priority 0; "
         f"ct state established accept; }}; }}"
@@ -207,7 +236,7 @@ def test_flow_leaves_no_entry_that_admits_a_later_connection(lab: Lab, route: st
     lab.wait_for_path(pair, CONFIRMED_FRAMED, 5)
     cluster.run_for(0.1)
     entries = namespace.run_command(
-        f"conntrack --dump -p tcp --dport {PORT} -f {'ipv6' if route == 'ipv6' else 'ipv4'}"
+        f"conntrack --dump -p tcp --dport {PORT} -f {'ipv6' if 'ipv6' in route else 'ipv4'}"
     )
     assert entries
     assert "ESTABLISHED" not in entries
@@ -216,7 +245,7 @@ def test_flow_leaves_no_entry_that_admits_a_later_connection(lab: Lab, route: st
     for entry in entries.splitlines():
         with (
             hosts[0].namespace.enter(),
-            socket.socket(socket.AF_INET6 if route == "ipv6" else socket.AF_INET) as probe,
+            socket.socket(socket.AF_INET6 if "ipv6" in route else socket.AF_INET) as probe,
         ):
             probe.settimeout(0.2)
             probe.bind((addresses[0].strip("[]"), int(entry.split("sport=")[1].split()[0])))

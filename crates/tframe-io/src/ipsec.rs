@@ -2,7 +2,9 @@
 //! covers must stay in the kernel. In tunnel mode a packet socket also sees decrypted packets, so
 //! seeing a connection on the device does not show that it is unprotected.
 
-use std::collections::{BTreeMap, VecDeque};
+mod index;
+
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -10,6 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ipnet::IpNet;
 
+use self::index::PolicyIndex;
 use crate::headers::PROTOCOL_TCP;
 use crate::netlink::{self, MAX_NOTIFICATIONS};
 use crate::sys;
@@ -37,7 +40,7 @@ const OUTBOUND: u8 = 1;
 
 const HEADER_BYTES: usize = 16;
 const NOTIFICATION_BUFFER_BYTES: usize = 32 << 20;
-/// An engine scans the policies for each connection. With more, every connection counts as covered.
+/// It bounds a search in which no two policies have the same masks. With more, every connection counts as covered.
 const MAX_POLICIES: usize = 16_384;
 /// The daemon keeps this many for a client. An embedded endpoint keeps all, because reading them again
 /// needs `CAP_NET_ADMIN`.
@@ -58,6 +61,7 @@ mod offset {
     pub const ACTION: usize = 161;
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct AddressSelector {
     subnet: IpNet,
     port: u16,
@@ -75,10 +79,6 @@ impl AddressSelector {
             port: u16::from_be_bytes(read_array(info, port)?),
             port_mask: u16::from_be_bytes(read_array(info, port + 2)?),
         })
-    }
-
-    fn contains(&self, address: SocketAddr) -> bool {
-        self.subnet.contains(&address.ip()) && (address.port() ^ self.port) & self.port_mask == 0
     }
 }
 
@@ -119,8 +119,7 @@ impl Policy {
 
 #[derive(Default)]
 struct Table {
-    /// By the kernel's policy index.
-    policies: BTreeMap<[u8; 4], Policy>,
+    policies: PolicyIndex,
     /// Set from a lost notification until the next dump ends. Every connection then counts as covered.
     is_incomplete: bool,
     /// Whether `MAX_STORED_POLICIES` applies.
@@ -145,9 +144,7 @@ impl Table {
             // The byte after the policy distinguishes a hard limit from a soft one.
             EXPIRE_POLICY if *body.get(POLICY_INFO_BYTES)? != 0 => body,
             FLUSH_POLICY => {
-                let flushed_type = read_policy_type(body);
-                self.policies
-                    .retain(|_, policy| policy.policy_type != flushed_type);
+                self.policies.remove_type(read_policy_type(body));
                 self.is_dump_due |= self.is_truncated;
                 self.generation += 1;
                 return Some(());
@@ -165,7 +162,7 @@ impl Table {
         };
         let index = read_array(info, offset::INDEX)?;
         self.generation += 1;
-        self.policies.remove(&index);
+        self.policies.remove(index);
         self.record_change(info);
         if !matches!(message_type, NEW_POLICY | UPDATE_POLICY) {
             self.is_dump_due |= self.is_truncated;
@@ -199,11 +196,8 @@ impl Table {
 
     fn covers_packet(&self, direction: u8, source: SocketAddr, destination: SocketAddr) -> bool {
         let matches = [0, 1].map(|policy_type| {
-            (self.policies.values())
+            (self.policies.list_matches(source, destination))
                 .filter(|policy| (policy.direction, policy.policy_type) == (direction, policy_type))
-                .filter(|policy| {
-                    policy.source.contains(source) && policy.destination.contains(destination)
-                })
                 .min_by_key(|policy| (policy.priority, policy.is_bypass))
         });
         match matches {
@@ -249,7 +243,7 @@ impl IpsecPolicies {
     }
 
     fn request_dump(&self, table: &mut Table) -> io::Result<()> {
-        table.policies.clear();
+        table.policies = PolicyIndex::default();
         (table.is_incomplete, table.is_truncated) = (true, false);
         table.generation += 1;
         // Before Linux 5.15 the answer is an error, and nothing is blocked by default.
@@ -312,7 +306,7 @@ impl IpsecPolicies {
         let table = self.lock_table();
         table.is_uncertain()
             || table.blocks_by_default.contains(&true)
-            || table.policies.values().any(|policy| !policy.is_bypass)
+            || table.policies.has_restriction()
     }
 
     /// Returns whether a policy protects or blocks either direction of a TCP connection.
