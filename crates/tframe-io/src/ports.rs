@@ -26,6 +26,13 @@ use crate::route::PolicyRoutes;
 use crate::{filter, stream, sys};
 
 const MAX_DIAL_PORTS: usize = 64;
+/// An endpoint gets this many dial ports for as long as its address has free ports.
+const REQUIRED_DIAL_PORTS: usize = 8;
+/// Further ones come from one in this many ephemeral ports. With the default range, the others
+/// suffice for 2,352 endpoints, which is above the daemon's limit.
+const OPTIONAL_PORT_RATIO: u16 = 4;
+/// Binds per optional port. They fall short only once most of that share is taken.
+const OPTIONAL_PORT_ATTEMPTS: usize = 16;
 /// A killed process holds its port until the kernel has released its memory.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_BACKLOG: i32 = 4096;
@@ -65,6 +72,7 @@ impl std::fmt::Debug for Ports {
 
 impl Ports {
     /// Binds `address`, where port 0 selects a free port, and `dial_port_count` ephemeral ports.
+    /// It may get only eight of them if the address has many endpoints, so that more fit.
     /// A TCP-only endpoint needs no dial ports. This needs no privileges.
     ///
     /// A port that is in use is retried for one second, in case its process is exiting.
@@ -94,9 +102,9 @@ impl Ports {
                 .context("attach the listener's filter")?,
         };
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
-        let dial_listeners = (0..dial_port_count)
-            .map(|_| {
-                let (port, listener) = bind_socket(replace_port(address, 0))?;
+        let dial_listeners = bind_dial_sockets(address, dial_port_count)?
+            .into_iter()
+            .map(|(port, listener)| {
                 if is_filtered {
                     listener
                         .attach_filter(&filter::build_dial_filter())
@@ -340,6 +348,19 @@ fn bind_socket(address: SocketAddr) -> Result<(u16, Socket), Error> {
         Ok((bound.port(), socket))
     };
     describe_failure(bind(), address)
+}
+
+fn bind_dial_sockets(address: SocketAddr, count: usize) -> Result<Vec<(u16, Socket)>, Error> {
+    let mut candidates = std::iter::repeat_with(|| bind_socket(replace_port(address, 0)));
+    let required = candidates.by_ref().take(count.min(REQUIRED_DIAL_PORTS));
+    let mut sockets = required.collect::<Result<Vec<_>, _>>()?;
+    let optional_count = count - sockets.len();
+    // The kernel selects the ports of one parity first, so the lowest bit must not count.
+    let optional = (candidates.take(OPTIONAL_PORT_ATTEMPTS * optional_count))
+        .map_while(Result::ok)
+        .filter(|(port, _)| (port / 2).is_multiple_of(OPTIONAL_PORT_RATIO));
+    sockets.extend(optional.take(optional_count));
+    Ok(sockets)
 }
 
 fn describe_failure<T>(result: io::Result<T>, address: SocketAddr) -> Result<T, Error> {

@@ -11,7 +11,7 @@ use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
     ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
-    bind_socket, describe_failure, replace_port,
+    bind_dial_sockets, bind_socket, describe_failure, replace_port,
 };
 use crate::bpf::PortTable;
 use crate::error::{Context, Error};
@@ -113,8 +113,7 @@ impl Ports {
         let (port, listener) = bind_socket(address)?;
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
-        for _ in 0..dial_port_count {
-            let (port, socket) = bind_socket(replace_port(address, 0))?;
+        for (port, socket) in bind_dial_sockets(address, dial_port_count)? {
             socket.set_reuse_port(true).context("share a dial port")?;
             ports.dial_listeners.push((port, socket));
         }

@@ -365,6 +365,27 @@ fn reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection()
     }
 }
 
+/// Both are an eighth of the real ones.
+#[test]
+fn default_port_range_has_room_for_the_daemons_limit_of_clients() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current = limit.maximum;
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", "32768 36296").unwrap();
+    let _peer = create_link(IPV4, 1500);
+    let address = SocketAddr::new(parse_address(IPV4[0]), 0);
+    let count = tframe_proto::Config::DIAL_PORT_COUNT;
+    let endpoints = [(); 256].map(|()| Ports::reserve_for_daemon(address, count).unwrap());
+    let port_counts = endpoints
+        .each_ref()
+        .map(|ports| ports.get_dial_ports().len());
+    assert_eq!(port_counts[..4], [count; 4]);
+    assert!(port_counts.iter().all(|&count| count >= 8));
+}
+
 fn run_ip(arguments: String) {
     let status = std::process::Command::new("ip")
         .args(arguments.split(' '))
