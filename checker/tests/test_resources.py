@@ -7,7 +7,7 @@ import pytest
 
 from tframe_checker import deny_socket_option
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import PORT
@@ -43,13 +43,7 @@ def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
     cluster.check_promises()
 
 
-@pytest.mark.parametrize(
-    "can_force_buffer",
-    [
-        True,
-        pytest.param(False, marks=expect_failure("slow-route-stops-device-in-user-namespace", is_race=True)),
-    ],
-)
+@pytest.mark.parametrize("can_force_buffer", [True, False])
 def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab, can_force_buffer: bool) -> None:
     """In a user namespace, the kernel refuses SO_SNDBUFFORCE."""
     network, cluster = lab.create_network(3), lab.cluster

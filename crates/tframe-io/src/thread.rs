@@ -70,7 +70,8 @@ pub fn release_free_memory() {
 
 /// Moves the calling thread to the network namespace of `socket`, and returns that namespace's cookie.
 /// Returns `None` if the thread is there already. Otherwise it needs `CAP_NET_ADMIN` and `CAP_SYS_ADMIN`.
-pub fn enter_namespace(socket: &OwnedFd) -> io::Result<Option<u64>> {
+pub fn enter_namespace(socket: impl AsFd) -> io::Result<Option<u64>> {
+    let socket = socket.as_fd();
     let cookie = get_namespace(socket)?;
     if cookie == get_namespace(UnixDatagram::unbound()?)? {
         return Ok(None);

@@ -3,6 +3,8 @@
 //! All routes share the socket, and in the daemon all clients of a worker do. If its buffer were the
 //! limit, one slow queue would stop them all. So the buffer is large, and [`QueueLimit`] counts only the
 //! bytes that leave promptly. The others are bounded by their flows' windows and their queueing discipline.
+//!
+//! In a user namespace, `net.core.wmem_max` limits a buffer. Further sockets then make up the size.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -19,6 +21,8 @@ const QUEUE_BYTES: usize = 2 << 20;
 const MAX_WAIT_NS: Nanos = 5_000_000;
 /// Limit of the kernel's memory for all queued packets.
 const BUFFER_BYTES: usize = 256 << 20;
+/// Each socket takes a descriptor, and delays the exit of its process.
+const MAX_SOCKETS: usize = 64;
 /// About what the kernel charges for a packet in addition to its length.
 pub(super) const PACKET_OVERHEAD_BYTES: usize = 1024;
 
@@ -45,42 +49,102 @@ impl QueueLimit {
 }
 
 pub(super) struct SendSocket {
-    socket: Socket,
+    sockets: Vec<Socket>,
+    /// The socket that took the last batch.
+    current_index: usize,
+    max_socket_count: usize,
+    priority: u32,
     limit: QueueLimit,
     /// What may be sent before the queued bytes are read again.
     credit_bytes: usize,
 }
 
+fn open_socket(priority: u32) -> Result<Socket, Error> {
+    let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
+    sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
+        .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
+        .and_then(|()| sys::set_send_buffer(&socket, BUFFER_BYTES))
+        .context("set up a sending packet socket")?;
+    Ok(socket)
+}
+
+fn read_queued_bytes(socket: &Socket) -> io::Result<usize> {
+    let mut queued_bytes: libc::c_int = 0;
+    // SAFETY: The request, which is also `SIOCOUTQ`, writes one integer.
+    sys::check_status(unsafe {
+        libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut queued_bytes)
+    })?;
+    Ok(queued_bytes as usize)
+}
+
 impl SendSocket {
     pub(super) fn open(priority: u32) -> Result<Self, Error> {
-        let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
-        sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
-            .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
-            .and_then(|()| sys::set_send_buffer(&socket, BUFFER_BYTES))
-            .context("set up a sending packet socket")?;
+        let socket = open_socket(priority)?;
+        let buffer_bytes = socket
+            .send_buffer_size()
+            .context("read the size of a send buffer")?;
         Ok(Self {
-            socket,
+            sockets: vec![socket],
+            current_index: 0,
+            max_socket_count: BUFFER_BYTES.div_ceil(buffer_bytes).min(MAX_SOCKETS),
+            priority,
             limit: QueueLimit::default(),
             credit_bytes: 0,
         })
     }
 
-    /// Returns the socket for a batch of `byte_count` bytes, or `WouldBlock` at the limit.
-    pub(super) fn reserve_bytes(&mut self, byte_count: usize) -> io::Result<&Socket> {
+    /// Calls `send` with a socket that has room for a batch of `byte_count` bytes, or returns `WouldBlock`.
+    pub(super) fn send_batch(
+        &mut self,
+        byte_count: usize,
+        mut send: impl FnMut(&Socket) -> io::Result<usize>,
+    ) -> io::Result<usize> {
         if self.credit_bytes == 0 {
-            let mut queued_bytes: libc::c_int = 0;
-            // SAFETY: The request, which is also `SIOCOUTQ`, writes one integer.
-            sys::check_status(unsafe {
-                libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &mut queued_bytes)
-            })?;
-            self.credit_bytes =
-                (self.limit).compute_credit(crate::get_time(), queued_bytes as usize);
+            let queued_bytes = self
+                .sockets
+                .iter()
+                .map(read_queued_bytes)
+                .sum::<io::Result<_>>()?;
+            self.credit_bytes = self.limit.compute_credit(crate::get_time(), queued_bytes);
             if self.credit_bytes == 0 {
                 return Err(io::ErrorKind::WouldBlock.into());
             }
         }
         self.credit_bytes = self.credit_bytes.saturating_sub(byte_count);
-        Ok(&self.socket)
+        for _ in 0..self.sockets.len() {
+            match send(&self.sockets[self.current_index]) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.current_index = (self.current_index + 1) % self.sockets.len();
+                }
+                result => return result,
+            }
+        }
+        send(self.add_socket().ok_or(io::ErrorKind::WouldBlock)?)
+    }
+
+    #[cold]
+    fn add_socket(&mut self) -> Option<&Socket> {
+        if self.sockets.len() == self.max_socket_count {
+            return None;
+        }
+        // A daemon's worker is not in the network namespace of each of its devices.
+        let open = || {
+            crate::enter_namespace(&self.sockets[0]).ok()?;
+            open_socket(self.priority).ok()
+        };
+        let Some(socket) = std::thread::scope(|scope| {
+            std::thread::Builder::new()
+                .spawn_scoped(scope, open)
+                .ok()?
+                .join()
+                .ok()?
+        }) else {
+            self.max_socket_count = self.sockets.len();
+            return None;
+        };
+        self.current_index = self.sockets.len();
+        self.sockets.push(socket);
+        self.sockets.last()
     }
 }
 

@@ -165,11 +165,12 @@ impl Sender {
             .iter()
             .map(|packet| packet.range.len() + packet.tagged_payload.len() + PACKET_OVERHEAD_BYTES)
             .sum();
-        let socket = socket.reserve_bytes(byte_count)?;
-        // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
-        // the call. The kernel writes only to the messages.
-        let status =
-            unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count as _, 0) };
-        sys::check_status(status).map(|count| count as usize)
+        socket.send_batch(byte_count, |socket| {
+            // SAFETY: The first `count` messages point to addresses, vectors and bytes that outlive
+            // the call. The kernel writes only to the messages.
+            let status =
+                unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count as _, 0) };
+            sys::check_status(status).map(|count| count as usize)
+        })
     }
 }
