@@ -2,7 +2,9 @@
 
 import socket
 
-from tframe_checker.known_issues import expect_failure, require_promise
+import pytest
+
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import PORT, SYN_ONLY, Host
@@ -78,7 +80,6 @@ def test_later_sends_avoid_an_address_that_does_not_answer(lab: Lab) -> None:
     cluster.check_promises(allow_failures=True)
 
 
-@expect_failure("pipe-several-addresses-incomplete")
 def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
@@ -91,17 +92,36 @@ def test_first_send_avoids_an_address_that_does_not_answer(lab: Lab) -> None:
     cluster.check_promises()
 
 
-def test_lost_syn_does_not_select_a_dead_address(lab: Lab) -> None:
+@pytest.mark.parametrize("dead_state", ["silent", "paused"])
+def test_lost_syn_does_not_select_a_dead_address(lab: Lab, dead_state: str) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     live_host, dead_host = network.hosts[1:]
     client = start_client(
         lab, network.hosts[0], f"{live_host.address} server.example\n{dead_host.address} server.example\n"
     )
     server = cluster.start_process("server", live_host)
-    network.set_rules(
-        "loss", f"ip daddr {dead_host.address} drop", f"{SYN_ONLY} numgen inc mod 1000000 0 drop"
-    )
+    rules = [f"{SYN_ONLY} numgen inc mod 1000000 0 drop"]
+    if dead_state == "paused":
+        cluster.start_process("paused", dead_host).stop()
+    else:
+        rules.insert(0, f"ip daddr {dead_host.address} drop")
+    network.set_rules("loss", *rules)
     lab.check_delivery(client, by_host_name(server), server)
+
+
+def test_send_waits_for_whichever_address_answers_first_after_an_outage(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    for port, host in enumerate(network.hosts[1:], PORT):
+        server = cluster.start_process(f"server{port}", host, port=port)
+        destination = by_address(server)._replace(to=f"server.example:{port}")
+        network.set_rules("outage", "drop")
+        index = cluster.send(client, destination, 100, 8000)
+        outcome = cluster.send_and_wait(client, destination, timeout_ms=700)
+        assert outcome == Outcome("failed", "unreachable", "no")
+        network.set_rules("outage", f"tcp dport {port} ip daddr != {host.address} drop")
+        assert cluster.wait_for_outcome(index).event == "confirmed"
 
 
 def test_forced_tcp_applies_to_every_address_of_a_name(lab: Lab) -> None:

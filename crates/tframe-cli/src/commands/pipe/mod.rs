@@ -8,6 +8,7 @@ mod input;
 mod open_send;
 mod output;
 mod resolver;
+mod selection;
 mod waiting;
 mod writer;
 
@@ -29,6 +30,7 @@ use self::input::{Batches, Line, Request, Target, is_same_id};
 use self::open_send::{OpenSend, OpenSends};
 use self::output::{Output, Report};
 use self::resolver::Resolver;
+use self::selection::is_probe_tag;
 use self::waiting::WaitingSends;
 use self::writer::{NonBlockingWriter, is_same_file};
 use crate::endpoint::{
@@ -197,6 +199,7 @@ impl Pipe {
                 self.finish_look_ups();
             }
             has_progressed = self.dequeue_events() | self.submit_lines();
+            self.resolver.run_selections(&mut self.poller);
         }
         has_progressed |= !self.output.is_empty() && !self.output.is_blocked();
         self.output
@@ -214,6 +217,7 @@ impl Pipe {
 
     /// Shuts the endpoint down. Every line that is read meanwhile fails with `closed`.
     fn drain(&mut self, timeout: Duration, stop: &StopFlag) -> anyhow::Result<()> {
+        self.resolver.cancel_selections(&mut self.poller);
         self.poller.shut_down(timeout);
         let deadline = Instant::now() + timeout + OUTPUT_TIMEOUT;
         while !(self.poller.is_closed() && self.output.is_empty() && self.is_finished()) {
@@ -255,6 +259,12 @@ impl Pipe {
         const ONE_OUTCOME: &str = "the engine reports one outcome per accepted send";
         match event {
             Event::Message(message) => self.output.push_message(message),
+            Event::Confirmed { tag, .. } if is_probe_tag(tag) => {
+                (self.resolver).handle_probe_outcome(&mut self.poller, tag, None);
+            }
+            Event::Failed { tag, reason, .. } if is_probe_tag(tag) => {
+                (self.resolver).handle_probe_outcome(&mut self.poller, tag, Some(reason));
+            }
             Event::Confirmed { tag, path } => {
                 let id = self.unresolved.remove(tag).expect(ONE_OUTCOME).id;
                 self.output.push_report(&Report::Confirmed {
@@ -347,11 +357,19 @@ impl Pipe {
     fn submit_line(&mut self, mut line: Line) -> Result<(), Line> {
         let number = line.number;
         let is_send = matches!(line.request, Request::Send { .. });
+        // A fail-fast send leaves a silent address in time by itself.
+        let needs_selection = matches!(
+            line.request,
+            Request::Send {
+                is_fail_fast: false,
+                ..
+            }
+        );
         if let Request::Send { to, .. } | Request::ForceTcp { to: Some(to), .. } = &mut line.request
             && let Target::Text(text) = to
             && self.poller.get_owner(Destination::Name(text)).is_none()
         {
-            match self.resolver.poll_addresses(text) {
+            match self.resolver.poll_addresses(text, needs_selection) {
                 Poll::Pending if !is_send => return Err(line),
                 Poll::Pending => {
                     if self.waiting_sends.has_capacity() {
@@ -500,7 +518,10 @@ impl Pipe {
                 line.number,
                 id,
                 reason.as_str(),
-                "the look-up of the host name had not finished",
+                match reason {
+                    FailureReason::Unreachable => "no address of the host name has answered",
+                    _ => "the look-up of the host name had not finished",
+                },
             );
         }
     }

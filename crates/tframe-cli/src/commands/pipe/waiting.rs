@@ -1,4 +1,5 @@
-//! Sends that wait for a host name look-up. Their timeouts run, and other lines pass them.
+//! Sends that wait for a host name's look-up or for the selection of its address. Their timeouts run,
+//! and other lines pass them.
 
 use std::time::{Duration, Instant};
 
@@ -64,14 +65,18 @@ impl WaitingSends {
             let Request::Send {
                 to: Target::Text(text),
                 timeout_ns,
+                is_fail_fast,
                 ..
             } = &mut line.request
             else {
                 unreachable!("only a send to a host name waits");
             };
             match timeout_ns.checked_sub((now - read_at).as_nanos() as u64) {
+                None if resolver.has_answer(text) => {
+                    finished.push((line, Some(FailureReason::Unreachable)))
+                }
                 None => finished.push((line, Some(FailureReason::Timeout))),
-                Some(remaining_ns) if resolver.poll_addresses(text).is_ready() => {
+                Some(remaining_ns) if resolver.poll_addresses(text, !*is_fail_fast).is_ready() => {
                     *timeout_ns = remaining_ns;
                     finished.push((line, None));
                 }
