@@ -79,6 +79,17 @@ def test_dpdk_port_serves_a_tentative_ipv6_address(lab: Lab, mode: str) -> None:
     cluster.check_promises()
 
 
+def test_attached_bind_waits_while_its_address_is_tentative(lab: Lab) -> None:
+    """The daemon already answers, as it does once the first address of a TAP interface is usable."""
+    host = lab.create_network(1).hosts[0]
+    config = f'daemon = "{Daemon(lab, host).socket_path}"'
+    lab.cluster.start_process("first", host, config=config)
+    host.namespace.set_sysctl(f"net.ipv6.conf.{HOST_INTERFACE}.disable_ipv6", 0)
+    host.namespace.run_ip(f"address add 2001:db8::2/64 dev {HOST_INTERFACE}")
+    client = lab.cluster.spawn_process("second", host, config=config, bound_address="[2001:db8::2]")
+    lab.cluster.wait_until(lambda: client.is_ready, 30, "ready line")
+
+
 def test_dpdk_port_announces_a_new_hardware_address(lab: Lab) -> None:
     network, hardware_address = lab.create_network(), "02:00:00:00:00:77"
     host = network.hosts[0]

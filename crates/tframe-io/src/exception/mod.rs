@@ -14,7 +14,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use self::classifier::{Classifier, Recipient};
-pub use self::setup::{activate_address, has_global_address, list_tap_addresses};
+pub use self::setup::{
+    activate_address, has_global_address, list_tap_addresses, wait_for_detection,
+};
 use self::tap::{Queues, TapThread};
 pub use self::tap::{Tap, TapBinding};
 pub use crate::headers::ETHERNET_HEADER_BYTES;

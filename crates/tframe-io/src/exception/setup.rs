@@ -51,10 +51,14 @@ pub fn activate_address(ip: IpAddr) -> Result<(), Error> {
         return Ok(());
     }
     let interface = Interface::find_by_address(ip)?;
-    let (_queue, deadline) = (
-        attach_queue(&interface)?,
-        Instant::now() + DETECTION_TIMEOUT,
-    );
+    let _queue = attach_queue(&interface)?;
+    wait_for_detection(ip)
+}
+
+/// Waits until the duplicate address detection of `ip` has ended.
+pub fn wait_for_detection(ip: IpAddr) -> Result<(), Error> {
+    let interface = Interface::find_by_address(ip)?;
+    let deadline = Instant::now() + DETECTION_TIMEOUT;
     while is_tentative(ip)? {
         if !interface.flags.contains(LinkFlags::Up) || Instant::now() >= deadline {
             return Err(Error::InvalidParameter(format!(

@@ -180,10 +180,11 @@ impl AttachedPoller {
                     })
                     .map_or_else(reserve_ports, Ok)
             }
-            // A starting daemon answers only once its TAP interface's address is no longer tentative.
+            // The addresses of a TAP interface stay tentative until some time after its daemon has started.
             Err(tframe_io::Error::AddressNotLocal(ip)) if ip.is_ipv6() => {
+                let detection = tframe_io::exception::wait_for_detection(ip);
                 retry_during_restart(connect).map_err(convert_error)?;
-                reserve_ports()
+                reserve_ports().map_err(|error| detection.err().unwrap_or(error))
             }
             result => result,
         }?;
