@@ -298,6 +298,8 @@ pub struct MessageId {
     pub(crate) call_deadline: Nanos,
     /// How long the receipt may wait for other traffic.
     pub(crate) receipt_policy: AckPolicy,
+    /// Whether the message has been requeued, and so is part of `messages_delivered` already.
+    pub(crate) is_requeued: bool,
 }
 
 impl PartialEq for MessageId {

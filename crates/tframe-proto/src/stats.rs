@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use crate::{Nanos, PathKind, PeerId, PeerIdentity};
+use crate::{FailureReason, Nanos, PathKind, PeerId, PeerIdentity};
 
 macro_rules! define_counters {
     ($(#[doc = $help:literal] $name:ident,)*) => {
@@ -124,6 +124,19 @@ define_counters! {
     dropped_handshake,
     /// Handshakes with a peer that shares no protocol version.
     dropped_version_mismatch,
+}
+
+impl Counters {
+    pub(crate) fn count_failure(&mut self, reason: FailureReason) {
+        *match reason {
+            FailureReason::Timeout => &mut self.failed_timeout,
+            FailureReason::Unreachable => &mut self.failed_unreachable,
+            FailureReason::PeerRestarted => &mut self.failed_peer_restarted,
+            FailureReason::Backpressure => &mut self.failed_backpressure,
+            FailureReason::TooLarge => &mut self.failed_too_large,
+            _ => &mut self.failed_other,
+        } += 1;
+    }
 }
 
 /// Distribution of the time from send to receipt.

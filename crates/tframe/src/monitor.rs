@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashSet;
 use tframe_io::DeviceCounters;
-use tframe_proto::{Engine, Nanos};
+use tframe_proto::{Engine, Nanos, SendError};
 
 use crate::attached::fetch_client_status;
 use crate::clock::get_deadline;
@@ -109,6 +110,8 @@ struct Shared {
     signals: Vec<Arc<Signal>>,
     snapshots: Mutex<Vec<Arc<Snapshot>>>,
     published: Condvar,
+    /// Sends that were refused with backpressure before they reached an engine.
+    refusal_count: AtomicU64,
 }
 
 /// The endpoints of this process.
@@ -140,6 +143,7 @@ impl Monitor {
             snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
             signals,
             published: Condvar::new(),
+            refusal_count: 0.into(),
         });
         let mut endpoints = LOCAL_ENDPOINTS.lock();
         endpoints.retain(|other| other.strong_count() > 0);
@@ -150,6 +154,14 @@ impl Monitor {
     /// Raises `flag` on every engine.
     pub(crate) fn signal_engines(&self, flag: u8) {
         self.0.signals.iter().for_each(|signal| signal.raise(flag));
+    }
+
+    /// Counts a refusal that no engine sees.
+    #[cold]
+    pub(crate) fn count_refusal(&self, error: SendError) {
+        if error == SendError::Backpressure {
+            self.0.refusal_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     pub(crate) fn replace_info(&self, info: EndpointInfo) {
@@ -178,6 +190,16 @@ impl Monitor {
     /// previous snapshot, as [`EngineStatus::age_ns`] shows. If an attached endpoint's daemon does not
     /// answer within that time, the result has no engine.
     pub fn get_status(&self) -> EndpointStatus {
+        let mut status = self.collect_snapshots();
+        if let Some(engine) = status.engines.first_mut()
+            && let Some(count) = engine.counters.get_mut("messages_refused")
+        {
+            *count += self.0.refusal_count.load(Ordering::Relaxed);
+        }
+        status
+    }
+
+    fn collect_snapshots(&self) -> EndpointStatus {
         if let Some(path) = &self.0.daemon
             && let Some(status) = fetch_client_status(
                 path,

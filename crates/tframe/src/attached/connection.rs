@@ -29,6 +29,7 @@ use crate::interface::{
     Command, Completion, Content, MessageHeader, Notice, Sender, Target, read_record,
 };
 use crate::poller::signal::Signal;
+use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
 
 /// The default of `max_peers`.
 const MAX_DIALLED_PEERS: usize = 1 << 15;
@@ -66,6 +67,8 @@ pub(super) struct Connection {
     unsent: VecDeque<(ClientMessage, Option<TcpStream>)>,
     socket_poll_at: Nanos,
     accept_resume_time: Nanos,
+    /// Until then the engine may repeat a dial that has timed out between two polls.
+    redial_deadline: Nanos,
     watchdog: Watchdog,
     /// By sender index.
     senders: FxHashMap<u32, Arc<PeerIdentity>>,
@@ -103,6 +106,7 @@ impl Connection {
             unsent: VecDeque::new(),
             socket_poll_at: 0,
             accept_resume_time: 0,
+            redial_deadline: 0,
             watchdog: Watchdog::new(crate::read_clock()),
             senders: FxHashMap::default(),
             peers: FxHashMap::default(),
@@ -119,6 +123,15 @@ impl Connection {
     /// Returns whether messages follow without further input from the network.
     pub(super) fn has_backlog(&self) -> bool {
         self.has_backlog || self.long_completions.get_waiting_count() > 0
+    }
+
+    /// Returns whether sends advance only with further polls, which copy payloads and open connections.
+    pub(super) fn needs_polls(&self, now: Nanos) -> bool {
+        self.has_unsent_commands() || now < self.redial_deadline
+    }
+
+    fn has_unsent_commands(&self) -> bool {
+        self.commands.has_overflow() || self.long_commands.get_unsent_bytes() > 0
     }
 
     pub(super) fn has_peer(&self, name: &str) -> bool {
@@ -336,6 +349,7 @@ impl Connection {
         if now < self.socket_poll_at {
             return Ok(());
         }
+        let is_late = now > self.socket_poll_at + RARE_POLL_NS;
         self.socket_poll_at = now + SOCKET_INTERVAL_NS;
         let mut watched = [
             PollFd::new(&self.control, PollFlags::IN),
@@ -368,6 +382,9 @@ impl Connection {
                     remote,
                     local_port,
                 } => {
+                    if is_late {
+                        self.redial_deadline = now + RENEWAL_TIMEOUT_NS;
+                    }
                     let result = ports.connect_stream(remote.0, local_port);
                     let is_refused = result
                         .as_ref()
@@ -416,9 +433,7 @@ impl Connection {
     }
 
     fn has_unsent_output(&self) -> bool {
-        self.commands.has_overflow()
-            || self.long_commands.get_unsent_bytes() > 0
-            || !self.unsent.is_empty()
+        self.has_unsent_commands() || !self.unsent.is_empty()
     }
 
     /// Returns whether all work shows on the control socket or the listener, and all of that is served.

@@ -248,6 +248,7 @@ impl Endpoint {
         payload: impl Into<Payload<'a>>,
     ) -> Result<Receipt, SendError> {
         self.submit(Operation::Send, destination.into().into(), payload.into())
+            .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
             .map(Receipt)
     }
 
@@ -258,6 +259,7 @@ impl Endpoint {
         payload: impl Into<Payload<'a>>,
     ) -> Result<Call, SendError> {
         self.submit(Operation::Call, destination.into().into(), payload.into())
+            .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
             .map(Call)
     }
 
@@ -275,6 +277,7 @@ impl Endpoint {
             target,
             payload.into(),
         )
+        .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
         .map(Receipt)
     }
 

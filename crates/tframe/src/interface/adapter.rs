@@ -299,6 +299,10 @@ impl Reporter {
                     if let Some(request) = operation.find_unanswered_request(error) {
                         engine.report_failed_reply(now, request);
                     }
+                    // The engine has counted backpressure as a refusal.
+                    if error != SendError::Backpressure {
+                        engine.count_failure(error.get_reason());
+                    }
                     self.report_refusal(tag, error);
                 } else if self.submit_count % OWNER_SAMPLE_INTERVAL == 1
                     && !matches!(operation, Operation::Reply(_))
@@ -416,6 +420,7 @@ impl Reporter {
         if let Operation::Reply(request) = operation {
             engine.report_failed_reply(now, request);
         }
+        engine.count_failure(FailureReason::Timeout);
         self.completions.push(Completion::Failed {
             tag,
             reason: FailureReason::Timeout,

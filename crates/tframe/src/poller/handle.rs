@@ -174,7 +174,8 @@ impl Poller {
     ///
     /// If the application has not polled for 50 ms and messages have outlived their senders'
     /// leases, it waits for the round trip that renews them, at most 50 ms. After 300 ms, it also
-    /// waits that long for incoming handshakes and long messages.
+    /// waits that long for incoming handshakes and long messages. An attached poller uses the same wait
+    /// to pass long messages and new connections to its daemon.
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
         dispatch!(&mut self.0, poll_event())

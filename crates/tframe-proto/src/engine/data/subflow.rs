@@ -144,6 +144,7 @@ impl Subflow {
             receipt_policy,
             deadline,
             call_deadline: Nanos::MAX,
+            is_requeued: false,
         }
     }
 

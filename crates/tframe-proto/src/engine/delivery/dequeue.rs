@@ -87,7 +87,7 @@ impl Engine {
                     }
                     continue;
                 }
-                self.counters.messages_delivered += 1;
+                self.counters.messages_delivered += u64::from(!message.id.is_requeued);
             } else if let Event::Cancelled(_) = event {
                 self.delivery.may_have_cancelled_requests = true;
             }
@@ -249,13 +249,19 @@ impl Engine {
         );
     }
 
+    /// Counts a send that a layer above has accepted, and that has failed before the engine accepted it.
+    pub fn count_failure(&mut self, reason: FailureReason) {
+        self.counters.count_failure(reason);
+    }
+
     /// Takes back an unconfirmed message that the application has not seen. It is returned again
     /// once its sender's lease is renewed, or refused if its deadline has passed. A reply whose sender is
     /// gone becomes a `Failed` event.
-    pub fn requeue(&mut self, now: Nanos, message: Message) {
+    pub fn requeue(&mut self, now: Nanos, mut message: Message) {
         if self.is_cancelled(message.id) {
             return;
         }
+        message.id.is_requeued = true;
         let charge = match message.kind {
             MessageKind::Reply { tag } => self.delivery.send_budget.reopen_call(tag),
             _ => None,

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::queued_requests::QueuedRequests;
 use crate::Nanos;
-use crate::event::{Event, FailureReason, MessageId, MessageKind, PathKind};
+use crate::event::{Event, MessageId, MessageKind, PathKind};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
@@ -218,14 +218,7 @@ impl EventQueues {
             delivery,
         } in failures
         {
-            *match reason {
-                FailureReason::Timeout => &mut counters.failed_timeout,
-                FailureReason::Unreachable => &mut counters.failed_unreachable,
-                FailureReason::PeerRestarted => &mut counters.failed_peer_restarted,
-                FailureReason::Backpressure => &mut counters.failed_backpressure,
-                FailureReason::TooLarge => &mut counters.failed_too_large,
-                _ => &mut counters.failed_other,
-            } += 1;
+            counters.count_failure(reason);
             self.report_outcome(
                 ticket,
                 Event::Failed {

@@ -55,6 +55,7 @@ impl AttachedPoller {
             && self.sends.defer_behind_expired();
         if let (Err(error), false) = (admission, is_deferred) {
             self.counters.messages_refused += u64::from(error == SendError::Backpressure);
+            self.monitor.count_refusal(error);
             if let (SendError::TooLarge { .. }, Operation::Reply(request)) = (error, operation) {
                 self.push_command(Command::ReportOversizedReply(request));
             }
@@ -186,7 +187,13 @@ impl AttachedPoller {
             if let Some(event) = self.dequeue_ready_event(is_confirmed, &mut read_time) {
                 return Some(event);
             }
-            if !((self.requeued_count > 0 || self.has_backlog()) && self.wait_for_messages()) {
+            let has_transfers = self.requeued_count > 0
+                || self.has_backlog()
+                || self
+                    .connection
+                    .as_ref()
+                    .is_some_and(|connection| connection.needs_polls(self.driver.get_pass_time()));
+            if !(has_transfers && self.wait_for_messages()) {
                 return None;
             }
         }
@@ -219,7 +226,8 @@ impl AttachedPoller {
         }
     }
 
-    /// Without this wait, an application that polls rarely would find every lease expired.
+    /// Without this wait, an application that polls rarely would find every lease expired, and copy only
+    /// one batch of a long payload per poll.
     #[cold]
     fn wait_for_messages(&mut self) -> bool {
         let deadline = self.renewal_deadline;
