@@ -1,13 +1,15 @@
 //! Telling a firewall that blocks each flow after its verification from a NAT that has lost its table.
 //!
-//! Either restarts a long message. A limit on a flow's bytes, packets or time lets a replacement, which is
-//! busy from its start, deliver at least as much as the flow before it.
+//! Either restarts a long message. A limit on a flow's bytes, packets or time ends each replacement, which
+//! is busy from its start, after about the same bytes. The first flow may have delivered fewer.
 
+use super::path_summary::PathSummary;
 use crate::path::PathLoss;
+use crate::timeouts::STALL_NS;
 
 /// This many failed flows during one long message count as a block, wherever they ended.
-const MAX_LOSS_COUNT: u8 = 3;
-/// Under such a limit, a replacement may still deliver fewer bytes by one part in this many.
+const MAX_LOSS_COUNT: u8 = 5;
+/// Under such a limit, the bytes of two replacements differ by at most one part in this many.
 const BYTE_TOLERANCE_DIVISOR: u64 = 8;
 
 #[derive(Default)]
@@ -17,21 +19,23 @@ pub struct LateBlockDetector {
 }
 
 impl LateBlockDetector {
-    /// Records a flow that failed after delivering `bytes`, and returns whether it shows a block.
-    pub fn record_loss(
-        &mut self,
-        loss: PathLoss,
-        bytes: u64,
-        has_restarted_transfers: bool,
-    ) -> bool {
+    /// Records the failure of a `flow`, and returns whether it shows a block.
+    pub fn record_loss(&mut self, loss: PathLoss, flow: &PathSummary) -> bool {
+        let bytes = flow.delivered_bytes;
         let last_bytes = std::mem::replace(&mut self.last_delivered_bytes, bytes);
-        if !has_restarted_transfers {
+        if !flow.has_restarted_transfers {
             self.loss_count = 1;
             return false;
         }
         self.loss_count = self.loss_count.saturating_add(1);
-        // A flow that is reset at once costs no stall timeout, so there is time for a third.
-        self.loss_count >= MAX_LOSS_COUNT
-            || (loss != PathLoss::Forgotten && bytes + bytes / BYTE_TOLERANCE_DIVISOR >= last_bytes)
+        let is_similar = bytes.abs_diff(last_bytes) <= bytes / BYTE_TOLERANCE_DIVISOR;
+        // Only after a brief replacement can the fallback still come within a second.
+        let is_brief = flow.received_at < flow.opened_at + STALL_NS;
+        match self.loss_count {
+            // A flow that is reset at once costs no stall timeout, so there is time for a third.
+            ..=2 => loss != PathLoss::Forgotten && (is_similar || (is_brief && bytes > last_bytes)),
+            3..MAX_LOSS_COUNT => is_similar || is_brief,
+            MAX_LOSS_COUNT.. => true,
+        }
     }
 }

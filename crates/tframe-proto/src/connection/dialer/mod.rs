@@ -2,6 +2,7 @@
 
 mod availability;
 mod late_block;
+mod path_summary;
 mod ports;
 mod probes;
 mod redial;
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 use self::availability::Availability;
 pub use self::availability::MessageFailure;
 use self::late_block::LateBlockDetector;
+pub use self::path_summary::PathSummary;
 pub use self::ports::PortMarkTable;
 use self::ports::PortSelector;
 use self::probes::ProbeGate;
@@ -98,39 +100,6 @@ pub struct DialPlan {
     /// the peer is reachable.
     pub keeps_ephemeral_port: bool,
     pub connect_timeout_ns: Nanos,
-}
-
-/// What the dial policy needs to know about a path.
-#[derive(Clone, Copy, Debug)]
-pub struct PathSummary {
-    pub kind: PathKind,
-    pub is_initiator: bool,
-    pub rtt_ns: Nanos,
-    pub opened_at: Nanos,
-    /// The time of the last arrival.
-    pub received_at: Nanos,
-    pub has_bad_records: bool,
-    /// Whether it ended during the transfer of a long message that the previous loss had restarted.
-    pub has_restarted_transfers: bool,
-    /// The bytes that a flow has carried in both directions.
-    pub delivered_bytes: u64,
-}
-
-impl From<&crate::path::Path> for PathSummary {
-    fn from(path: &crate::path::Path) -> Self {
-        Self {
-            kind: path.get_kind(),
-            is_initiator: path.is_initiator(),
-            rtt_ns: path.get_rtt(),
-            opened_at: path.get_open_time(),
-            received_at: path.get_receive_time(),
-            has_bad_records: path
-                .get_flow()
-                .is_some_and(|flow| flow.has_received_bad_record()),
-            has_restarted_transfers: false,
-            delivered_bytes: path.get_flow().map_or(0, |flow| flow.get_delivered_bytes()),
-        }
-    }
 }
 
 pub struct Dialer {
@@ -527,11 +496,7 @@ impl Dialer {
             // Packets arrived and were of no use, which neither a pause nor a partition explains.
             let is_damaged = path.has_bad_records
                 || (loss == PathLoss::Stalled && now < path.received_at + STALL_NS / 2);
-            let is_blocked_late = (self.late_block).record_loss(
-                loss,
-                path.delivered_bytes,
-                path.has_restarted_transfers,
-            );
+            let is_blocked_late = self.late_block.record_loss(loss, &path);
             let is_unusable =
                 is_blocked_late || (is_damaged && now < path.opened_at + STALL_NS + STALL_NS / 4);
             if is_unusable && loss != PathLoss::TagsFailed {

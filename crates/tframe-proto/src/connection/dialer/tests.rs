@@ -379,12 +379,13 @@ fn five_lost_syns_after_any_number_of_outages_cause_no_fallback() {
     }
 }
 
-/// Fails one flow after each of `delivered_bytes` during one long message. Returns whether that causes a fallback.
-fn falls_back_after(loss: PathLoss, delivered_bytes: &[u64]) -> bool {
+/// Fails one flow after `active_ns` and each of `delivered_bytes` during one long message. Returns whether
+/// that causes a fallback.
+fn falls_back_after(loss: PathLoss, active_ns: Nanos, delivered_bytes: &[u64]) -> bool {
     let mut fixture = Fixture::new();
     for (index, &delivered_bytes) in delivered_bytes.iter().enumerate() {
         let path = PathSummary {
-            received_at: fixture.now + SECOND,
+            received_at: fixture.now + active_ns,
             has_restarted_transfers: index > 0,
             delivered_bytes,
             ..fixture.open_path(PathKind::Framed, true)
@@ -397,11 +398,32 @@ fn falls_back_after(loss: PathLoss, delivered_bytes: &[u64]) -> bool {
 
 #[test]
 fn two_restarts_of_a_long_message_are_a_block_only_if_the_second_flow_delivers_as_much() {
-    assert!(falls_back_after(PathLoss::Stalled, &[400_000, 1_000_000]));
-    assert!(falls_back_after(PathLoss::Stalled, &[1_000_000, 950_000]));
-    assert!(!falls_back_after(PathLoss::Stalled, &[1_000_000, 800_000]));
-    assert!(!falls_back_after(PathLoss::Forgotten, &[1_000_000; 2]));
-    assert!(falls_back_after(PathLoss::Forgotten, &[1_000_000; 3]));
+    let active_ns = 100 * MILLISECOND;
+    assert!(falls_back_after(
+        PathLoss::Stalled,
+        active_ns,
+        &[400_000, 1_000_000]
+    ));
+    assert!(falls_back_after(
+        PathLoss::Stalled,
+        active_ns,
+        &[1_000_000, 950_000]
+    ));
+    assert!(!falls_back_after(
+        PathLoss::Stalled,
+        active_ns,
+        &[1_000_000, 800_000]
+    ));
+    assert!(!falls_back_after(
+        PathLoss::Forgotten,
+        active_ns,
+        &[1_000_000; 2]
+    ));
+    assert!(falls_back_after(
+        PathLoss::Forgotten,
+        active_ns,
+        &[1_000_000; 3]
+    ));
 }
 
 #[test]
@@ -490,11 +512,33 @@ fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
     check_restarts(30);
 }
 
+#[test]
+fn three_rebindings_during_a_long_message_cause_no_fallback() {
+    for bytes in [
+        [3_000_000, 1_000_000, 500_000],
+        [500_000, 1_000_000, 3_000_000],
+    ] {
+        assert!(!falls_back_after(PathLoss::Stalled, SECOND, &bytes[..2]));
+        assert!(!falls_back_after(PathLoss::Stalled, SECOND, &bytes));
+    }
+}
+
+#[test]
+fn late_blocks_on_a_slow_link_cause_a_fallback() {
+    let byte_limit = [1_000_000, 950_000];
+    let packet_limit = [400_000, 1_000_000, 1_050_000];
+    let irregular_limit = [400_000, 900_000, 600_000, 1_500_000, 700_000];
+    for bytes in [&byte_limit[..], &packet_limit, &irregular_limit] {
+        assert!(falls_back_after(PathLoss::Stalled, SECOND, bytes));
+    }
+}
+
 /// See `journal/bug-two-rebindings-cause-fallback.md`.
 #[test]
 #[should_panic(expected = "the rebindings count as a block")]
-fn three_rebindings_during_a_long_message_cause_no_fallback() {
-    let has_fallen_back = falls_back_after(PathLoss::Stalled, &[3_000_000, 1_000_000, 500_000]);
+fn periodic_rebindings_during_a_long_message_cause_no_fallback() {
+    let bytes = [3_000_000, 1_000_000, 1_000_000];
+    let has_fallen_back = falls_back_after(PathLoss::Stalled, SECOND, &bytes);
     assert!(!has_fallen_back, "the rebindings count as a block");
 }
 
