@@ -108,7 +108,6 @@ def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> 
     require_framing(lab, [pair.client], by_address(server), 3)
 
 
-@expect_failure("refused-dials-exhaust-dial-ports", is_race=True)
 def test_downtime_causes_no_fallback_behind_a_rule_that_records_syns(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     key = "ip saddr . tcp sport . tcp dport"

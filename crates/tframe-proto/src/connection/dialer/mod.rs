@@ -584,10 +584,9 @@ impl Dialer {
                 self.ports.handle_ephemeral_answer();
                 self.connect_rtt_ns = Some(now.saturating_sub(self.dialled_at));
             }
+            DialFailure::Lost(PathLoss::Refused) => self.ports.handle_refusal(),
             // A connection tracker may keep translating this port to a former backend.
-            DialFailure::Lost(
-                PathLoss::ResetByPeer | PathLoss::ProtocolError | PathLoss::Refused,
-            )
+            DialFailure::Lost(PathLoss::ResetByPeer | PathLoss::ProtocolError)
             | DialFailure::Inconclusive => self.ports.rotate_port(),
             _ => {}
         }

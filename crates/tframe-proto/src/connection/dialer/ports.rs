@@ -3,6 +3,7 @@
 //! Only a dial port can carry a flow, and reusing it reuses the firewall entry. But a firewall may
 //! keep the entry of an unanswered SYN, refresh it at each retry, and drop the later answers. So an
 //! outage is waited out on ephemeral ports, and a dial port that got no answer is left unused.
+//! A closed port is waited out in the same way, because a firewall may drop SYNs on recent 4-tuples.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -25,6 +26,9 @@ const MAX_SPECULATIVE_PORTS: usize = 4;
 
 /// Dial ports to try once the peer is known to be reachable, before settling for a stream.
 const MAX_UNANSWERED_PORTS: u8 = 3;
+
+/// Dial ports to try at a closed port. The first may still be translated to a stopped backend.
+const INITIAL_REFUSAL_LIMIT: u32 = 2;
 
 /// Bounds the firewall entries that the dials to a paused peer take.
 const STALL_PORT_COUNT: usize = 4;
@@ -108,6 +112,11 @@ pub struct PortSelector {
     marks: SharedPortMarks,
     /// Dials in a row from dial ports that got no answer.
     unanswered_count: u8,
+    /// Refused dials from dial ports in this series.
+    refused_count: u32,
+    /// At this many, ephemeral ports are used. An answer doubles it, because a round-robin load balancer
+    /// may select its only live backend for every ephemeral port.
+    refusal_limit: u32,
     /// How often each port is tried once the peer is reachable. Random loss rarely takes every SYN.
     attempts_per_port: u8,
     /// Whether the last dial from an ephemeral port was answered.
@@ -130,6 +139,8 @@ impl PortSelector {
             stall_start: None,
             marks: SharedPortMarks::default(),
             unanswered_count: 0,
+            refused_count: 0,
+            refusal_limit: INITIAL_REFUSAL_LIMIT,
             attempts_per_port: 1,
             is_reachable: false,
             has_found_outage: false,
@@ -178,6 +189,7 @@ impl PortSelector {
             (true, false) if self.unanswered_count == 0 && !marks.pending_ports.is_empty() => 0,
             (true, false) if is_probe => 1,
             (true, _) => MAX_UNANSWERED_PORTS * self.attempts_per_port,
+            (false, _) if self.refused_count >= self.refusal_limit => 0,
             (false, true) if taken_count < MAX_SPECULATIVE_PORTS => 1,
             (false, _) => 0,
         };
@@ -240,6 +252,12 @@ impl PortSelector {
     /// Makes the next dial use another port.
     pub fn rotate_port(&mut self) {
         self.index += 1;
+    }
+
+    pub fn handle_refusal(&mut self) {
+        self.index += usize::from(self.selected_port.is_some());
+        self.refused_count += u32::from(self.selected_port.is_some());
+        self.is_reachable &= self.refused_count < self.refusal_limit;
     }
 
     /// Handles a connection on which the peer's process was silent. A SYN proxy may hold a stale entry for it.
@@ -309,6 +327,7 @@ impl PortSelector {
     pub fn handle_ephemeral_answer(&mut self) {
         self.index += usize::from(self.selected_port.is_some());
         (self.unanswered_count, self.is_reachable) = (0, true);
+        self.refusal_limit = self.refusal_limit.max(2 * self.refused_count);
     }
 
     /// Ends a series of dials.
@@ -317,6 +336,7 @@ impl PortSelector {
             .pending_ports
             .retain(|&(port, _)| Some(port) != self.selected_port);
         (self.stall_start, self.retry) = (None, None);
+        (self.refused_count, self.refusal_limit) = (0, INITIAL_REFUSAL_LIMIT);
         self.has_found_outage = false;
         (self.unanswered_count, self.is_reachable) = (0, false);
     }

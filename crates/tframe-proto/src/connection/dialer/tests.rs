@@ -543,6 +543,21 @@ fn periodic_rebindings_during_a_long_message_cause_no_fallback() {
 }
 
 #[test]
+fn closed_port_is_awaited_on_ephemeral_ports() {
+    let mut fixture = Fixture::new();
+    for port_count in [2, 2, 4, 8] {
+        for index in 0..50 {
+            let plan = fixture.plan_dial();
+            assert_eq!(plan.local_port.is_some(), index < port_count);
+            assert!(plan.local_port.is_some() || !plan.keeps_ephemeral_port);
+            fixture.fail_dial(REFUSED);
+        }
+        // An exiting peer or one backend of a load balancer answers.
+        fixture.fail_dial(DialFailure::EphemeralPort);
+    }
+}
+
+#[test]
 fn early_failures_between_evicted_flows_cause_no_fallback() {
     let mut fixture = Fixture::new();
     for loss in [PathLoss::ResetByPeer, PathLoss::Goodbye].repeat(10) {
