@@ -1,7 +1,7 @@
-# A responder's long message delays the fallback behind a late block (open)
+# A responder's long message delayed the fallback behind a late block
 
 - **Found by** a model-run test of [the fix for late blocks](bug-late-block-never-falls-back.md).
 - **Symptom.** A firewall dropped each flow after 1 MB, and the side that had not dialled sent 4 MiB by address. The fallback took 1.35 to 3.1 s in 11 of 52 trials; by name, none of 80 took over 1 s. No send failed.
-- **Cause,** not confirmed. Both sides dial in the slow trials. Each counts its own lost flows, and a flow that the peer replaces is not counted.
-- **No fix was tried.**
-- **Test.** `test_responders_long_message_by_address_falls_back_within_a_second` in `checker/tests/test_long_fallback.py` is an expected failure.
+- **Cause,** from a trace of both dialers. Each replacement flow must prove the address again, so the message was resubmitted and got a new number. Restarts were recognized by number, so no loss counted. The pair fell back only when a handshake happened to be blocked too.
+- **Fix.** A transfer also counts as restarted if it has the length of the longest one that the previous loss interrupted, and the flow has delivered fewer bytes than that. In 40 trials the fallback took at most 0.86 s.
+- **Test.** `test_responders_long_message_by_address_falls_back_within_a_second` in `checker/tests/test_long_fallback.py`.

@@ -123,9 +123,11 @@ impl Reassembly {
             .any(|(_, message)| message.granted_bytes > 0 && !message.is_unscheduled)
     }
 
-    pub fn find_last_granted(&self) -> Option<u64> {
-        let mut messages = self.messages.iter();
-        Some(*messages.rfind(|(_, message)| message.granted_bytes > 0)?.0)
+    /// Returns the number and the length of each message that has a grant.
+    pub fn iter_granted(&self) -> impl Iterator<Item = (u64, usize)> {
+        (self.messages.iter())
+            .filter(|(_, message)| message.granted_bytes > 0)
+            .map(|(&number, message)| (number, message.length))
     }
 
     pub fn iter_reservations(&self) -> impl Iterator<Item = Reservation> {

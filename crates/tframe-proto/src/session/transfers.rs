@@ -3,18 +3,47 @@
 use super::outgoing::Body;
 use super::state::Session;
 
-/// Selects the transfers that were in progress at one time. Each field is an exclusive bound on
-/// message numbers.
+/// Selects the transfers that were in progress at one time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TransferMark {
-    sent_end: u64,
-    received_end: u64,
+    sent: TransferBounds,
+    received: TransferBounds,
+}
+
+/// The transfers in one direction.
+#[derive(Clone, Copy, Debug, Default)]
+struct TransferBounds {
+    /// An exclusive bound on their message numbers.
+    end: u64,
+    max_length: usize,
+}
+
+impl FromIterator<(u64, usize)> for TransferBounds {
+    fn from_iter<T: IntoIterator<Item = (u64, usize)>>(transfers: T) -> Self {
+        (transfers.into_iter()).fold(Self::default(), |bounds, (number, length)| Self {
+            end: bounds.end.max(number + 1),
+            max_length: bounds.max_length.max(length),
+        })
+    }
+}
+
+impl TransferMark {
+    /// Returns whether the longest transfer of `previous` is in progress again, after a path that has
+    /// delivered too few `bytes` to finish it. A message that has waited for a proof of its address has a new number.
+    pub fn repeats_transfer(self, previous: Self, bytes: u64) -> bool {
+        [
+            (self.sent, previous.sent),
+            (self.received, previous.received),
+        ]
+        .iter()
+        .any(|(new, old)| new.max_length == old.max_length && bytes < old.max_length as u64)
+    }
 }
 
 impl Session {
-    /// Returns the numbers of the long messages that have started on this path, and of which the peer
+    /// Returns the numbers and lengths of the long messages that have started on this path, and of which the peer
     /// may lack bytes.
-    fn iter_sent_transfers(&self) -> impl Iterator<Item = u64> {
+    fn iter_sent_transfers(&self) -> impl Iterator<Item = (u64, usize)> {
         self.outbox.iter().filter_map(|(number, outgoing)| {
             let (Body::Long(message), Some(path)) = (&outgoing.body, &self.path) else {
                 return None;
@@ -22,23 +51,23 @@ impl Session {
             let is_started = message.get_remaining_bytes() < message.get_data().len();
             let has_arrived =
                 (message.get_finish_time()).is_some_and(|time| path.is_acknowledged_until(time));
-            (is_started && !has_arrived).then_some(number)
+            (is_started && !has_arrived).then_some((number, message.get_data().len()))
         })
     }
 
     pub fn mark_transfers(&self) -> TransferMark {
-        let get_end = |last: Option<u64>| last.map_or(0, |number| number + 1);
-        let reassembly = self.get_reassembly();
         TransferMark {
-            sent_end: get_end(self.iter_sent_transfers().max()),
-            received_end: get_end(reassembly.and_then(|reassembly| reassembly.find_last_granted())),
+            sent: self.iter_sent_transfers().collect(),
+            received: (self.get_reassembly().into_iter())
+                .flat_map(|reassembly| reassembly.iter_granted())
+                .collect(),
         }
     }
 
     /// Returns whether a long message that existed at `mark` is being transferred.
     pub fn has_transfers(&self, mark: TransferMark) -> bool {
-        (self.iter_sent_transfers()).any(|number| number < mark.sent_end)
+        (self.iter_sent_transfers()).any(|(number, _)| number < mark.sent.end)
             || (self.get_reassembly())
-                .is_some_and(|reassembly| reassembly.has_granted_messages(0..mark.received_end))
+                .is_some_and(|reassembly| reassembly.has_granted_messages(0..mark.received.end))
     }
 }

@@ -148,8 +148,10 @@ impl Engine {
             _ => loss,
         };
         let (session, dialer) = (&subflow.session, &mut subflow.dialer);
-        let has_restarted_transfers = session.has_transfers(dialer.restarted_transfers);
-        dialer.restarted_transfers = session.mark_transfers();
+        let mut summary = PathSummary::from(session.get_path()?);
+        let previous = std::mem::replace(&mut dialer.restarted_transfers, session.mark_transfers());
+        summary.has_restarted_transfers = session.has_transfers(previous)
+            || (dialer.restarted_transfers).repeats_transfer(previous, summary.delivered_bytes);
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;
@@ -161,10 +163,6 @@ impl Engine {
         }
         self.counters.flows_stalled +=
             u64::from(matches!(loss, PathLoss::Stalled | PathLoss::TagsFailed));
-        let summary = PathSummary {
-            has_restarted_transfers,
-            ..PathSummary::from(&path)
-        };
         let failure = subflow
             .dialer
             .handle_path_lost(now, summary, loss, &mut self.random);
