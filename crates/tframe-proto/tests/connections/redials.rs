@@ -371,3 +371,23 @@ fn client_behind_a_one_way_firewall_is_reachable_after_a_full_table() {
     );
     assert_eq!(outcome, Ok(()));
 }
+
+#[test]
+fn fail_fast_send_waits_only_for_the_redial_of_a_client_behind_nat() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, true);
+    let (now, destination) = (network.now, Destination::Name("client"));
+    network.processes[server].engine.set_fail_fast(true);
+    network.processes[server].engine.reconnect_all(now);
+    assert_eq!(network.send_message(server, destination, SECOND), Ok(()));
+    network.kill_process(client);
+    for max_delay_ns in [1100 * MILLISECOND, 10 * MILLISECOND] {
+        let start = network.now;
+        let outcome = network.send_message(server, destination, 5 * SECOND);
+        assert_eq!(outcome, Err(FailureReason::Unreachable));
+        let delay_ns = network.now - start;
+        assert!(delay_ns < max_delay_ns, "the send took {delay_ns} ns");
+        network.run_for(3 * SECOND);
+    }
+}

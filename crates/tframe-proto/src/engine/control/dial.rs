@@ -7,7 +7,7 @@ use crate::engine::Engine;
 use crate::engine::group::Handoff;
 use crate::event::SubflowId;
 use crate::path::{FlowKey, PathLoss};
-use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, RESOURCE_RETRY_NS};
+use crate::timeouts::{DEPARTURE_NS, PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS, RESOURCE_RETRY_NS};
 use crate::{FailureReason, Nanos, PathKind};
 
 /// A handshake brings about ten packets. Starting more than a driver's receive batch can finish
@@ -55,6 +55,15 @@ impl Engine {
                 && subflow.dialer.redial.is_persistent(now)
                 && subflow.extra.is_none()
                 && is_running);
+        // No failed dial shows that a peer without an address is down, but a live one redials.
+        if !has_path && subflow.dialer.address.is_none() && subflow.session.has_fail_fast_messages()
+        {
+            let deadline = subflow.disconnected_at + REDIAL_NS;
+            return match now < deadline {
+                true => subflow.dialer.postpone_dial(deadline),
+                false => self.apply_message_failure(index, Some(MessageFailure::FailFast)),
+            };
+        }
         if !is_needed || subflow.dialer.address.is_none() {
             let is_unused = subflow.dialer.is_idle()
                 && !has_path
