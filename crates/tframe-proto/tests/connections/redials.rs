@@ -391,3 +391,35 @@ fn fail_fast_send_waits_only_for_the_redial_of_a_client_behind_nat() {
         network.run_for(3 * SECOND);
     }
 }
+
+/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
+#[test]
+#[should_panic(expected = "the refused dials count as an exit")]
+fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let client = start_client(&mut network, false);
+    network.run_for(SECOND);
+    // The client resets its stream to the paused server, and pauses before its redial completes.
+    network.processes[server].is_running = false;
+    while network.processes[client]
+        .engine
+        .get_counters()
+        .flows_stalled
+        == 0
+    {
+        network.run_for(100 * MILLISECOND);
+    }
+    network.processes[client].is_running = false;
+    network.processes[server].is_running = true;
+    let tag = (network.start_send(server, Destination::Name("client"), 20 * SECOND)).unwrap();
+    network.run_for(3 * SECOND);
+    network.processes[client].is_running = true;
+    let outcome = network.wait_for_outcome(server, tag);
+    assert_ne!(
+        outcome,
+        Err(FailureReason::Unreachable),
+        "the refused dials count as an exit"
+    );
+    assert_eq!(outcome, Ok(()));
+}

@@ -508,7 +508,7 @@ impl Dialer {
             self.required_until = now + REDIAL_NS;
         }
         self.redial
-            .handle_path_lost(now, loss, path.is_initiator, self.is_behind_nat);
+            .handle_path_lost(now, loss, &path, self.is_behind_nat);
         self.ports
             .set_restart_expected(matches!(loss, PathLoss::Finished | PathLoss::Forgotten));
         // The next connection must be new to every connection tracker.

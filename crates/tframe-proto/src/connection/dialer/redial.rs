@@ -3,6 +3,7 @@
 //! The initiator of a lost path redials it, because nothing shows that the peer can dial back. For the
 //! same reason, a responder's refused dial does not show that the initiator has exited.
 
+use super::path_summary::PathSummary;
 use crate::Nanos;
 use crate::connection::failure::DialFailure;
 use crate::path::PathLoss;
@@ -39,9 +40,9 @@ pub struct RedialPolicy {
     series_until: Nanos,
     /// If the peer is expected to redial, the time by which it does unless it has exited.
     peer_redial_deadline: Option<Nanos>,
-    /// Whether the last path's dial-back check was refused or has not finished. A firewall may then refuse
+    /// Whether the last path's dial-back check has ended without a refusal. Otherwise a firewall may refuse
     /// dials for a live peer.
-    pub may_refuse_while_alive: bool,
+    pub trusts_refusals: bool,
     pub(super) address_state: AddressState,
     interruption_count: u8,
     is_draining: bool,
@@ -136,7 +137,7 @@ impl RedialPolicy {
         &mut self,
         now: Nanos,
         loss: PathLoss,
-        is_initiator: bool,
+        path: &PathSummary,
         is_behind_nat: bool,
     ) {
         let is_final = matches!(
@@ -144,17 +145,18 @@ impl RedialPolicy {
             PathLoss::Goodbye | PathLoss::Rejected(Rejection::Superseded)
         );
         self.is_interrupted = !is_final && loss != PathLoss::Finished;
-        if is_initiator && !is_final {
+        if path.is_initiator && !is_final {
             self.begin_persistent_dials(now, is_behind_nat);
         }
         self.peer_redial_deadline = match loss {
-            _ if is_initiator || is_final => None,
+            _ if path.is_initiator || is_final => None,
             PathLoss::Finished => None,
+            // Nothing suggests an exit, and a pause or a partition may delay the redial for any time.
+            _ if !self.trusts_refusals && !loss.may_follow_exit(path.kind) => Some(Nanos::MAX),
             PathLoss::ResetByPeer | PathLoss::Forgotten | PathLoss::Rejected(_) => {
                 Some(now + REDIAL_NS)
             }
             // This side has ended the path, and a paused peer has not noticed yet.
-            _ if self.may_refuse_while_alive => Some(Nanos::MAX),
             _ => Some(now + MAX_STALL_NS + REDIAL_NS),
         };
     }

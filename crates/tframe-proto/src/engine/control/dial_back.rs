@@ -46,7 +46,6 @@ impl Engine {
         };
         // An answered probe leaves no firewall entry, unlike a dial.
         if !std::mem::replace(&mut subflow.dial_back.has_probed, true) {
-            subflow.dialer.redial.may_refuse_while_alive = true;
             self.start_claim_probe(now, address);
         }
         if (self.group).with_registry(|registry| registry.find_claim_probe(address).is_some()) {
@@ -68,7 +67,7 @@ impl Engine {
         if path.is_initiator() || path.get_open_time() > started_at {
             return None;
         }
-        subflow.dialer.redial.may_refuse_while_alive = result == PathLoss::Refused.into();
+        subflow.dialer.redial.trusts_refusals = result != PathLoss::Refused.into();
         self.finish_dial_back(now, id, result == DialFailure::EphemeralPort)
     }
 

@@ -45,16 +45,12 @@ fn firewalled_client_is_reached_within_a_second() {
     check_seeds(TrafficKind::FirewalledClientStrict, 0..200);
 }
 
-/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
 #[test]
-#[should_panic(expected = "Failed(Unreachable, No)")]
 fn send_to_a_firewalled_client_outlasts_a_pause() {
     check_seeds(TrafficKind::FirewalledClientStrict, [2686]);
 }
 
-/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
 #[test]
-#[should_panic(expected = "Failed(Unreachable, No)")]
 fn send_to_a_firewalled_client_outlasts_repeated_partitions() {
     check_seeds(TrafficKind::FirewalledClientStrict, [341]);
 }
