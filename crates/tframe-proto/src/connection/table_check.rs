@@ -3,9 +3,14 @@
 //! An unanswered dial may mean only a dead or slow peer. So a path is closed only if it has carried
 //! no message for a while, and new connections to its own peer get no answer while the path itself
 //! does. In an outage, neither gets one.
+//!
+//! A full table also fails the dial-back check. So a path that is closed without a successful one is later
+//! reopened to repeat it, and then stays open only if its peer cannot dial.
+
+use std::collections::VecDeque;
 
 use crate::Nanos;
-use crate::timeouts::UNUSED_PATH_NS;
+use crate::timeouts::{REDIAL_NS, UNUSED_PATH_NS};
 
 /// One SYN may be lost by chance.
 const REQUIRED_UNANSWERED_COUNT: u8 = 2;
@@ -19,6 +24,8 @@ pub struct TableCheck<K> {
     next_test_at: Nanos,
     tested_at: Nanos,
     unanswered_count: u8,
+    /// The paths to reopen, and by when each has repeated its dial-back check, earliest first.
+    rechecks: VecDeque<(Nanos, PathUsage<K>)>,
 }
 
 impl<K> Default for TableCheck<K> {
@@ -28,6 +35,7 @@ impl<K> Default for TableCheck<K> {
             next_test_at: Nanos::MAX,
             tested_at: 0,
             unanswered_count: 0,
+            rechecks: VecDeque::new(),
         }
     }
 }
@@ -47,15 +55,30 @@ impl<K: Copy> TableCheck<K> {
 
     #[inline]
     pub fn get_deadline(&self) -> Nanos {
-        self.next_test_at
+        (self.rechecks.front()).map_or(self.next_test_at, |&(time, _)| time.min(self.next_test_at))
     }
 
-    /// Returns the path whose peer to dial as a test. Call it at the deadline.
+    /// Returns when to reopen a closed path. By then its entry has expired, and waiting dials have had it.
+    pub fn schedule_recheck(&mut self, now: Nanos, usage: PathUsage<K>) -> Nanos {
+        let last_end = self.rechecks.back().map_or(0, |&(time, _)| time);
+        let start = last_end.max(now + UNUSED_PATH_NS);
+        self.rechecks.push_back((start + REDIAL_NS, usage));
+        start
+    }
+
+    pub fn pop_finished_recheck(&mut self, now: Nanos) -> Option<PathUsage<K>> {
+        Some(self.rechecks.pop_front_if(|(time, _)| now >= *time)?.1)
+    }
+
+    /// Returns the path whose peer to dial as a test, if one is due.
     pub fn begin_test(
         &mut self,
         now: Nanos,
         is_unused: impl Fn(PathUsage<K>) -> bool,
     ) -> Option<K> {
+        if now < self.next_test_at {
+            return None;
+        }
         (self.tested_at, self.next_test_at) = (now, Nanos::MAX);
         while self.candidates.pop_if(|usage| !is_unused(*usage)).is_some() {
             self.unanswered_count = 0;

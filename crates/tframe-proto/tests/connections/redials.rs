@@ -351,7 +351,16 @@ fn outage_is_not_taken_for_a_full_table() {
 /// See `journal/bug-full-table-closes-one-way-client-path.md`.
 #[test]
 #[should_panic(expected = "the client has evicted its path and has not redialled")]
+fn client_behind_a_one_way_firewall_is_reachable_a_second_after_a_full_table() {
+    check_send_after_full_table(0);
+}
+
+#[test]
 fn client_behind_a_one_way_firewall_is_reachable_after_a_full_table() {
+    check_send_after_full_table(12 * SECOND);
+}
+
+fn check_send_after_full_table(delay_ns: u64) {
     let mut network = Network::default();
     let server = network.start_process("server", 1);
     let client = start_client(&mut network, false);
@@ -362,8 +371,8 @@ fn client_behind_a_one_way_firewall_is_reachable_after_a_full_table() {
     assert!(network.send_to_host(client, 3).is_err());
     network.run_for(20 * SECOND);
     network.is_table_full = false;
-    network.run_for(30 * SECOND);
-    let outcome = network.send_message(server, destination, 15 * SECOND);
+    network.run_for(delay_ns);
+    let outcome = network.send_message(server, destination, SECOND);
     let counters = network.processes[client].engine.get_counters();
     assert!(
         outcome.is_ok() || counters.paths_evicted == 0,
@@ -390,6 +399,20 @@ fn fail_fast_send_waits_only_for_the_redial_of_a_client_behind_nat() {
         assert!(delay_ns < max_delay_ns, "the send took {delay_ns} ns");
         network.run_for(3 * SECOND);
     }
+}
+
+#[test]
+fn dialable_client_keeps_no_unused_path_after_a_full_table() {
+    let mut network = Network::default();
+    let [_, client] = [1, 2].map(|host| network.start_process("", host));
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    network.is_table_full = true;
+    assert!(network.send_to_host(client, 3).is_err());
+    network.run_for(20 * SECOND);
+    network.is_table_full = false;
+    network.run_for(60 * SECOND);
+    let counters = network.processes[client].engine.get_counters();
+    assert_eq!((counters.paths_opened, counters.paths_evicted), (2, 2));
 }
 
 /// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.

@@ -299,6 +299,12 @@ impl Dialer {
         self.request_path(now, 0);
     }
 
+    /// The same from `time` on. A message ends the wait.
+    pub fn schedule_redials(&mut self, time: Nanos) {
+        self.redial.begin_persistent_dials(time, self.is_behind_nat);
+        self.state = DialState::Deferred(time);
+    }
+
     pub fn is_background(&self) -> bool {
         self.is_background
     }

@@ -20,6 +20,17 @@ impl Engine {
     }
 
     pub(crate) fn start_test_dial(&mut self, now: Nanos) {
+        if let Some(usage) = self
+            .control
+            .handshakes
+            .table_check
+            .pop_finished_recheck(now)
+            && is_unused(now, &self.data.subflows, usage)
+            && (self.data.subflows.find(usage.0))
+                .is_some_and(|subflow| subflow.dial_back.get_result() == Some(true))
+        {
+            self.close_idle_path(now, usage.0.index);
+        }
         let id = self
             .control
             .handshakes
@@ -43,8 +54,21 @@ impl Engine {
             return check.skip_path(now);
         }
         let usage = check.finish_test(now, result != DialFailure::Unanswered);
-        if let Some((id, _)) = usage.filter(|&usage| is_unused(now, &self.data.subflows, usage)) {
+        if let Some(usage @ (id, _)) =
+            usage.filter(|&usage| is_unused(now, &self.data.subflows, usage))
+        {
+            self.cancel_dial(now, id.index);
             self.close_idle_path(now, id.index);
+            if let Some(subflow) = self.data.subflows.activate(id)
+                && subflow.dial_back.get_result() != Some(true)
+            {
+                let time = self
+                    .control
+                    .handshakes
+                    .table_check
+                    .schedule_recheck(now, usage);
+                subflow.dialer.schedule_redials(time);
+            }
         }
     }
 }
