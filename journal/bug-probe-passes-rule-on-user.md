@@ -1,12 +1,12 @@
 # A probe passes a firewall rule on its user
 
-Fixed for the user, and open for the cgroup of a daemon's client.
+Fixed for the user and the group, and open for the cgroup of a daemon's client.
 
 **Found by** a model's reading of the code, and then reproduced. After `setuid`, and with `meta skuid 65534 ct state new drop`, the endpoint's dials failed, but one SYN left the host: the probe of an address whose owner had connected. The probe has no payload and opens no connection.
 
 **Cause.** Probes and pings use a raw socket, and the firewall sees the user that opened it.
 
-**Fix.** The daemon opens each client's raw socket under `setfsuid`. A process that calls `setuid` later can get no new one, and a daemon without `CAP_SETUID` gets none of that user. Either sends probes and pings only to addresses that one of its streams has reached, and dials the others at once.
+**Fix.** The daemon opens each client's raw socket under `setfsuid` and `setfsgid`. A process that calls `setuid` later can get no new one, and a daemon without `CAP_SETUID` and `CAP_SETGID` gets none of that owner. Either sends probes and pings only to addresses that one of its streams has reached, and dials the others at once.
 
 **Cost.** In those two cases, the first message to the address of a peer that dialled first takes a dial (5 ms in 4 of 4 sends), and so a second firewall entry for 10 s.
 

@@ -99,9 +99,12 @@ def test_daemons_probe_has_the_user_of_its_client(lab: Lab, can_set_user: bool) 
     network, cluster = lab.create_network(), lab.cluster
     host = network.hosts[0]
     set_firewall_rule("output", f"meta skuid != 65534 {SYN_ONLY} counter name hits", host, True)
+    rule = f"meta skgid != 65534 {SYN_ONLY} counter name hits"
+    host.namespace.set_rules("groups", rule, hook="output priority 0")
     daemon = Daemon(lab, host, wrapper="" if can_set_user else "setpriv --bounding-set=-setuid")
     # The capability lets the user reach the program and its configuration.
-    wrapper = "setpriv --reuid=65534 --inh-caps=+dac_read_search --ambient-caps=+dac_read_search"
+    wrapper = "setpriv --reuid=65534 --regid=65534 --clear-groups"
+    wrapper += " --inh-caps=+dac_read_search --ambient-caps=+dac_read_search"
     config = f'daemon = "{daemon.socket_path}"'
     server = cluster.start_process("server", host, config=config, wrapper=wrapper.split())
     client = cluster.start_process("client", network.hosts[1])
@@ -110,8 +113,8 @@ def test_daemons_probe_has_the_user_of_its_client(lab: Lab, can_set_user: bool) 
     if can_set_user:
         network.set_rules("no_dials", f"ip saddr {host.address} {SYN_ONLY} tcp option maxseg exists drop")
     assert cluster.send_and_wait(server, by_address(client)) == CONFIRMED_FRAMED
-    syn_count = host.namespace.get_hit_count("host")
-    require_promise(syn_count == 0, f"{syn_count} SYNs had another user")
+    syn_count = host.namespace.get_hit_count("host") + host.namespace.get_hit_count("groups")
+    require_promise(syn_count == 0, f"{syn_count} SYNs had another user or group")
 
 
 @pytest.mark.parametrize("zone", [0, 5])

@@ -23,7 +23,7 @@ spec:
             capabilities:
               drop: [ALL]
               # SYS_ADMIN lets the daemon open a device in a pod's network namespace.
-              add: [NET_RAW, NET_ADMIN, BPF, SYS_ADMIN, CHOWN, SETUID]
+              add: [NET_RAW, NET_ADMIN, BPF, SYS_ADMIN, CHOWN, SETUID, SETGID]
           volumeMounts:
             - {name: socket, mountPath: /run/tframe}
       volumes:

@@ -77,7 +77,7 @@ impl Ports {
         if let (Some(sockets), Some(routes)) = (&self.raw_sockets, &self.policy_routes)
             && let Some((source, destination)) = headers::parse_flow(packet)
             && source.port() != self.address.port()
-            && !sockets.may_probe(routes.get_stream_user(), destination)
+            && !sockets.may_probe(routes.get_stream_owner(), destination)
         {
             return Err(destination);
         }

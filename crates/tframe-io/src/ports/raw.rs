@@ -25,30 +25,38 @@ const ABSENT_NEIGHBOUR: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0xfdff, 0xffff
 /// Above the bytes that can wait for that neighbour, which count against the sender.
 const SEND_BUFFER_BYTES: usize = 4 << 20;
 
-/// Makes firewall rules see `user_id` in the sockets of `open`, and returns the user that they see.
-/// Without `CAP_SETUID` that is this process's.
-fn run_as_user<T>(user_id: u32, open: impl FnOnce() -> T) -> (u32, T) {
+/// Makes firewall rules see the user and the group `owner` in the sockets of `open`, and returns those
+/// that they see. Without `CAP_SETUID` or `CAP_SETGID` they can be this process's.
+fn run_as_user<T>(owner: (u32, u32), open: impl FnOnce() -> T) -> ((u32, u32), T) {
     static CREDENTIAL_CHANGE: Mutex<()> = Mutex::new(());
-    let own_user_id = rustix::process::geteuid().as_raw();
+    let own = (
+        rustix::process::geteuid().as_raw(),
+        rustix::process::getegid().as_raw(),
+    );
+    let mut required = CapabilitySet::empty();
+    required.set(CapabilitySet::SETUID, owner.0 != own.0);
+    required.set(CapabilitySet::SETGID, owner.1 != own.1);
     // A seccomp filter may forbid the calls below.
-    if user_id == own_user_id
-        || !rustix::thread::capabilities(None)
-            .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SETUID))
+    if required.is_empty()
+        || !rustix::thread::capabilities(None).is_ok_and(|sets| sets.effective.contains(required))
     {
-        return (own_user_id, open());
+        return (own, open());
     }
     // The kernel disables the process's core dumps at each change.
     let (_guard, dumpable) = (
         CREDENTIAL_CHANGE.lock(),
         rustix::process::dumpable_behavior(),
     );
-    // SAFETY: The call affects only this thread's credentials.
-    let previous_user_id = unsafe { libc::setfsuid(user_id) };
+    // SAFETY: The calls affect only this thread's credentials.
+    let set_owner = |(user_id, group_id)| unsafe {
+        libc::setfsgid(group_id);
+        libc::setfsuid(user_id);
+    };
+    set_owner(owner);
     let result = open();
-    // SAFETY: As above.
-    unsafe { libc::setfsuid(previous_user_id as u32) };
+    set_owner(own);
     _ = dumpable.and_then(rustix::process::set_dumpable_behavior);
-    (user_id, result)
+    (owner, result)
 }
 
 /// An endpoint's raw sockets. The descriptor is readable when a claim probe has arrived.
@@ -64,8 +72,8 @@ pub struct RawSockets {
     entry_count: Option<File>,
     /// Whether a stream had no entry in the tracker's default zone.
     has_other_zones: AtomicBool,
-    /// The user for whom `sender` was opened.
-    user_id: u32,
+    /// The user and the group for which `sender` was opened.
+    owner: (u32, u32),
     /// The destinations to which the host's firewall has let a stream connect.
     dialled_addresses: Mutex<FxHashSet<(IpAddr, u16)>>,
 }
@@ -73,7 +81,7 @@ pub struct RawSockets {
 impl RawSockets {
     /// Opens the sockets for the owner of `listener`. Returns `None` without `CAP_NET_RAW`.
     pub(super) fn open(endpoint: SocketAddr, listener: &Socket) -> Option<Self> {
-        let user_id = rustix::fs::fstat(listener).ok()?.st_uid;
+        let status = rustix::fs::fstat(listener).ok()?;
         let address = replace_port(endpoint, 0);
         let open_socket = |protocol, address: SocketAddr| {
             let socket = sys::open_raw_socket(Domain::for_address(address), protocol).ok()?;
@@ -90,7 +98,9 @@ impl RawSockets {
         let receiver = open_socket(libc::IPPROTO_TCP, (multicast, 0).into())?;
         // Packets that arrived before the filter was attached may be for any port.
         while rustix::net::recv(&receiver, &mut [0; 1], RecvFlags::DONTWAIT).is_ok() {}
-        let (user_id, sender) = run_as_user(user_id, || open_socket(libc::IPPROTO_RAW, address));
+        let (owner, sender) = run_as_user((status.st_uid, status.st_gid), || {
+            open_socket(libc::IPPROTO_RAW, address)
+        });
         let sender = sender?;
         _ = sys::set_send_buffer(&sender, SEND_BUFFER_BYTES);
         // Routing rules see the current owner instead, and `PolicyRoutes` queries them for this process.
@@ -100,7 +110,7 @@ impl RawSockets {
             address,
             sender,
             has_other_zones: AtomicBool::new(false),
-            user_id,
+            owner,
             dialled_addresses: Mutex::default(),
             receiver,
             is_receiving: AtomicBool::new(false),
@@ -210,10 +220,10 @@ impl RawSockets {
         addresses.insert((remote.ip(), remote.port()));
     }
 
-    /// Returns whether a SYN to `remote` would pass no firewall rule that denies it to `user_id`.
-    pub(super) fn may_probe(&self, user_id: Option<u32>, remote: SocketAddr) -> bool {
+    /// Returns whether a SYN to `remote` would pass no firewall rule that denies it to `owner`.
+    pub(super) fn may_probe(&self, owner: Option<(u32, u32)>, remote: SocketAddr) -> bool {
         let addresses = (self.dialled_addresses.lock()).unwrap_or_else(PoisonError::into_inner);
-        user_id.is_none_or(|user_id| user_id == self.user_id)
+        owner.is_none_or(|owner| owner == self.owner)
             || addresses.contains(&(remote.ip(), remote.port()))
     }
 

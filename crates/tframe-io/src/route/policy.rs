@@ -60,6 +60,7 @@ pub struct PolicyRoutes {
     owner: SocketOwner,
     /// The user of the latest stream, or `UNKNOWN_USER`. In the daemon, that is the client's.
     stream_user_id: AtomicU32,
+    stream_group_id: AtomicU32,
     /// The thread exits when this is closed. A byte wakes it.
     stop_writer: PipeWriter,
 }
@@ -207,6 +208,7 @@ impl PolicyRoutes {
             shared,
             owner,
             stream_user_id: UNKNOWN_USER.into(),
+            stream_group_id: 0.into(),
             stop_writer,
         })
     }
@@ -233,8 +235,16 @@ impl PolicyRoutes {
     }
 
     /// Returns the user of the latest stream.
-    pub(crate) fn get_stream_user(&self) -> Option<u32> {
+    fn get_stream_user(&self) -> Option<u32> {
         Some(self.stream_user_id.load(Ordering::Relaxed)).filter(|&id| id != UNKNOWN_USER)
+    }
+
+    /// Returns the user and the group of the latest stream.
+    pub(crate) fn get_stream_owner(&self) -> Option<(u32, u32)> {
+        Some((
+            self.get_stream_user()?,
+            self.stream_group_id.load(Ordering::Relaxed),
+        ))
     }
 
     /// Returns a number that increases whenever [`may_divert_flow`](Self::may_divert_flow) may have
@@ -274,9 +284,10 @@ impl PolicyRoutes {
 
     /// Takes the user of `stream` for that of later raw packets, and returns it.
     pub(crate) fn record_user(&self, stream: &TcpStream) -> Option<u32> {
-        let user_id = rustix::fs::fstat(stream).ok()?.st_uid;
-        self.stream_user_id.store(user_id, Ordering::Relaxed);
-        Some(user_id)
+        let status = rustix::fs::fstat(stream).ok()?;
+        self.stream_group_id.store(status.st_gid, Ordering::Relaxed);
+        self.stream_user_id.store(status.st_uid, Ordering::Relaxed);
+        Some(status.st_uid)
     }
 
     /// Returns the address to which a raw socket sends `packet` so that it takes the route of a
