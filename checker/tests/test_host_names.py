@@ -124,6 +124,23 @@ def test_send_waits_for_whichever_address_answers_first_after_an_outage(lab: Lab
         assert cluster.wait_for_outcome(index).event == "confirmed"
 
 
+def test_send_skips_an_address_that_drains(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    first = cluster.start_process("first", network.hosts[1])
+    lab.check_delivery(client, by_host_name(first), first)
+    second = cluster.start_process("second", network.hosts[2])
+    # This message prolongs the drain.
+    first.stop_reading()
+    cluster.send(client, by_address(first), 2 << 20)
+    cluster.run_for(0.5)
+    first.child.terminate()
+    cluster.run_for(0.5)
+    lab.check_delivery(client, by_host_name(second), second)
+    first.kill()
+
+
 def test_forced_tcp_applies_to_every_address_of_a_name(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])

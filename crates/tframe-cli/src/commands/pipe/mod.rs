@@ -415,10 +415,26 @@ impl Pipe {
                 };
                 self.poller.set_fail_fast(is_fail_fast);
                 match self.poller.send(get_destination(&to), &data, options) {
-                    Ok(()) => {
+                    result @ (Ok(()) | Err(SendError::Unreachable)) => {
                         let timeout = Duration::from_nanos(timeout_ns);
-                        let send = OpenSend::new(id, to, data, timeout, is_fail_fast);
-                        self.unresolved.insert(number, send);
+                        let mut send = OpenSend::new(id, to, data, timeout, is_fail_fast);
+                        match result {
+                            Err(error)
+                                if !send.try_next_address(
+                                    &mut self.poller,
+                                    &mut self.resolver,
+                                    number,
+                                ) =>
+                            {
+                                self.refuse_send(
+                                    number,
+                                    &send.id,
+                                    error.get_reason().as_str(),
+                                    &error.to_string(),
+                                )
+                            }
+                            _ => self.unresolved.insert(number, send),
+                        }
                     }
                     Err(SendError::Backpressure) if self.wait_for_capacity => {
                         let request = Request::Send {

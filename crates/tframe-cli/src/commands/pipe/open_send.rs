@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tframe::{Bytes, Poller, SendOptions};
+use tframe::{Bytes, Poller, SendError, SendOptions};
 
 use super::get_destination;
 use super::input::{Id, Target, hash_id, is_same_id};
@@ -55,17 +55,22 @@ impl OpenSend {
         else {
             return false;
         };
-        resolver.record_failure(host, addresses.remove(0));
-        let timeout = payload.deadline.saturating_duration_since(Instant::now());
-        if addresses.is_empty() || timeout.is_zero() {
-            return false;
+        loop {
+            resolver.record_failure(host, addresses.remove(0));
+            let timeout = payload.deadline.saturating_duration_since(Instant::now());
+            if addresses.is_empty() || timeout.is_zero() {
+                return false;
+            }
+            let options = SendOptions {
+                tag,
+                timeout_ns: timeout.as_nanos() as u64,
+            };
+            poller.set_fail_fast(payload.is_fail_fast);
+            match poller.send(addresses[0], &payload.data, options) {
+                Err(SendError::Unreachable) => {}
+                result => return result.is_ok(),
+            }
         }
-        let options = SendOptions {
-            tag,
-            timeout_ns: timeout.as_nanos() as u64,
-        };
-        poller.set_fail_fast(payload.is_fail_fast);
-        poller.send(addresses[0], &payload.data, options).is_ok()
     }
 }
 
