@@ -19,6 +19,8 @@ use crate::text::{escape_text, format_duration};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough to need grants and several bursts.
 const LONG_PROBE_BYTES: usize = 256 << 10;
+/// Long enough for full-size segments in both directions, and short enough for a slow link.
+const STREAM_PROBE_BYTES: usize = 20 << 10;
 /// The shortest message that needs a grant on every flow, and so can travel as tagged segments.
 const MIN_GRANTED_BYTES: usize = (16 << 10) + 1;
 const VERSION_FIX: &str = "run a tframe version that shares a protocol version with the peer's";
@@ -148,10 +150,9 @@ fn quote_word(text: &str) -> String {
     shlex::try_quote(text).unwrap_or_default().into()
 }
 
-/// Sends the longest probe that both endpoints accept, halving from `LONG_PROBE_BYTES`, and returns
+/// Sends the longest probe that both endpoints accept, halving from `length`, and returns
 /// its length.
-fn send_long_probe(prober: &mut Prober) -> Result<usize, FailureReason> {
-    let mut length = LONG_PROBE_BYTES;
+fn send_long_probe(prober: &mut Prober, mut length: usize) -> Result<usize, FailureReason> {
     loop {
         match prober.send_probe(length, PROBE_TIMEOUT) {
             Err(FailureReason::TooLarge) if length > 0 => length /= 2,
@@ -334,10 +335,10 @@ impl Diagnosis {
                     .get_peer_status()
                     .and_then(|status| status.name)
                     .unwrap_or_default();
-                if let Err(reason) = send_long_probe(&mut prober) {
+                if let Err(reason) = send_long_probe(&mut prober, STREAM_PROBE_BYTES) {
                     self.fail(
                         CHECK,
-                        format!("{peer} answers as {name}, but a long probe failed ({reason}), so the path probably drops full-size segments"),
+                        format!("{peer} answers as {name}, but a long probe failed ({reason}), so the path probably drops full-size segments in one direction"),
                         "set the interface's MTU to the path's, clamp the MSS at the smaller link, or set net.ipv4.tcp_mtu_probing=1",
                     );
                     return false;
@@ -379,7 +380,7 @@ impl Diagnosis {
         // The first probe pays for the handshake, and the long one exposes problems with the tag.
         let mut send_probes = || {
             prober.send_probe(0, PROBE_TIMEOUT)?;
-            let long_bytes = send_long_probe(&mut prober)?;
+            let long_bytes = send_long_probe(&mut prober, LONG_PROBE_BYTES)?;
             Ok((long_bytes, prober.send_probe(0, PROBE_TIMEOUT)?))
         };
         let (long_bytes, answer) = match send_probes() {

@@ -16,6 +16,9 @@ use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader,
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
 
+/// Above the largest MTU.
+const PROBE_PADDING_BYTES: usize = 10_000;
+
 /// One frame or timer tells the application of at most this many cancellations.
 const MAX_CANCELLATIONS_PER_CALL: usize = 1024;
 
@@ -418,6 +421,15 @@ impl Engine {
             &mut self.counters,
         )?;
         self.bulk.grants.check_update(index, &mut subflow.session);
+        // The padding precedes the receipt, so the probe also tests the MTU of the return path.
+        if (message.as_ref()).is_some_and(|message| {
+            message.role == Role::Probe && message.data.len() >= PROBE_PADDING_BYTES
+        }) && let Some(path) = subflow.session.get_path_mut()
+            && path.get_flow().is_none()
+            && !path.is_control_full()
+        {
+            path.push_handshake_frame(Frame::Padding, PROBE_PADDING_BYTES);
+        }
         if let Some(message) = message
             && let Some((id, ticket)) =
                 self.accept_message(now, index, message.number, message.role)
