@@ -71,6 +71,7 @@ def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterato
             resources,
             options.full,
             options.benchmark,
+            request.node.get_closest_marker("benchmark") is not None,
             options.capture_router,
         )
         yield lab

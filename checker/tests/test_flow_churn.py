@@ -20,6 +20,7 @@ def start_mesh(lab: Lab, messages_per_second: int) -> tuple[Network, list[Load]]
     ]
 
 
+@pytest.mark.benchmark
 @pytest.mark.usefixtures("raise_priority")
 def test_evictions_do_not_delay_the_fallback(lab: Lab) -> None:
     network, loads = start_mesh(lab, 40)

@@ -50,6 +50,7 @@ class Lab:
     resources: ExitStack
     is_full: bool
     is_benchmark: bool
+    has_benchmark_marker: bool
     captures_router: bool
     # Measured values, printed at the end of the run.
     figures: dict[str, object] = field(default_factory=dict)
@@ -182,6 +183,7 @@ class Lab:
 
     def check_target(self, name: str, value: float, limit: float) -> None:
         """Reports a figure that depends on free cores. Only `checker/run benchmark` enforces its limit."""
+        assert self.has_benchmark_marker, f"no suite enforces {name}; mark the test `benchmark`"
         self.figures[name] = value
         assert value < limit or not self.is_benchmark, f"{name} is {value:.3f}; the target is under {limit}"
 
