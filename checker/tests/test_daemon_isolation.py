@@ -152,7 +152,8 @@ def test_refused_connection_with_a_lingering_socket_delays_no_attach(lab: Lab) -
     daemon.start_client("first")
     stream, _ = open_connection(lab, host, open_listener(lab, host))
     daemon.stop()
-    connections = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(CONNECTIONS_PER_USER)]
+    connection_count = CONNECTIONS_PER_USER + 1
+    connections = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(connection_count)]
     for connection in connections:
         lab.resources.enter_context(connection).settimeout(20)
         connection.connect(str(daemon.socket_path))

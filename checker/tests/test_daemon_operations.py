@@ -15,7 +15,7 @@ from test_host_policy import set_firewall_rule
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, by_address, mix_lengths
+from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import PORT, Host
 from tframe_checker.record import CONFIRMED_FRAMED
 
@@ -246,3 +246,32 @@ def test_latency_histogram_has_the_replies_of_a_server(lab: Lab) -> None:
     sample = r'tframe_latency_seconds_count{.*size="reply"} 1\n'
     fetch_metrics = partial(daemon.host.namespace.fetch_page, METRICS_PORT, "/metrics")
     lab.cluster.wait_until(lambda: re.search(sample, fetch_metrics()), 5, "sample of the reply")
+
+
+def test_stopped_client_does_not_suspend_the_others_during_a_drain(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    daemon = Daemon(lab, network.hosts[0], options="--drain-timeout-ms 60000")
+    client, stopped = daemon.start_client("client"), daemon.start_client("stopped", PORT + 1)
+    server = cluster.start_process("server", network.hosts[1])
+    stopped.stop()
+    cluster.run_for(0.2)
+    daemon.is_running = False
+    daemon.child.terminate()
+    cluster.wait_until(lambda: not daemon.socket_path.exists(), 10, "removal of the socket")
+    cluster.run_for(0.2)
+    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
+    stopped.resume()
+    cluster.wait_until(lambda: daemon.child.poll() == 0, 20, "end of the drain")
+
+
+def test_sends_by_name_wait_for_the_next_daemon(lab: Lab) -> None:
+    daemon, pair = start_attached_pair(lab, lab.create_network())
+    destination = by_name(pair.server)
+    daemon.drain()
+    lab.cluster.run_for(0.1)
+    indices = [lab.cluster.send(pair.client, destination, 100, 20_000)]
+    daemon.start()
+    for _ in range(10):
+        lab.cluster.run_for(0.05)
+        indices.append(lab.cluster.send(pair.client, destination, 100, 20_000))
+    assert {lab.cluster.wait_for_outcome(index).event for index in indices} == {"confirmed"}

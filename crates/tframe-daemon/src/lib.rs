@@ -81,6 +81,8 @@ pub struct Daemon {
     stop_signal: Arc<Signal>,
     listener_thread: Option<JoinHandle<()>>,
     metrics_server: Option<MetricsServer>,
+    /// Each client that has not answered since `prepare_drain` holds a clone.
+    ping_token: Arc<()>,
 }
 
 fn check_config(config: &Config) -> Result<(), ConfigError> {
@@ -186,6 +188,7 @@ impl Daemon {
             Ok(Self {
                 server,
                 stop_signal,
+                ping_token: Arc::default(),
                 listener_thread,
                 metrics_server,
             })
@@ -198,6 +201,19 @@ impl Daemon {
         self.server.broadcast_task(|| Task::ReconnectAll);
     }
 
+    /// Leaves the socket and the metrics address to a successor, and pings the clients, which are still served.
+    /// A stopped client would keep the drained ones waiting for this daemon's exit.
+    pub fn prepare_drain(&mut self) {
+        self.stop_listening();
+        self.server
+            .broadcast_task(|| Task::Ping(self.ping_token.clone()));
+    }
+
+    /// Returns how many clients have not answered since [`prepare_drain`](Self::prepare_drain).
+    pub fn count_stopped_clients(&self) -> usize {
+        Arc::strong_count(&self.ping_token) - 1
+    }
+
     /// Leaves the socket and the metrics address to a successor, and has each client finish its
     /// messages within `timeout`. Their new sends wait for that successor.
     pub fn begin_drain(&mut self, timeout: Duration) {
@@ -206,9 +222,9 @@ impl Daemon {
         self.server.broadcast_task(|| Task::Drain(deadline));
     }
 
-    /// Returns whether a client is attached.
+    /// Returns whether a client other than the stopped ones is attached.
     pub fn has_clients(&self) -> bool {
-        self.server.has_clients()
+        self.server.count_clients() > self.count_stopped_clients()
     }
 
     fn stop_listening(&mut self) {

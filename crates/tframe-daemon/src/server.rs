@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::panic::resume_unwind;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ use crate::client_device::{ClientDevice, PacketQueue};
 use crate::devices::{DeviceEntry, DeviceTable, SharedDevice};
 use crate::worker::{self, Client, StatusFilter, Task, WorkerHandle};
 
+/// The attached endpoints and the requests in progress each have these limits.
 const MAX_CONNECTIONS: usize = 2048;
 const MAX_CONNECTIONS_PER_USER: usize = 512;
 /// How long accepting stops after an error such as the descriptor limit.
@@ -34,6 +35,7 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Caller {
     pub(crate) process_id: i32,
     pub(crate) user_id: u32,
+    is_attached: AtomicBool,
     rejection_count: Arc<AtomicU64>,
 }
 
@@ -57,6 +59,21 @@ impl Caller {
             );
         }
     }
+}
+
+/// Fails if `user_id` may not have another attached endpoint, or another request.
+fn check_limits(callers: &[Weak<Caller>], user_id: u32, is_attached: bool) -> io::Result<()> {
+    let others = (callers.iter().filter_map(Weak::upgrade))
+        .filter(|other| other.is_attached.load(Ordering::Relaxed) == is_attached);
+    if others.clone().count() < MAX_CONNECTIONS
+        && others.filter(|other| other.user_id == user_id).count() < MAX_CONNECTIONS_PER_USER
+    {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "the limit is {MAX_CONNECTIONS_PER_USER} {} per user and {MAX_CONNECTIONS} in total",
+        if is_attached { "endpoints" } else { "requests" }
+    )))
 }
 
 type AcquiredDevice = (Arc<DeviceEntry>, Arc<SharedDevice>);
@@ -171,8 +188,8 @@ impl Server {
         })
     }
 
-    pub(crate) fn has_clients(&self) -> bool {
-        self.workers.iter().any(|worker| worker.count_clients() > 0)
+    pub(crate) fn count_clients(&self) -> usize {
+        self.workers.iter().map(WorkerHandle::count_clients).sum()
     }
 
     pub(crate) fn stop_workers(&self) {
@@ -184,19 +201,13 @@ impl Server {
         let caller = Arc::new(Caller {
             process_id,
             user_id,
+            is_attached: false.into(),
             rejection_count: self.rejection_count.clone(),
         });
         let mut callers = self.callers.lock();
         callers.retain(|other| other.strong_count() > 0);
-        let user_count = callers
-            .iter()
-            .filter_map(Weak::upgrade)
-            .filter(|other| other.user_id == user_id)
-            .count();
-        if callers.len() >= MAX_CONNECTIONS || user_count >= MAX_CONNECTIONS_PER_USER {
-            caller.report_error(&io::Error::other(format!(
-                "the limit is {MAX_CONNECTIONS_PER_USER} connections per user and {MAX_CONNECTIONS} in total"
-            )));
+        if let Err(error) = check_limits(&callers, user_id, false) {
+            caller.report_error(&error);
             return Ok(());
         }
         callers.push(Arc::downgrade(&caller));
@@ -258,9 +269,17 @@ impl Server {
             .min_by_key(|(_, worker)| worker.count_clients())
             .expect("the daemon has a worker");
         let packets = Arc::new(PacketQueue::new(worker_index, worker.get_signal()));
+        let admission = check_limits(&selection_guard, caller.user_id, true);
+        caller
+            .is_attached
+            .store(admission.is_ok(), Ordering::Relaxed);
         drop(selection_guard);
         let mut device_entry = None;
         let open_device = || {
+            if let Err(error) = admission {
+                tframe_io::run_without_linger(|| drop(listeners));
+                return Err(error);
+            }
             // This thread serves only this request. If it stays outside, the client gets no dial ports.
             let namespace = listeners.first().filter(|_| listeners.len() > 1 && !self.config.tcp_only)
                 .map_or(Ok(None), tframe_io::enter_namespace).unwrap_or_else(|error| {
@@ -338,6 +357,21 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn attached_endpoints_leave_room_for_status_requests() {
+        let callers = [(); MAX_CONNECTIONS_PER_USER].map(|()| {
+            Arc::new(Caller {
+                is_attached: true.into(),
+                ..Caller::default()
+            })
+        });
+        let references = callers.each_ref().map(Arc::downgrade);
+        check_limits(&references, 0, false).unwrap();
+        check_limits(&references, 1, true).unwrap();
+        check_limits(&references[1..], 0, true).unwrap();
+        check_limits(&references, 0, true).unwrap_err();
+    }
 
     #[test]
     fn status_request_waits_only_for_those_of_its_user() {

@@ -264,3 +264,53 @@ fn handles_wait_at_the_limits_of_each_daemon() {
         check_limit(limit);
     }
 }
+
+#[test]
+fn handler_makes_a_call_during_the_daemons_drain() {
+    let mut host = Host::start();
+    let (proxy, neighbour) = (host.bind_endpoint(), host.bind_endpoint());
+    let [client, backend] = [(); 2].map(|()| {
+        let endpoint = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
+        endpoint.with_timeout(TIMEOUT)
+    });
+    let call = client.call(proxy.get_info().address, b"outer").unwrap();
+    let request = proxy.recv_timeout(TIMEOUT).unwrap();
+    let daemon = host.daemon.as_mut().unwrap();
+    daemon.begin_drain(6 * TIMEOUT);
+    std::thread::sleep(Duration::from_millis(500));
+
+    // The draining daemon cannot deliver this one.
+    let receipt = proxy.send(neighbour.get_info().address, b"later").unwrap();
+    let nested_call = proxy
+        .call(backend.get_info().address, &[7; 100_000])
+        .unwrap();
+    let nested_request = backend.recv_timeout(TIMEOUT).unwrap();
+    backend.reply(&nested_request, b"reply").unwrap();
+    proxy.reply(&request, &nested_call.wait().unwrap()).unwrap();
+    assert_eq!(call.wait().unwrap(), b"reply"[..]);
+    let deadline = Instant::now() + TIMEOUT;
+    while daemon.has_clients() {
+        assert!(Instant::now() < deadline, "the drain has not ended");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    host.restart_daemon();
+    assert_eq!(neighbour.recv_timeout(TIMEOUT).unwrap().data, b"later"[..]);
+    receipt.wait().unwrap();
+}
+
+/// See journal/bug-nested-call-stalls-daemon-restart.md.
+#[test]
+#[should_panic(expected = "the nested call waits for the end of the drain")]
+fn handler_calls_a_client_of_the_same_daemon_during_its_drain() {
+    let mut host = Host::start();
+    let (proxy, backend) = (host.bind_endpoint(), host.bind_endpoint());
+    let client = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
+    let _call = client.call(proxy.get_info().address, b"outer").unwrap();
+    let _request = proxy.recv_timeout(TIMEOUT).unwrap();
+    host.daemon.as_mut().unwrap().begin_drain(TIMEOUT);
+    std::thread::sleep(Duration::from_secs(1));
+    let _nested_call = proxy.call(backend.get_info().address, b"inner").unwrap();
+    let nested_request = backend.recv_timeout(Duration::from_secs(1));
+    host.daemon = None;
+    nested_request.expect("the nested call waits for the end of the drain");
+}

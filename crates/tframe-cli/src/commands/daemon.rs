@@ -72,13 +72,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     tracing::info!("draining");
     let timeout = Duration::from_millis(args.drain_timeout_ms.into());
-    let deadline = Instant::now() + timeout + EXIT_GRACE;
-    daemon.begin_drain(timeout);
-    while daemon.has_clients()
-        && Instant::now() < deadline
-        && signals.pending().all(|signal| signal == SIGHUP)
-    {
-        std::thread::sleep(DRAIN_POLL_INTERVAL);
+    // Returns false after a second signal.
+    let mut wait_while = |timeout: Duration, condition: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + timeout;
+        while condition() && Instant::now() < deadline {
+            if signals.pending().any(|signal| signal != SIGHUP) {
+                return false;
+            }
+            std::thread::sleep(DRAIN_POLL_INTERVAL);
+        }
+        true
+    };
+    daemon.prepare_drain();
+    if wait_while(timeout.max(EXIT_GRACE), &|| {
+        daemon.count_stopped_clients() > 0
+    }) {
+        daemon.begin_drain(timeout);
+        wait_while(timeout + EXIT_GRACE, &|| daemon.has_clients());
     }
     Ok(())
 }

@@ -96,6 +96,8 @@ pub(crate) enum Task {
         StatusFilter,
         mpsc::Sender<(Nanos, Nanos, Vec<ClientStatus>)>,
     ),
+    /// Each client keeps a clone until it answers.
+    Ping(Arc<()>),
     /// With the deadline.
     Drain(Nanos),
     ReconnectAll,
@@ -243,6 +245,11 @@ impl Worker {
                     let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
                     let cpu_ns = (cpu_time.tv_sec * 1_000_000_000 + cpu_time.tv_nsec) as Nanos;
                     _ = sender.send((self.busy_ns, cpu_ns, self.list_clients(filter)))
+                }
+                Task::Ping(token) => {
+                    for (_, client) in &mut self.clients {
+                        client.endpoint.request_ping(token.clone());
+                    }
                 }
                 Task::Drain(deadline) => {
                     self.drain_deadline = Some(deadline);

@@ -256,3 +256,41 @@ fn replies_that_await_a_lease_renewal_take_no_send_capacity() {
     let failure = expiring.send(peer_id, b"").unwrap().wait().unwrap_err();
     assert_eq!(failure.reason, FailureReason::Timeout);
 }
+
+#[test]
+fn reply_that_expires_in_the_command_queue_fails_its_call() {
+    let config = Config::default();
+    let mut worker = Worker::new(0, mpsc::channel().1, &config).unwrap();
+    let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
+    let mut poller = attach_client(&mut worker, &config, packets, None);
+    let mut wait_for_event = |poller: &mut Poller| loop {
+        poller.poll();
+        worker.run_round();
+        match poller.poll_event() {
+            None | Some(Event::Peer { .. }) => {}
+            Some(event) => break event,
+        }
+    };
+    let build_options = |tag, timeout_ns| SendOptions { tag, timeout_ns };
+    let address = poller.get_info().address;
+    poller
+        .call(address, b"request", build_options(1, 20_000_000_000))
+        .unwrap();
+    let Event::Message(request) = wait_for_event(&mut poller) else {
+        panic!("expected the request");
+    };
+    poller
+        .reply(request.id, b"reply", build_options(2, 1_000_000))
+        .unwrap();
+    poller.flush();
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    let mut failures = [(); 2].map(|()| match wait_for_event(&mut poller) {
+        Event::Failed { tag, reason, .. } => (tag, reason),
+        event => panic!("expected a failure, got {event:?}"),
+    });
+    failures.sort_by_key(|failure| failure.0);
+    assert_eq!(
+        failures,
+        [(1, FailureReason::ReplyFailed), (2, FailureReason::Timeout)]
+    );
+}

@@ -77,6 +77,8 @@ pub(super) struct Connection {
     has_backlog: bool,
     /// Whether the daemon has announced its exit, so that the engine accepts only replies.
     pub(super) is_draining: bool,
+    /// That of a [`DaemonMessage::ReleaseSends`] which has not been carried out.
+    pub(super) release_deadline: Option<Nanos>,
     arena: Arena,
     /// Those that this engine has learned.
     pub(super) fences: Vec<FencedPeer>,
@@ -112,6 +114,7 @@ impl Connection {
             peers: FxHashMap::default(),
             has_backlog: false,
             is_draining: false,
+            release_deadline: None,
             arena: Arena::default(),
             fences: Vec::new(),
             dialled_peers: BTreeMap::new(),
@@ -132,6 +135,10 @@ impl Connection {
 
     fn has_unsent_commands(&self) -> bool {
         self.commands.has_overflow() || self.long_commands.get_unsent_bytes() > 0
+    }
+
+    pub(super) fn list_peer_names(&self) -> impl Iterator<Item = String> {
+        self.peers.values().map(|(_, peer)| peer.name.clone())
     }
 
     pub(super) fn has_peer(&self, name: &str) -> bool {
@@ -255,11 +262,13 @@ impl Connection {
                     tag,
                     reason,
                     delivery,
-                } => sends.resolve_send(tag).map(|tag| Event::Failed {
-                    tag,
-                    reason,
-                    delivery,
-                }),
+                } => sends
+                    .resolve_failure(tag, reason, delivery)
+                    .map(|tag| Event::Failed {
+                        tag,
+                        reason,
+                        delivery,
+                    }),
                 Completion::Notice(notice) => self.handle_notice(notice, sends, events),
             };
             events.extend(event.map(|event| (event, false)));
@@ -333,6 +342,7 @@ impl Connection {
                     .insert(peer.get_index(), (peer, identity.clone()));
                 self.forced_peers
                     .handle_peer(&identity.name, &mut self.commands);
+                sends.handle_peer(&identity.name);
                 return Some(Event::Peer {
                     peer,
                     identity,
@@ -376,6 +386,7 @@ impl Connection {
                     self.commands.push(Command::ShutDown { deadline });
                     self.flush();
                 }
+                DaemonMessage::ReleaseSends { deadline } => self.release_deadline = Some(deadline),
                 DaemonMessage::Ping => self.unsent.push_back((ClientMessage::Wake, None)),
                 DaemonMessage::Dial {
                     stream,

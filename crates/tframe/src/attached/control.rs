@@ -46,6 +46,8 @@ pub(super) enum DaemonMessage {
     },
     /// The daemon exits by this time. The client shuts its engine down, and keeps new sends for the next.
     Drain { deadline: Nanos },
+    /// That drain may depend on those sends. The client submits them, and shuts its engine down again.
+    ReleaseSends { deadline: Nanos },
 }
 
 /// What an attached client sends to the daemon.

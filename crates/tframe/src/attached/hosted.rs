@@ -27,6 +27,9 @@ const PING_NS: Nanos = SUSPENSION_NS / 4;
 /// No pass runs later than this after a check that the client holds its ports. A port's next owner is
 /// silent for much longer after its bind.
 const PORT_CHECK_INTERVAL_NS: Nanos = 20_000_000;
+/// A drain that lasts this long takes the sends that its client keeps, and then does so at this interval.
+const RELEASE_DELAY_NS: Nanos = 100_000_000;
+const RELEASE_INTERVAL_NS: Nanos = 10_000_000;
 /// Control messages read per pass.
 const CONTROL_BATCH_LENGTH: usize = 8;
 
@@ -48,8 +51,11 @@ pub struct HostedEndpoint {
     descriptors: Vec<OwnedFd>,
     heard_at: Nanos,
     port_check_at: Nanos,
-    /// The deadline of a [`DaemonMessage::Drain`] that has not been sent.
-    drain_deadline: Option<Nanos>,
+    drain_deadline: Nanos,
+    /// A message of the drain that has not fitted the socket.
+    drain_message: Option<DaemonMessage>,
+    release_at: Nanos,
+    ping_token: Option<Arc<()>>,
     is_ping_sent: bool,
     is_suspended: bool,
     is_control_readable: bool,
@@ -105,7 +111,10 @@ impl HostedEndpoint {
             descriptors: Vec::new(),
             heard_at: read_clock(),
             port_check_at: 0,
-            drain_deadline: None,
+            drain_deadline: Nanos::MAX,
+            drain_message: None,
+            release_at: Nanos::MAX,
+            ping_token: None,
             is_ping_sent: false,
             is_suspended: false,
             is_control_readable: false,
@@ -211,12 +220,18 @@ impl HostedEndpoint {
         } else if now - self.heard_at >= PING_NS && !self.is_ping_sent {
             self.is_ping_sent = self.control.send_message(&DaemonMessage::Ping, &[])?;
         }
-        if let Some(deadline) = self.drain_deadline
-            && self
-                .control
-                .send_message(&DaemonMessage::Drain { deadline }, &[])?
+        self.ping_token.take_if(|_| now - self.heard_at < PING_NS);
+        if now >= self.release_at {
+            self.release_at = now + RELEASE_INTERVAL_NS;
+            if self.drain_message.is_none() && self.poller.engine.admit_nested_sends(now) {
+                let deadline = self.drain_deadline;
+                self.drain_message = Some(DaemonMessage::ReleaseSends { deadline });
+            }
+        }
+        if let Some(message) = &self.drain_message
+            && self.control.send_message(message, &[])?
         {
-            self.drain_deadline = None;
+            self.drain_message = None;
         }
         self.is_suspended = now - self.heard_at >= SUSPENSION_NS;
         if self.is_suspended {
@@ -256,7 +271,10 @@ impl HostedEndpoint {
         } else if has_unsent_dials || self.queues.has_unsent_completions() {
             self.poller.get_wake_time().min(now + FULL_QUEUE_RETRY_NS)
         } else {
-            self.poller.get_wake_time().min(renewal_deadline)
+            self.poller
+                .get_wake_time()
+                .min(renewal_deadline)
+                .min(self.release_at)
         };
         Ok(is_busy)
     }
@@ -320,9 +338,16 @@ impl HostedEndpoint {
         self.poller.is_closed() && !self.queues.has_unsent_completions()
     }
 
+    /// Keeps `token` until there is a recent sign that the client runs.
+    pub fn request_ping(&mut self, token: Arc<()>) {
+        (self.ping_token, self.wake_time) = (Some(token), 0);
+    }
+
     /// Asks the client to shut its engine down by `deadline`.
     pub fn request_drain(&mut self, deadline: Nanos) {
-        (self.drain_deadline, self.wake_time) = (Some(deadline), 0);
+        self.drain_message = Some(DaemonMessage::Drain { deadline });
+        self.release_at = read_clock() + RELEASE_DELAY_NS;
+        (self.drain_deadline, self.wake_time) = (deadline, 0);
     }
 
     /// See [`Poller::reconnect_all`](crate::Poller::reconnect_all).

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use tframe_proto::{Delivery, Event, FailureReason, Limits, Nanos};
 
 use crate::interface::{Command, Operation, Target};
@@ -15,11 +16,15 @@ const MIN_SCAN_INTERVAL_NS: Nanos = 1_000_000;
 const SCAN_INTERVAL_PER_SEND_NS: Nanos = 30;
 /// An index of tags is dropped once it has grown by its initial length and this many entries.
 const MIN_INDEX_GROWTH: usize = 1024;
+/// How long after a reattachment the earlier engine's peers are expected to connect.
+const RECONNECTION_TIMEOUT_NS: Nanos = 5_000_000_000;
 
 pub(super) enum SendState {
     /// It waits for a daemon, with its operation, fail-fast setting and payload.
     Unsent(Box<(Operation, bool, Bytes)>),
     Submitted,
+    /// A draining engine has it as a fail-fast send. If it reaches no peer, it is `Unsent` again.
+    Released(Box<(Operation, bool, Bytes)>),
     /// A call whose reply went back to the daemon.
     Requeued,
     /// The application has been told of the timeout. The send keeps its charge while the daemon has it.
@@ -40,7 +45,7 @@ impl OpenSend {
     fn build_failure(&self, reason: FailureReason) -> Option<Event> {
         let delivery = match self.state {
             SendState::Unsent(_) => Delivery::No,
-            SendState::Submitted => Delivery::Unknown,
+            SendState::Submitted | SendState::Released(_) => Delivery::Unknown,
             SendState::Requeued => Delivery::Yes,
             SendState::Expired => return None,
         };
@@ -67,6 +72,10 @@ pub(super) struct OpenSends {
     has_deferred: bool,
     /// A cancellation builds it, so that other applications do not pay for it.
     tag_index: Option<TagIndex>,
+    /// The peers of earlier engines that the current one does not know yet. Sends to them stay `Unsent`.
+    awaited_names: FxHashSet<String>,
+    /// Until when that applies to new sends.
+    names_awaited_until: Nanos,
 }
 
 impl OpenSends {
@@ -77,6 +86,8 @@ impl OpenSends {
             expired_count: 0,
             has_deferred: false,
             tag_index: None,
+            awaited_names: FxHashSet::default(),
+            names_awaited_until: 0,
         }
     }
 
@@ -88,6 +99,49 @@ impl OpenSends {
                 .get_charge()
                 .is_some_and(|charge| charge.length > limits.max_message_bytes)
         })
+    }
+
+    /// Reports the end of an engine that knew the peers with `names`.
+    pub(super) fn await_names(&mut self, now: Nanos, names: impl Iterator<Item = String>) {
+        if now >= std::mem::replace(&mut self.names_awaited_until, Nanos::MAX) {
+            self.awaited_names.clear();
+        }
+        self.awaited_names.extend(names);
+    }
+
+    pub(super) fn record_reattachment(&mut self, now: Nanos) {
+        self.names_awaited_until = now + RECONNECTION_TIMEOUT_NS;
+    }
+
+    pub(super) fn is_name_awaited(&self, now: Nanos, name: &str) -> bool {
+        now < self.names_awaited_until && self.awaited_names.contains(name)
+    }
+
+    /// Reports that the engine knows a peer with `name`.
+    pub(super) fn handle_peer(&mut self, name: &str) {
+        self.has_deferred |= self.awaited_names.remove(name);
+    }
+
+    /// Like [`resolve_send`](Self::resolve_send), for a failure.
+    pub(super) fn resolve_failure(
+        &mut self,
+        tag: u64,
+        reason: FailureReason,
+        delivery: Delivery,
+    ) -> Option<u64> {
+        if matches!(
+            (reason, delivery),
+            (
+                FailureReason::Unreachable | FailureReason::Closed,
+                Delivery::No
+            )
+        ) && let send = &mut self.table.get_mut(tag)?.state
+            && let SendState::Released(unsent) = &send.state
+        {
+            send.state = SendState::Unsent(unsent.clone());
+            return None;
+        }
+        self.resolve_send(tag)
     }
 
     /// Returns the tag by which the daemon knows the send.
@@ -133,6 +187,10 @@ impl OpenSends {
 
     /// Removes a send to `target` that still waits for a daemon, and returns its failure.
     pub(super) fn cancel_unsent(&mut self, tag: u64, target: &Target) -> Option<Event> {
+        // The engine may have failed it already, and then ignores the cancellation.
+        if let state @ SendState::Released(_) = &mut self.table.get_mut(tag)?.state.state {
+            *state = SendState::Submitted;
+        }
         self.table
             .get_mut(tag)
             .filter(|entry| entry.state.is_unsent() && entry.target == *target)?;
@@ -211,27 +269,38 @@ impl OpenSends {
         failures
     }
 
-    /// Returns the submissions that have waited for a daemon.
-    pub(super) fn take_unsent(&mut self) -> impl Iterator<Item = (Command, Bytes)> {
-        self.table.iter_mut().filter_map(|entry| {
+    /// Returns the submissions that have waited, for an engine that `is_draining` or not.
+    pub(super) fn take_unsent(
+        &mut self,
+        is_draining: bool,
+    ) -> impl Iterator<Item = (Command, Bytes)> {
+        let awaited_names = &self.awaited_names;
+        self.table.iter_mut().filter_map(move |entry| {
             let SendEntry {
                 tag,
                 target,
                 state: send,
                 ..
             } = entry;
-            let SendState::Unsent(unsent) =
-                std::mem::replace(&mut send.state, SendState::Submitted)
-            else {
+            let SendState::Unsent(unsent) = &send.state else {
                 return None;
             };
-            let (operation, is_fail_fast, payload) = *unsent;
+            let (operation, is_fail_fast, payload) = (**unsent).clone();
+            if !is_fail_fast
+                && matches!(target, Target::Name(name) if awaited_names.contains(&**name))
+            {
+                return None;
+            }
+            send.state = match is_draining {
+                true => SendState::Released(unsent.clone()),
+                false => SendState::Submitted,
+            };
             let command = Command::Submit {
                 operation,
                 target: target.clone(),
                 tag: *tag,
                 deadline: send.deadline,
-                is_fail_fast,
+                is_fail_fast: is_fail_fast || is_draining,
             };
             Some((command, payload))
         })

@@ -41,6 +41,8 @@ pub(super) struct ControlPlane {
     pub actions: VecDeque<Action>,
     pub is_forced_tcp: bool,
     pub shutdown_deadline: Option<Nanos>,
+    /// See `Engine::admit_nested_sends`.
+    pub admits_nested_sends: bool,
     /// Once the drain is overdue, when it stops waiting for the device to take its last packets.
     pub closing_deadline: Option<Nanos>,
     pub ready_at: Nanos,
@@ -64,6 +66,7 @@ impl ControlPlane {
             actions: VecDeque::new(),
             is_forced_tcp: false,
             shutdown_deadline: None,
+            admits_nested_sends: false,
             closing_deadline: None,
             ready_at: now
                 + if has_no_predecessor {

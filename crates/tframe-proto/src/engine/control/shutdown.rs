@@ -20,7 +20,27 @@ impl Engine {
                 }
             }
         }
-        self.control.drain_check_at = now;
+        (
+            self.control.drain_check_at,
+            self.control.admits_nested_sends,
+        ) = (now, false);
+    }
+
+    /// If the drain waits for a peer's messages, whose handlers may wait for sends of their own, accepts
+    /// sends and stays open until the next [`shut_down`](Self::shut_down). Returns whether that has begun.
+    pub fn admit_nested_sends(&mut self, now: Nanos) -> bool {
+        let has_begun = !self.control.admits_nested_sends
+            && self
+                .control
+                .shutdown_deadline
+                .is_some_and(|deadline| now < deadline)
+            && self.data.subflows.iter().any(|subflow| {
+                subflow.session.get_path().is_some()
+                    && !subflow.session.is_peer_drained()
+                    && subflow.has_open_work(now)
+            });
+        self.control.admits_nested_sends |= has_begun;
+        has_begun
     }
 
     /// Resets every flow of an engine that is about to be dropped. Its peers dial at once instead of
@@ -115,6 +135,7 @@ impl Engine {
         // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(
             !has_sessions
+                && (is_overdue || !self.control.admits_nested_sends)
                 && self.delivery.send_budget.get_usage() == Usage::default()
                 && !self.control.handshakes.has_unfinished()
                 && std::sync::Arc::strong_count(&self.control.binding_guard) == 1

@@ -63,6 +63,9 @@ impl AttachedPoller {
         }
         self.counters.messages_accepted += 1;
         let (deadline, is_fail_fast) = (now.saturating_add(options.timeout_ns), self.is_fail_fast);
+        let is_deferred = is_deferred
+            || (!is_fail_fast
+                && matches!(&target, Target::Name(name) if self.sends.is_name_awaited(now, name)));
         let connection = self
             .connection
             .as_mut()
@@ -360,6 +363,7 @@ impl AttachedPoller {
         destination: impl Into<Destination<'a>>,
     ) -> Option<usize> {
         match destination.into() {
+            Destination::Name(name) if self.sends.is_name_awaited(read_clock(), name) => Some(0),
             Destination::Name(name) => self.connection.as_ref()?.has_peer(name).then_some(0),
             Destination::Peer(_) => Some(0),
             // Only the engine knows which addresses it has a path to.

@@ -148,7 +148,7 @@ fn wait_for_daemon(
 
 #[cold]
 fn submit_unsent(sends: &mut OpenSends, connection: &mut Connection) {
-    for (command, payload) in sends.take_unsent() {
+    for (command, payload) in sends.take_unsent(connection.is_draining) {
         (connection.commands).push_with_payload(command, Payload::Shared(&payload));
     }
 }
@@ -263,6 +263,12 @@ impl AttachedPoller {
             if self.sends.end_deferral() && !connection.is_draining {
                 submit_unsent(&mut self.sends, connection);
             }
+            if let Some(deadline) = connection.release_deadline.take() {
+                submit_unsent(&mut self.sends, connection);
+                let deadline = deadline.min(self.shutdown_deadline.unwrap_or(Nanos::MAX));
+                connection.commands.push(Command::ShutDown { deadline });
+                connection.flush();
+            }
             if !is_open || result.is_err() || now >= self.get_shutdown_limit() {
                 self.detach();
                 is_busy = true;
@@ -307,6 +313,8 @@ impl AttachedPoller {
                 == Ok(true)
             {}
             self.history.attach_count += 1;
+            self.sends
+                .await_names(read_clock(), connection.list_peer_names());
             self.dialled_peers = connection.dialled_peers;
             self.forced_peers = connection.forced_peers;
             self.fences.extend(connection.fences);
@@ -332,6 +340,7 @@ impl AttachedPoller {
             _ => return self.start_reattachment(),
         };
         self.has_new_limits = true;
+        self.sends.record_reattachment(read_clock());
         let failures = self.sends.set_limits(&connection.acceptance.get_limits());
         self.queue_failures(failures);
         connection
