@@ -3,14 +3,24 @@
 **Found by** a model-run load test. 60 senders offered 600,000 calls/s to one engine that answers about 300,000. The excess was refused, and the median call took 0.1 s, but p99 was 1.35 to 1.44 s in six runs. No
 accepted call failed.
 
-**Cause.** By reading, three rules let a queue fill to its peer's limit of 8,192 messages, which is 1.4 s of work at a sixtieth of the engine:
+**Cause.** A trace shows that the queues stand at the senders. Refusal by delay starts after 0.4 s of growth, when each has about 3,200 open calls. The flows' shares of the engine differ, and the slowest need
+1.4 s for those. Three further rules let some queues reach their limit of 8,192 messages:
 
-- Refusal by delay starts only after 0.4 s of growth.
-- A queue that reaches its limit within 0.2 s counts as a closed loop, and is never refused by delay.
-- A flow that is silent for 50 ms counts as paused, and refuses nothing by delay for a second.
+- A queue that reaches its limit within 0.2 s counts as a closed loop.
+- A flow that is not served for 50 ms counts as paused.
+- A sender's queue whose measured rate would miss the timeout is served newest first instead.
 
-**Why it is open.** Each rule protects closed loops and pauses, and earlier starts refused those ([overload.md](overload.md)). The present start is [still too early for some](bug-closed-loop-refused-by-slow-reader.md).
-A start after 0.1 s, in virtual time, gave a longest wait of 120 ms at twice the capacity, but still 819 ms at ten times. It was not kept, because it would also refuse closed loops that take 0.1 to 0.4 s to reach
-their limit. The third rule was not examined. A shorter timeout or a lower `short_messages_per_peer` bounds the wait.
+| Attempt, wall-clock, three runs each | p99 |
+| --- | --- |
+| None | 1.37 to 1.52 s |
+| No flow counts as paused | 1.40 to 1.50 s |
+| Also a start after 0.1 s | 0.85 to 1.26 s |
+| After 30 ms | 0.38 to 0.61 s |
 
-**Test.** `messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms` is the expected failure for the first two rules, in virtual time.
+In virtual time, a start after 0.1 s gave a longest wait of 120 ms at twice the capacity, but still 819 ms at ten times.
+
+**Why it is open.** At ten times the capacity a queue holds 200 ms of work after 22 ms, when nothing tells it from a burst or from the start of a closed loop. So the bound needs either refusals of those
+([overload.md](overload.md), [bug-closed-loop-refused-by-slow-reader.md](bug-closed-loop-refused-by-slow-reader.md)), or the shedding of messages that can finish, which the documents exclude.
+A shorter timeout or a lower `short_messages_per_peer` bounds the wait.
+
+**Test.** `messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms` is the expected failure, in virtual time.
