@@ -15,6 +15,9 @@ use crate::timeouts::{
 
 /// Headers at an MTU of 1,500 bytes.
 const WIRE_BYTES_PER_BYTE: f64 = 1538.0 / 1448.0;
+/// Committed bytes count this many times against a new message. Hosts that answer grants slowly share the
+/// link almost equally, so a start also delays the messages that are nearer to their deadlines.
+const COMMITMENT_FACTOR: usize = 3;
 
 /// When a message entered a queue, and when it must have left it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,7 +86,7 @@ impl TransferTime {
         committed_bytes: usize,
         times: QueueTimes,
     ) -> bool {
-        let duration = self.compute_duration(committed_bytes + length);
+        let duration = self.compute_duration(COMMITMENT_FACTOR * committed_bytes + length);
         let spare_ns = times
             .get_max_wait()
             .saturating_sub(self.compute_duration(length));

@@ -197,6 +197,8 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sim::SimOptions;
+    use crate::sim::cost::Device;
 
     #[test]
     fn senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput() {
@@ -238,9 +240,26 @@ mod tests {
         assert!(figures.iter().all(Figure::is_met), "{figures:?}");
     }
 
+    #[test]
+    fn long_messages_of_slow_hosts_fill_an_overloaded_link() {
+        let slow_hosts = SimOptions {
+            device: Device::Packet,
+            cost_scale: 10.0,
+            stated_gbps: Some(0.0),
+            ..SimOptions::default()
+        };
+        let figures = run_overload_with(MANY_LONG_SENDERS, slow_hosts);
+        assert!(figures.iter().all(Figure::is_met), "{figures:?}");
+    }
+
     fn run_overload(overload: Overload) -> Vec<Figure> {
+        run_overload_with(overload, SimOptions::default())
+    }
+
+    fn run_overload_with(overload: Overload, sim: SimOptions) -> Vec<Figure> {
         let mut options = ScenarioOptions {
             seed: 1,
+            sim,
             ..ScenarioOptions::default()
         };
         (options.sim.engines, options.sim.threads) = (Some(1), Some(1));

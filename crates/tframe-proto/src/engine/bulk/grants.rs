@@ -199,6 +199,14 @@ impl GrantScheduler {
                     });
                     subflows.mark_ready(index);
                     self.update_grant_lists(index, subflows);
+                    // The grant may have moved the peer ahead of those that this pass has visited.
+                    if self.waiting[..position]
+                        .iter()
+                        .any(|entry| entry.1 == index)
+                    {
+                        committed_bytes += sum_committed_bytes(now, subflows, index, link_state);
+                        position += 1;
+                    }
                 }
             }
         }
