@@ -1,7 +1,4 @@
 //! Finding out whether a new peer is a fenced peer's successor, by who answers at that peer's address.
-//!
-//! Only another endpoint's answer admits the new peer. After silence or a refusal, the address may lead to
-//! that peer, or be about to.
 
 use std::net::SocketAddr;
 
@@ -15,8 +12,18 @@ use crate::timeouts::REDIAL_NS;
 pub const MAX_FENCE_DIALS: usize = 1024;
 /// The oldest check beyond this number is forgotten, and repeated when its candidate next connects.
 const MAX_CHECKS: usize = 1024;
-/// The interval between the dial series for an address, and the longest wait of a fail-fast message.
+/// The interval between the dial series for an address. It is also the longest wait of a fail-fast
+/// message, and for an answer that is not required.
 const CHECK_INTERVAL_NS: Nanos = REDIAL_NS / 2;
+
+/// An address at which a candidate answers only if it is the successor of a fenced peer.
+#[derive(Clone, Copy, Debug)]
+pub struct FenceDial {
+    pub address: SocketAddr,
+    /// Whether only another endpoint's answer admits the candidate. After silence or a refusal, the
+    /// address may lead to the candidate, or be about to.
+    pub requires_answer: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FenceStatus {
@@ -31,14 +38,17 @@ pub enum FenceStatus {
 #[derive(Clone, Copy, Debug, Default)]
 struct DialledAddress {
     next_dial_at: Nanos,
+    /// The latest serial number when the last dial series began.
+    dial_serial: u64,
     /// The serial number of the latest answer.
     answer_serial: u64,
+    refusal_serial: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct FenceCheck {
     started_at: Nanos,
-    /// Answers with a higher serial number count.
+    /// Answers and refusals with a higher serial number count.
     last_serial: u64,
     has_candidate_answered: bool,
 }
@@ -52,16 +62,16 @@ pub struct FenceChecks {
 }
 
 impl FenceChecks {
-    /// Returns whether `incarnation` answers at one of `addresses`. Calls `start_dial` for each address
+    /// Returns whether `incarnation` answers at the address of one of `dials`. Calls `start_dial` for each address
     /// whose dial is due.
     pub fn evaluate_candidate(
         &mut self,
         now: Nanos,
         incarnation: u64,
-        addresses: &[SocketAddr],
+        dials: &[FenceDial],
         mut start_dial: impl FnMut(SocketAddr),
     ) -> FenceStatus {
-        if addresses.is_empty() {
+        if dials.is_empty() {
             return FenceStatus::Unfenced;
         }
         while self.checks.len() > MAX_CHECKS {
@@ -79,14 +89,24 @@ impl FenceChecks {
             return FenceStatus::Fenced;
         }
         let mut is_waiting = false;
-        for &address in addresses {
+        let is_overdue = now >= check.started_at + CHECK_INTERVAL_NS;
+        for &FenceDial {
+            address,
+            requires_answer,
+        } in dials
+        {
             let state = self
                 .addresses
                 .entry(address)
                 .or_insert_with(Default::default);
-            if state.answer_serial <= check.last_serial {
+            let is_vacant = is_overdue || state.refusal_serial > check.last_serial;
+            if state.answer_serial <= check.last_serial && (requires_answer || !is_vacant) {
                 is_waiting = true;
-                if now >= state.next_dial_at {
+                // A new candidate does not wait for the backoff of refused dials.
+                if now >= state.next_dial_at
+                    || (state.refusal_serial > state.dial_serial && !is_vacant)
+                {
+                    state.dial_serial = self.last_serial;
                     state.next_dial_at = now + CHECK_INTERVAL_NS;
                     start_dial(address);
                 }
@@ -94,8 +114,15 @@ impl FenceChecks {
         }
         match is_waiting {
             false => FenceStatus::Unfenced,
-            true if now < check.started_at + CHECK_INTERVAL_NS => FenceStatus::Pending,
+            true if !is_overdue => FenceStatus::Pending,
             true => FenceStatus::Unanswered,
+        }
+    }
+
+    pub fn record_refusal(&mut self, address: SocketAddr) {
+        if let Some(state) = self.addresses.get_mut(&address) {
+            self.last_serial += 1;
+            state.refusal_serial = self.last_serial;
         }
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashlink::{LinkedHashMap, LinkedHashSet};
 use rustc_hash::FxBuildHasher;
 
-use super::fence_checks::MAX_FENCE_DIALS;
+use super::fence_checks::{FenceDial, MAX_FENCE_DIALS};
 use super::incarnation::{Incarnation, Location, PROCESS_BITS, StartTime, is_default_name};
 use super::secret::Secret;
 use crate::Nanos;
@@ -192,14 +192,11 @@ enum Fence {
     Addresses([SocketAddr; 2]),
     /// An address that the peer advertises, whether or not it has answered there.
     Advertised(SocketAddr),
-    /// A translated address at which the peer has answered. Its successor may state other addresses, so
-    /// only a dial reveals it.
+    /// A translated address of the peer. Its successor may state other addresses, so only a dial reveals it.
     Translated {
         address: SocketAddr,
-        /// Whether peers at other IP addresses wait for that dial too. A stranger must not be able to lock
-        /// them out with a silent address, so the application must have chosen it. An advertised one needs
-        /// no such dial, because the successor advertises it too.
-        covers_other_ips: bool,
+        /// Whether the application has chosen the address.
+        is_destination: bool,
     },
 }
 
@@ -431,7 +428,7 @@ impl LocalIdentity {
     }
 
     /// Returns the addresses at which `peer` answers only if it is the successor of a fenced peer.
-    pub fn list_fence_dials(&self, name: &str, peer: &Incarnation) -> Vec<SocketAddr> {
+    pub fn list_fence_dials(&self, name: &str, peer: &Incarnation) -> Vec<FenceDial> {
         if !is_default_name(name, peer.id) {
             return Vec::new();
         }
@@ -442,12 +439,12 @@ impl LocalIdentity {
             .filter_map(|(fence, times)| match *fence {
                 Fence::Translated {
                     address,
-                    covers_other_ips,
-                } if times.covers_start(peer.start, CLOCK_RATE_DIVISOR)
-                    && (covers_other_ips || address.ip() == peer.location.observed_ip) =>
-                {
-                    Some(address)
-                }
+                    is_destination,
+                } if times.covers_start(peer.start, CLOCK_RATE_DIVISOR) => Some(FenceDial {
+                    address,
+                    // A stranger's silent address must not lock out the peers at other IP addresses.
+                    requires_answer: is_destination || address.ip() == peer.location.observed_ip,
+                }),
                 _ => None,
             });
         addresses.take(MAX_FENCE_DIALS).collect()
@@ -461,15 +458,15 @@ fn list_address_fences(
     destinations: &LinkedHashSet<SocketAddr, FxBuildHasher>,
 ) -> Vec<Fence> {
     let mut fences = Vec::from_iter(location.get_advertised_address().map(Fence::Advertised));
-    let dialled_addresses = Vec::from_iter(dialled_addresses);
-    let translated =
-        (dialled_addresses.iter().copied()).filter(|&address| address != location.addresses[1]);
-    fences.extend(translated.map(|address| Fence::Translated {
-        address,
-        covers_other_ips: destinations.contains(&address)
-            && location.get_advertised_address() != Some(address),
-    }));
-    fences.extend(iter_address_keys(location, dialled_addresses).map(Fence::Addresses));
+    for addresses @ [_, address] in iter_address_keys(location, dialled_addresses) {
+        fences.push(Fence::Addresses(addresses));
+        if address != location.addresses[1] {
+            fences.push(Fence::Translated {
+                address,
+                is_destination: destinations.contains(&address),
+            });
+        }
+    }
     fences
 }
 

@@ -349,23 +349,56 @@ fn unanswered_fence_check_delays_only_later_default_names_until_an_answer() {
 }
 
 #[test]
-fn silent_advertised_address_delays_only_peers_at_its_ip_address() {
-    let mut network = Network::default();
-    let receiver = start_translated_process(&mut network, 1);
-    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
-    let predecessor = network.start_process("shard", 2);
-    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
-    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
-    network.processes[receiver].is_partitioned = true;
-    let [unrelated, restarted] = [5, 9].map(|host| network.start_process("", host));
-    network.processes[restarted].source_address = get_address(PUBLIC_HOST);
-    let outcome = network.send_message(unrelated, get_address(2).into(), 10 * MILLISECOND);
-    assert_eq!(outcome, Ok(()));
-    assert!(network.send_to_host(restarted, 2).is_err());
+fn unanswered_advertised_address_locks_out_only_peers_at_its_ip_address() {
+    for (is_closed, timeout_ns) in [(false, SECOND), (true, 100 * MILLISECOND)] {
+        let mut network = Network::default();
+        let receiver = start_translated_process(&mut network, 1);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        let predecessor = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        network.processes[receiver].is_partitioned = true;
+        network.forwarded_address.take_if(|_| is_closed);
+        let [first, second, restarted] = [5, 6, 9].map(|host| network.start_process("", host));
+        for unrelated in [first, second] {
+            let outcome = network.send_message(unrelated, get_address(2).into(), timeout_ns);
+            assert_eq!(outcome, Ok(()), "is_closed is {is_closed}");
+        }
+        network.processes[restarted].source_address = get_address(PUBLIC_HOST);
+        assert!(network.send_to_host(restarted, 2).is_err());
+    }
 }
 
 #[test]
-fn address_that_only_a_stranger_has_stated_delays_no_peer_elsewhere() {
+fn receiver_that_advertises_another_address_after_a_restart_is_found_at_the_first() {
+    for is_dialled in [false, true] {
+        let mut network = Network::default();
+        let receiver = start_translated_process(&mut network, 1);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        let predecessor = network.start_process("shard", 2);
+        let (sender, host) = if is_dialled {
+            (predecessor, PUBLIC_HOST)
+        } else {
+            (receiver, 2)
+        };
+        assert_eq!(network.send_to_host(sender, host), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        network.kill_process(receiver);
+        let restarted = network.start_process_with("", 9, |config| {
+            config.advertised_address = Some(get_address(PUBLIC_HOST + 1))
+        });
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), restarted));
+        let outcome = network.send_to_host(restarted, 2);
+        assert_eq!(
+            outcome,
+            Err(FailureReason::Rejected),
+            "is_dialled is {is_dialled}"
+        );
+    }
+}
+
+#[test]
+fn address_that_only_a_stranger_has_stated_locks_out_no_peer_elsewhere() {
     let mut network = Network::default();
     let predecessor = network.start_process("shard", 2);
     let stranger = network.start_process("stranger", PUBLIC_HOST);

@@ -113,6 +113,11 @@ impl Registry {
         self.assign_subflow(hellos, Some(dialer), engine)
     }
 
+    /// Records that no endpoint listens at `address`.
+    pub fn record_refusal(&mut self, address: SocketAddr) {
+        self.fence_checks.record_refusal(address);
+    }
+
     /// Admits this endpoint as the peer of `dialer`, whose `address` is its own.
     pub fn admit_loopback(
         &mut self,
