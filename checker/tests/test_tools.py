@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.network import TAGGED, Host, Network
 
@@ -46,7 +46,6 @@ def test_doctor_finds_a_black_hole_on_kernel_tcp(lab: Lab) -> None:
     assert "MTU" in findings["kernel tcp"]["fix"]
 
 
-@expect_failure("doctor-misses-return-black-hole")
 def test_doctor_finds_a_black_hole_on_the_return_path(lab: Lab) -> None:
     network = lab.create_network()
     network.set_rules("black_hole", f"ip daddr {network.hosts[0].address} meta length > 1400 drop")

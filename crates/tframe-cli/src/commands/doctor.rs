@@ -161,6 +161,20 @@ fn send_long_probe(prober: &mut Prober, mut length: usize) -> Result<usize, Fail
     }
 }
 
+/// Sends a long probe, whose receipt the peer pads. If that stalls the connection, the next one carries a
+/// receipt without padding.
+fn send_stream_probe(prober: &mut Prober) -> anyhow::Result<()> {
+    let count_paths =
+        |prober: &mut Prober| prober.poller.get_status().counters.remove("paths_opened");
+    let path_count = count_paths(prober);
+    send_long_probe(prober, STREAM_PROBE_BYTES).map_err(anyhow::Error::msg)?;
+    ensure!(
+        count_paths(prober) == path_count,
+        "the peer's answer stalled the connection"
+    );
+    Ok(())
+}
+
 impl Diagnosis {
     fn add_finding(
         &mut self,
@@ -335,7 +349,7 @@ impl Diagnosis {
                     .get_peer_status()
                     .and_then(|status| status.name)
                     .unwrap_or_default();
-                if let Err(reason) = send_long_probe(&mut prober, STREAM_PROBE_BYTES) {
+                if let Err(reason) = send_stream_probe(&mut prober) {
                     self.fail(
                         CHECK,
                         format!("{peer} answers as {name}, but a long probe failed ({reason}), so the path probably drops full-size segments in one direction"),
