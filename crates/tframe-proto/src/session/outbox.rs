@@ -126,7 +126,8 @@ impl Outbox {
     /// Spaces packets until the round trip of `flow` shows that there is no need.
     pub fn start_send_gap(&mut self, now: Nanos, flow: &Flow) {
         self.send_gap
-            .get_or_insert_with(|| Box::new(SendGap::new(now, flow)));
+            .get_or_insert_with(|| Box::new(SendGap::new(now, flow)))
+            .record_timeout();
     }
 
     /// See [`SendGap::is_pausing`].

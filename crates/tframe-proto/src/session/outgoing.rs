@@ -12,6 +12,9 @@ use crate::event::{Delivery, FailureReason};
 use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::wire::frame::Role;
 
+/// A prompt transmission is within one part in this many of the message's timeout.
+const PROMPT_DIVISOR: u64 = 8;
+
 /// Where a send's outcome goes.
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
@@ -47,6 +50,12 @@ impl Submission {
 
     pub fn get_call_order(&self) -> Option<CallOrder> {
         self.is_call().then_some((self.called_at, self.ticket.tag))
+    }
+
+    /// Returns whether the message has used only a small part of its timeout at `time`.
+    pub fn is_prompt(&self, time: Nanos) -> bool {
+        time.saturating_sub(self.accepted_at)
+            <= self.deadline.saturating_sub(self.accepted_at) / PROMPT_DIVISOR
     }
 
     pub fn is_reply(&self) -> bool {

@@ -479,10 +479,13 @@ impl Session {
             }
             Some(_) => FailureReason::Timeout,
         };
+        // A message that has spent its time before its transmission shows no queue in the network.
         let has_expired_in_network = |(_, message): (u64, &Outgoing)| {
             message.submission.deadline <= now
-                && matches!(message.body, Body::Inline { .. })
-                && !message.is_unsent(records)
+                && matches!(message.body, Body::Inline { record, .. } if records[record].acknowledged_at == Nanos::MAX)
+                && message
+                    .get_sent_time(records)
+                    .is_some_and(|time| message.submission.is_prompt(time))
         };
         if let Some(flow) = self.path.as_ref().and_then(Path::get_flow)
             && flow.has_short_bytes_below(u64::MAX)

@@ -16,6 +16,9 @@ const EMPTY_QUEUE_DIVISOR: u64 = 16;
 const GAIN: f64 = 0.3;
 /// A message that has waited is sent only while it has time for this many round trips and gaps.
 const MIN_REMAINING_ROUND_TRIPS: u64 = TARGET_DIVISOR - 1;
+/// The gap ends after this many packets unless one of them has timed out too. The first timeout was then a
+/// pause, and the delay that remains may be the peer's polling interval, which no gap shortens.
+const TRIAL_PACKET_COUNT: u32 = 2;
 
 /// Exists from the timeout of a message in the network until the queue is gone.
 #[derive(Default)]
@@ -31,6 +34,8 @@ pub struct SendGap {
     pending: Option<(u64, u64)>,
     /// The round trip of that packet, or 0 before the first.
     last_rtt_ns: Nanos,
+    /// The packets left of `TRIAL_PACKET_COUNT`, or `None` after a further timeout.
+    remaining_trial_count: Option<u32>,
 }
 
 pub enum GapVerdict {
@@ -44,8 +49,16 @@ impl SendGap {
     pub fn new(now: Nanos, flow: &Flow) -> Self {
         Self {
             queued_at: now,
+            remaining_trial_count: Some(TRIAL_PACKET_COUNT),
             pending: Some((flow.get_send_position(), 0)),
             ..Self::default()
+        }
+    }
+
+    /// Records that a message has timed out in the network.
+    pub fn record_timeout(&mut self) {
+        if self.sent_at > 0 {
+            self.remaining_trial_count = None;
         }
     }
 
@@ -67,7 +80,13 @@ impl SendGap {
         let target_ns = (max_wait_ns / TARGET_DIVISOR).max(MIN_DRAIN_TIME_NS) + rtt.get_minimum();
         if let Some((position, retransmitted_bytes)) = self.pending {
             if flow.has_short_bytes_below(position) {
+                if now >= self.sent_at + max_wait_ns {
+                    self.record_timeout();
+                }
                 return GapVerdict::Wait(Nanos::MAX);
+            }
+            if self.remaining_trial_count == Some(0) {
+                return GapVerdict::End;
             }
             self.pending = None;
             // A retransmitted packet gives no sample.
@@ -101,10 +120,14 @@ impl SendGap {
         // A message that has waited for too long to pass the queue leaves the turn to the next.
         let needed_ns = (MIN_REMAINING_ROUND_TRIPS * (self.last_rtt_ns + self.gap_ns))
             .min(max_wait_ns - max_wait_ns / TARGET_DIVISOR);
-        if self.gap_ns > 0 && refuse_at.saturating_sub(now) < needed_ns {
+        if self.gap_ns > 0
+            && self.remaining_trial_count.is_none()
+            && refuse_at.saturating_sub(now) < needed_ns
+        {
             return GapVerdict::Wait(Nanos::MAX);
         }
         self.sent_at = now;
+        self.remaining_trial_count = self.remaining_trial_count.map(|count| count - 1);
         self.pending = Some((flow.get_send_position() + 1, flow.get_retransmitted_bytes()));
         GapVerdict::Send
     }

@@ -119,6 +119,61 @@ fn message_that_is_read_after_half_of_its_timeout_needs_no_round_trip() {
     assert!(pair.engines[1].renew_validity(arrival, message.id) > Some(arrival));
 }
 
+/// Makes 300 sends with a timeout of 25 ms, `interval_ms` apart. The receiver runs every 16 ms if it
+/// `is_polled` at that time. No send after the first 150 ms may fail.
+fn check_sends_to_periodic_poller(interval_ms: u64, is_polled: impl Fn(u64) -> bool) {
+    let mut pair = create_silent_pair(250 * MILLISECOND);
+    let mut unread = Packets::default();
+    for time_ms in 0..300 * interval_ms {
+        if time_ms % interval_ms == 0 {
+            let options = crate::SendOptions {
+                tag: time_ms,
+                timeout_ns: 25 * MILLISECOND,
+            };
+            let destination = super::get_address(1).into();
+            (pair.engines[0].send(pair.now, destination, b"data".into(), options)).unwrap();
+        }
+        pair.engines[0].handle_timers(pair.now);
+        pair.engines[0].transmit(pair.now, &mut unread);
+        if time_ms % 16 == 0 && is_polled(time_ms) {
+            let ([sender, receiver], mut answers) = (&mut pair.engines, Packets::default());
+            let [read_time, answer_time, arrival_time] =
+                [10, 20, 30].map(|delay| pair.now + delay * crate::MICROSECOND);
+            for packet in unread.0.drain(..) {
+                receiver.handle_packet(read_time, &packet, true);
+            }
+            receiver.handle_timers(read_time);
+            while receiver.poll_event(read_time).is_some() {}
+            receiver.transmit(answer_time, &mut answers);
+            for packet in answers.0 {
+                sender.handle_packet(arrival_time, &packet, true);
+            }
+        }
+        pair.now += MILLISECOND;
+    }
+    let failure_count = std::iter::from_fn(|| pair.engines[0].poll_event(pair.now))
+        .filter(|event| matches!(event, crate::Event::Failed { tag: 150.., .. }))
+        .count();
+    assert_eq!(
+        failure_count, 0,
+        "sends failed long after the last missed poll: interval_ms = {interval_ms}"
+    );
+}
+
+#[test]
+fn one_timeout_at_a_periodic_poller_fails_no_later_send() {
+    for interval_ms in [307, 101, 37, 21, 9, 5, 2] {
+        check_sends_to_periodic_poller(interval_ms, |time_ms| time_ms >= 32);
+    }
+}
+
+/// See `journal/bug-periodic-poller-misses-short-timeouts.md`.
+#[test]
+#[should_panic(expected = "sends failed long after the last missed poll")]
+fn two_timeouts_at_a_periodic_poller_fail_no_later_send() {
+    check_sends_to_periodic_poller(21, |time_ms| time_ms == 32 || time_ms >= 80);
+}
+
 #[test]
 fn drift_during_sparse_sends_fails_no_short_timeout() {
     for (has_default_name, length) in [(true, 100), (false, 100), (false, 1_000_000)] {
