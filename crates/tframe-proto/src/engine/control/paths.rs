@@ -155,7 +155,7 @@ impl Engine {
         let path = self.take_path(index)?;
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;
-        subflow.record_path_end(loss);
+        subflow.record_path_end(loss, is_peer_closing);
         if path.get_flow().is_some()
             && (loss == PathLoss::Stalled || subflow.dialer.stall_wait.get_start(now).is_some())
         {

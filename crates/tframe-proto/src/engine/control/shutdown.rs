@@ -94,6 +94,11 @@ impl Engine {
             if is_overdue {
                 self.cancel_dial(now, index);
                 self.fail_all_messages(index, FailureReason::Closed);
+            } else if (self.data.subflows.get_mut(index))
+                .is_some_and(|subflow| subflow.poll_successor_timeout(now))
+            {
+                self.cancel_dial(now, index);
+                self.fail_all_messages(index, FailureReason::Unreachable);
             }
             let Some(subflow) = self.data.subflows.get_mut(index) else {
                 continue;

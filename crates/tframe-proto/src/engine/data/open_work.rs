@@ -47,7 +47,7 @@ impl Subflow {
             && self.session.is_resolved_by_peer(id.number)
     }
 
-    pub fn record_path_end(&mut self, loss: PathLoss) {
+    pub fn record_path_end(&mut self, loss: PathLoss, is_peer_closing: bool) {
         self.is_interrupted = true;
         // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
         // live one redials.
@@ -61,6 +61,8 @@ impl Subflow {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,
         };
+        self.successor_deadline =
+            (is_peer_closing && loss == PathLoss::Finished && !is_dialable).then_some(Nanos::MAX);
         if matches!(loss, PathLoss::Goodbye | PathLoss::Finished) {
             self.abandon_peer();
         }
@@ -75,6 +77,18 @@ impl Subflow {
         if self.needs_path(now, true) {
             self.dialer.request_path(now, 0);
         }
+    }
+
+    /// Returns whether a drain must fail the messages for a peer that has shut down. It admits no successor,
+    /// so only a dial could deliver them.
+    pub fn poll_successor_timeout(&mut self, now: Nanos) -> bool {
+        let is_waiting =
+            self.session.get_path().is_none() && self.session.has_unresolved_messages();
+        let Some(deadline) = self.successor_deadline.as_mut().filter(|_| is_waiting) else {
+            return false;
+        };
+        *deadline = (now + REDIAL_NS).min(*deadline);
+        now >= *deadline || self.dialer.address.is_none()
     }
 
     /// Stops waiting for a peer that has closed in order or is gone.

@@ -60,6 +60,9 @@ pub struct Subflow {
     pub is_interrupted: bool,
     /// When a drain stops waiting for an interrupted peer without open work.
     pub redial_deadline: Nanos,
+    /// Set if the peer has shut down and is not known to be dialable: when a drain stops dialling its
+    /// successor, or `Nanos::MAX` until it has a message for it.
+    pub successor_deadline: Option<Nanos>,
     pub dialer: Dialer,
     pub extra: Option<Box<ExtraMonitor>>,
     /// The kind of the session's last path.
@@ -88,6 +91,7 @@ impl Subflow {
             disconnected_at: now,
             is_interrupted: false,
             redial_deadline: Nanos::MAX,
+            successor_deadline: None,
             dialer,
             extra: None,
             path_kind: None,
