@@ -30,5 +30,5 @@ def test_evictions_do_not_delay_the_fallback(lab: Lab) -> None:
     lab.cluster.check_promises()
     record = lab.cluster.record
     delays_s = [record.outcome_times[i] - record.submit_times[i] for load in loads for i in load.indices]
-    lab.check_target("delay_s", max(delays_s), 1)
-    assert max(delays_s) < 2
+    lab.figures["delay_s"] = max(delays_s)
+    assert max(delays_s) < 1

@@ -70,7 +70,7 @@ def test_stalled_flows_are_replaced_only_if_they_are_broken(lab: Lab, fault: str
     # Each server gets a test connection, and then a redial or a second test. While a peer stays silent,
     # the canary's dial and one test are each repeated at most every 200 ms.
     lab.figures["syn_count"] = syn_count = network.get_hit_count("dials")
-    assert 0 < syn_count <= 2 * len(servers) + (0 if fault == "flush_without_pings" else 2 * 6)
+    assert 0 < syn_count <= 2 * len(servers) + (2 * 6 if has_dead_peer or fault == "pause" else 0)
 
 
 @expect_failure("paused-peers-get-test-connections")
