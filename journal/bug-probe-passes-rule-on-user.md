@@ -14,7 +14,7 @@ Fixed for the user and the group, and open for the cgroup of a daemon's client.
 
 | Design that was not built | Why not |
 |---|---|
-| Dial first whenever the cgroups differ | They differ under systemd and Kubernetes, so every pair that sends by address both ways would take a second firewall entry, also on hosts without such a rule |
+| Dial first whenever the cgroups differ | They differ under systemd and Kubernetes, so every pair that sends by address both ways would take a second firewall entry, also on hosts without such a rule. A daemon without `CAP_SETUID` behaves so: 10 pairs took 20 entries instead of 10 |
 | Create the socket in a child with `CLONE_INTO_CGROUP` | The daemon would need write access to all cgroups, and a client could freeze a task that shares its descriptors |
 
 **Test.** `test_probe_follows_a_firewall_rule_on_the_current_user` and `test_daemons_probe_has_the_user_of_its_client` in `checker/tests/test_host_firewall.py`. `test_daemons_probe_has_the_cgroup_of_its_client` in `test_guest_routing.py` is an expected failure.

@@ -22,6 +22,17 @@ Fixed for the output chain, and open for a rule in the input chain alone.
 
 That is worse than a RST without payload, so it was not kept. A bypass that passed unknown flows would not help behind the chain.
 
+**Second attempt,** as a script only. A packet socket receives in `__netif_receive_skb_core`, before every netfilter hook, so the chain must be asked with another packet. An IPv4 SYN in the peer's name, with the route of 224.0.0.1 and a time to live of 0, is looped back on the real interface, and a raw socket sees whether it passes:
+
+| Input rule | SYNs that passed, of 8 |
+|---|---|
+| Accept the interface | 8 |
+| Drop the peer | 0 |
+| Limit SYNs to a burst of 5 | 5 |
+| Drop `pkttype != host` | 0 |
+
+So stray segments would use up the host's limit on real SYNs, and some permitted peers would lose the RST. IPv6 loops back only packets whose own destination is multicast. It was not built into the product. A fix is possible, at the first attempt's cost.
+
 | Design that was not built | Why not |
 |---|---|
 | Send a copy to the host's own address | It arrives on `lo`, which nearly every rule set accepts first |

@@ -386,7 +386,7 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
     links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
 
 
-@pytest.mark.parametrize("mode", ["embedded", "attached", "attached_late_change"])
+@pytest.mark.parametrize("mode", ["embedded", "attached", "attached_late_change", "attached_short_pause"])
 @pytest.mark.usefixtures("raise_priority")
 def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) -> None:
     """With so many marks, each flow takes a slice of its own."""
@@ -406,8 +406,15 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
     cluster.wait_for_ready(client, *servers)
     assert {cluster.send_and_wait(client, by_address(server)) for server in servers} == {CONFIRMED_FRAMED}
     cluster.run_for(0.1)
+    if mode == "attached_short_pause":
+        # With these flows, which are compared first, the comparison outlasts the pause.
+        rule = f"ip daddr 10.99.0.0/24 dnat to {network.hosts[1].address}"
+        network.set_rules("aliases", rule, hook=DESTINATION_NAT_HOOK)
+        for index in range(1, 100):
+            destination = by_address(servers[0])._replace(to=f"10.99.0.{index}:7000")
+            assert cluster.send_and_wait(client, destination).event == "confirmed"
     client.stop()
-    if mode != "embedded":
+    if mode in ("attached", "attached_late_change"):
         # The daemon suspends the engine after 100 ms.
         cluster.run_for(0.2)
     namespace.run_ip("route add prohibit default table 7")

@@ -24,6 +24,10 @@ use crate::{Config, EndpointInfo, EndpointStatus, read_clock};
 const SUSPENSION_NS: Nanos = LEASE_NS / 3;
 /// An engine with work asks for such a sign after this long.
 const PING_NS: Nanos = SUSPENSION_NS / 4;
+/// A client that takes this long to answer counts as paused, although its engine still runs.
+const PING_TIMEOUT_NS: Nanos = 5_000_000;
+/// So does one that has been silent for this long, because an idle or late engine sends no ping.
+const MAX_SILENCE_NS: Nanos = 2 * PING_NS;
 /// No pass runs later than this after a check that the client holds its ports. A port's next owner is
 /// silent for much longer after its bind.
 const PORT_CHECK_INTERVAL_NS: Nanos = 20_000_000;
@@ -56,7 +60,7 @@ pub struct HostedEndpoint {
     drain_message: Option<DaemonMessage>,
     release_at: Nanos,
     ping_token: Option<Arc<()>>,
-    is_ping_sent: bool,
+    ping_sent_at: Option<Nanos>,
     is_suspended: bool,
     is_control_readable: bool,
     /// Whether the client has been asked for a wake-up.
@@ -115,7 +119,7 @@ impl HostedEndpoint {
             drain_message: None,
             release_at: Nanos::MAX,
             ping_token: None,
-            is_ping_sent: false,
+            ping_sent_at: None,
             is_suspended: false,
             is_control_readable: false,
             is_waiting: false,
@@ -192,9 +196,10 @@ impl HostedEndpoint {
         }
         let mut is_busy = self.queues.has_input();
         let now = read_clock();
-        if now - self.heard_at >= SUSPENSION_NS {
-            self.poller.split_streams().0.record_suspension();
-        }
+        let was_paused = now - self.heard_at >= MAX_SILENCE_NS
+            || self
+                .ping_sent_at
+                .is_some_and(|time| now - time >= PING_TIMEOUT_NS);
         if now >= self.port_check_at {
             self.port_check_at = now + PORT_CHECK_INTERVAL_NS;
             self.poller
@@ -216,9 +221,15 @@ impl HostedEndpoint {
         }
         is_busy |= std::mem::take(&mut self.is_control_readable) && self.read_control(now)?;
         if is_busy {
-            (self.heard_at, self.is_ping_sent) = (now, false);
-        } else if now - self.heard_at >= PING_NS && !self.is_ping_sent {
-            self.is_ping_sent = self.control.send_message(&DaemonMessage::Ping, &[])?;
+            (self.heard_at, self.ping_sent_at) = (now, None);
+        } else if now - self.heard_at >= PING_NS && self.ping_sent_at.is_none() {
+            self.ping_sent_at = self
+                .control
+                .send_message(&DaemonMessage::Ping, &[])?
+                .then_some(now);
+        }
+        if was_paused && self.heard_at == now {
+            self.poller.split_streams().0.record_suspension();
         }
         self.ping_token.take_if(|_| now - self.heard_at < PING_NS);
         if now >= self.release_at {
@@ -235,7 +246,7 @@ impl HostedEndpoint {
         }
         self.is_suspended = now - self.heard_at >= SUSPENSION_NS;
         if self.is_suspended {
-            self.wake_time = if self.is_ping_sent {
+            self.wake_time = if self.ping_sent_at.is_some() {
                 Nanos::MAX
             } else {
                 now + PING_NS
@@ -297,7 +308,7 @@ impl HostedEndpoint {
                 // The event is level-triggered, so this saves a system call and loses nothing.
                 (ClientMessage::Wake, _) => break,
                 (ClientMessage::Ping, _) => {
-                    (self.heard_at, self.is_ping_sent) = (now, false);
+                    (self.heard_at, self.ping_sent_at) = (now, None);
                     // If the socket is full, what fills it is the answer.
                     self.control.send_message(&DaemonMessage::Wake, &[])?;
                     return Ok(index > 0);

@@ -46,7 +46,7 @@ pub(super) struct PolicyChecks {
     /// The generation of the last comparison that has ended, and the last one from a pause.
     finished_generation: u64,
     required_generation: u64,
-    /// Whether the daemon has suspended the engine since `required_generation` was updated.
+    /// Whether `record_suspension` has been called since `required_generation` was updated.
     was_suspended: bool,
     /// The flows that must be compared with that generation before their next packet.
     unverified_flows: FxHashMap<(u16, SocketAddr), FlowOrigin>,
@@ -117,7 +117,7 @@ impl Streams {
         }
     }
 
-    /// Reports that the daemon does not run the engine, because its client is idle or stopped.
+    /// Reports that the engine's client was idle or stopped until now.
     pub(crate) fn record_suspension(&mut self) {
         (self.policy.was_suspended, self.policy.transmitted_at) = (true, 0);
     }
