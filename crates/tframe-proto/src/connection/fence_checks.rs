@@ -30,7 +30,7 @@ pub enum FenceStatus {
     Unfenced,
     /// The answers are expected shortly.
     Pending,
-    /// An address has had no answer for `CHECK_INTERVAL_NS`.
+    /// A required answer is overdue, or the dial was refused. A later answer still admits the candidate.
     Unanswered,
     Fenced,
 }
@@ -88,7 +88,7 @@ impl FenceChecks {
         if check.has_candidate_answered {
             return FenceStatus::Fenced;
         }
-        let mut is_waiting = false;
+        let (mut is_waiting, mut is_unanswered) = (false, false);
         let is_overdue = now >= check.started_at + CHECK_INTERVAL_NS;
         for &FenceDial {
             address,
@@ -102,6 +102,7 @@ impl FenceChecks {
             let is_vacant = is_overdue || state.refusal_serial > check.last_serial;
             if state.answer_serial <= check.last_serial && (requires_answer || !is_vacant) {
                 is_waiting = true;
+                is_unanswered |= is_vacant;
                 // A new candidate does not wait for the backoff of refused dials.
                 if now >= state.next_dial_at
                     || (state.refusal_serial > state.dial_serial && !is_vacant)
@@ -114,7 +115,7 @@ impl FenceChecks {
         }
         match is_waiting {
             false => FenceStatus::Unfenced,
-            true if !is_overdue => FenceStatus::Pending,
+            true if !is_unanswered => FenceStatus::Pending,
             true => FenceStatus::Unanswered,
         }
     }

@@ -443,7 +443,9 @@ impl LocalIdentity {
                 } if times.covers_start(peer.start, CLOCK_RATE_DIVISOR) => Some(FenceDial {
                     address,
                     // A stranger's silent address must not lock out the peers at other IP addresses.
-                    requires_answer: is_destination || address.ip() == peer.location.observed_ip,
+                    // The lease's allowance for drift would soon lock out earlier peers too.
+                    requires_answer: (is_destination || address.ip() == peer.location.observed_ip)
+                        && times.covers_start(peer.start, AGE_DRIFT_DIVISOR),
                 }),
                 _ => None,
             });

@@ -334,8 +334,61 @@ fn unanswered_fence_check_fails_no_send_to_an_unrelated_peer() {
     assert_eq!(outcome, Ok(()), "the fence check has failed the send");
 }
 
+fn check_send_from_unrelated_peer(is_closed: bool) {
+    let mut network = Network::default();
+    let (receiver, _) = start_fenced_pair(&mut network);
+    network.kill_process(receiver);
+    network.forwarded_address.take_if(|_| is_closed);
+    let unrelated = network.start_process("", 5);
+    let outcome = network.send_to_host(unrelated, 2);
+    assert_eq!(outcome, Ok(()), "the fence check has failed the send");
+}
+
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
 #[test]
-fn unanswered_fence_check_delays_only_later_default_names_until_an_answer() {
+#[should_panic(expected = "the fence check has failed the send")]
+fn unanswered_fence_check_fails_no_send_from_an_unrelated_peer() {
+    check_send_from_unrelated_peer(false);
+}
+
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
+#[test]
+#[should_panic(expected = "the fence check has failed the send")]
+fn refused_fence_check_fails_no_send_from_an_unrelated_peer() {
+    check_send_from_unrelated_peer(true);
+}
+
+#[test]
+fn peer_stops_dialling_after_an_unanswered_fence_check() {
+    for (is_closed, max_syn_count) in [(false, 60), (true, 5)] {
+        let mut network = Network::default();
+        let (receiver, _) = start_fenced_pair(&mut network);
+        network.processes[receiver].is_partitioned = true;
+        network.forwarded_address.take_if(|_| is_closed);
+        let peer = network.start_process("", 5);
+        _ = network.send_to_host(peer, 2);
+        network.run_for(10 * SECOND);
+        let syn_count = network.processes[peer].engine.get_counters().syns_sent;
+        assert!(
+            syn_count <= max_syn_count,
+            "{syn_count} SYNs, is_closed is {is_closed}"
+        );
+    }
+}
+
+#[test]
+fn closed_port_admits_an_earlier_peer_that_connects_much_later() {
+    let mut network = Network::default();
+    let earlier = network.start_process("", 5);
+    let (receiver, _) = start_fenced_pair(&mut network);
+    network.kill_process(receiver);
+    network.forwarded_address = None;
+    network.run_for(100 * SECOND);
+    assert_eq!(network.send_to_host(earlier, 2), Ok(()));
+}
+
+#[test]
+fn unanswered_fence_check_refuses_only_later_default_names_until_an_answer() {
     let mut network = Network::default();
     network.start_process("", 5);
     let (receiver, predecessor) = start_fenced_pair(&mut network);
@@ -343,8 +396,9 @@ fn unanswered_fence_check_delays_only_later_default_names_until_an_answer() {
     network.start_process("named", 6);
     network.start_process("", 7);
     let outcomes = [5, 6, 7].map(|host| network.send_to_host(predecessor, host));
-    assert_eq!(outcomes, [Ok(()), Ok(()), Err(FailureReason::Unreachable)]);
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(FailureReason::Rejected)]);
     network.processes[receiver].is_partitioned = false;
+    network.run_for(SECOND);
     assert_eq!(network.send_to_host(predecessor, 7), Ok(()));
 }
 

@@ -102,8 +102,9 @@ impl Registry {
         match self.check_fences(now, admission, candidate, notices) {
             FenceStatus::Unfenced => {}
             FenceStatus::Pending if hellos.is_initiator => return Ok(Verdict::FenceCheckPending),
-            FenceStatus::Pending | FenceStatus::Unanswered => return Err(Rejection::Retry),
-            FenceStatus::Fenced => return Err(Rejection::Denied),
+            FenceStatus::Pending => return Err(Rejection::Retry),
+            // After `Retry` the peer would dial without a backoff or an end.
+            FenceStatus::Unanswered | FenceStatus::Fenced => return Err(Rejection::Denied),
         }
         self.verify_identity(now, admission, candidate, notices)?;
         let lease = (self.peers.get(admission.peer))
