@@ -25,6 +25,11 @@ impl NumberSet {
         self.number_count
     }
 
+    /// Returns the number after the highest one.
+    pub fn get_end(&self) -> u64 {
+        (self.tree.last_key_value()).map_or(self.array.get_end(), |(&end, _)| end)
+    }
+
     #[inline(always)]
     pub fn get_range_count(&self) -> usize {
         self.array.get_ranges().len() + self.tree.len()

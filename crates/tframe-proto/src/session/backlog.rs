@@ -116,8 +116,10 @@ pub struct Backlog {
     /// The least amount since the peak, and when the queue fell to it.
     least_amount: u64,
     shrunk_at: Nanos,
-    /// The peak soon after the queue began to stand. A closed loop has reached its limit by then.
-    initial_amount: u64,
+    /// The peak of the queued and the dropped amount together.
+    peak_demand: u64,
+    /// That peak soon after the queue began to stand. A closed loop has reached its limit by then.
+    initial_demand: u64,
     /// When the queue's sender can next be told to refuse, or 0 if it has not been told.
     throttled_until: Nanos,
     overloaded_until: Nanos,
@@ -126,10 +128,6 @@ pub struct Backlog {
 impl Backlog {
     pub fn is_overloaded(&self, now: Nanos) -> bool {
         now < self.overloaded_until
-    }
-
-    pub fn is_throttled(&self, now: Nanos) -> bool {
-        now < self.throttled_until
     }
 
     fn was_throttled(&self, now: Nanos) -> bool {
@@ -179,9 +177,6 @@ impl Backlog {
             (self.least_amount, self.shrunk_at) = (amount, now);
         }
         self.peak_amount = self.peak_amount.max(amount);
-        if now < self.standing_since + MIN_OVERLOAD_NS / 2 {
-            self.initial_amount = self.peak_amount;
-        }
         let can_wait = !self.was_throttled(now)
             && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
@@ -201,22 +196,30 @@ impl Backlog {
 
     /// Follows `choose_end`. Returns for how long the sender must refuse new messages, if it is to be told
     /// now. A queue that a pause or a closed loop has filled does not grow, and so refuses none.
+    /// `demand` includes what a full queue has dropped and the sender will repeat.
     #[inline(always)]
     pub fn update_throttle(
         &mut self,
         now: Nanos,
-        amount: u64,
+        demand: u64,
         rtt_ns: impl FnOnce() -> Nanos,
     ) -> Option<Nanos> {
-        if self.measured_since == 0 || now < self.throttled_until {
+        if self.measured_since == 0 {
             return None;
         }
         std::hint::cold_path();
+        self.peak_demand = self.peak_demand.max(demand);
+        if now < self.standing_since + MIN_OVERLOAD_NS / 2 {
+            self.initial_demand = self.peak_demand;
+        }
+        if now < self.throttled_until {
+            return None;
+        }
         let is_growing = now >= self.standing_since + MIN_OVERLOAD_NS
-            && amount > self.initial_amount + self.initial_amount / 4 + 1
-            && amount >= self.peak_amount;
+            && demand > self.initial_demand + self.initial_demand / 4 + 1
+            && demand >= self.peak_demand;
         let has_grown = is_growing || self.was_throttled(now);
-        let mut drain_ns = (amount as f32 * self.get_service_time()) as Nanos;
+        let mut drain_ns = (demand as f32 * self.get_service_time()) as Nanos;
         if self.is_overloaded(now) {
             // Most of the queue expires before its turn.
             drain_ns = drain_ns.min((self.overloaded_until - now) / 2);

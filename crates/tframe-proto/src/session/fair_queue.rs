@@ -15,6 +15,8 @@ const ORDERED_SERVICE_NS: Nanos = crate::SECOND;
 #[derive(Default)]
 struct PeerQueue {
     entries: List,
+    /// Messages that found no room and will be repeated. Between two drops it is a lower bound.
+    dropped_count: u32,
     backlog: Backlog,
     is_in_rotation: bool,
     is_deferred: bool,
@@ -135,7 +137,7 @@ impl<T> FairQueue<T> {
     /// Forgets the pause and the overload of the previous peer at `peer_index`.
     pub fn reset_peer(&mut self, peer_index: u32) {
         if let Some(peer) = self.peers.get_mut(peer_index as usize) {
-            peer.backlog = Backlog::default();
+            (peer.backlog, peer.dropped_count) = Default::default();
             self.set_paused(peer_index, false);
         }
     }
@@ -164,6 +166,7 @@ impl<T> FairQueue<T> {
         }
         let peer = &mut self.peers[peer_index as usize];
         self.pool.push_back(&mut peer.entries, (times, value));
+        peer.dropped_count = peer.dropped_count.saturating_sub(1);
         if !std::mem::replace(&mut peer.is_in_rotation, true) {
             self.rotation.push_back(peer_index);
         }
@@ -202,10 +205,8 @@ impl<T> FairQueue<T> {
                 Choice::Newest if now < peer.ordered_until => Choice::Oldest,
                 choice => choice,
             };
-            if let Some(duration) =
-                peer.backlog
-                    .update_throttle(now, peer.entries.get_length().into(), || 0)
-            {
+            let demand = u64::from(peer.entries.get_length()) + u64::from(peer.dropped_count);
+            if let Some(duration) = peer.backlog.update_throttle(now, demand, || 0) {
                 self.throttle = Some((index, duration));
             }
             if choice == Choice::OldestIfIdle {
@@ -230,11 +231,11 @@ impl<T> FairQueue<T> {
         self.throttle.take()
     }
 
-    /// Returns whether a peer's queue has grown too long while it was being served.
-    pub fn is_throttled(&self, now: Nanos, peer_index: u32) -> bool {
-        self.peers
-            .get(peer_index as usize)
-            .is_some_and(|peer| peer.backlog.is_throttled(now))
+    /// Sets how many messages a peer must repeat. They count towards the growth of its queue.
+    pub fn set_dropped_count(&mut self, peer_index: u32, dropped_count: u32) {
+        if let Some(peer) = self.peers.get_mut(peer_index as usize) {
+            peer.dropped_count = dropped_count;
+        }
     }
 
     fn pop_deferred(&mut self) -> Option<(QueueTimes, T)> {

@@ -51,6 +51,8 @@ pub struct Inbox {
     cancelled: VecDeque<Range<u64>>,
     /// On the sender's clock, when it stops waiting for any accepted message.
     last_deadline_us: u64,
+    /// The number after the highest that a full queue has dropped.
+    dropped_end: u64,
     /// The refusals that the sender has not resolved.
     refusals: BTreeMap<u64, Refusal>,
     /// The refusals from this number on are sent again.
@@ -72,6 +74,7 @@ impl Default for Inbox {
             quota: RangeQuota::default(),
             cancelled: VecDeque::new(),
             last_deadline_us: 0,
+            dropped_end: 0,
             refusals: BTreeMap::new(),
             sweep_number: None,
             last_receipt: 0..0,
@@ -174,6 +177,13 @@ impl Inbox {
         {
             self.last_deadline_us = self.last_deadline_us.max(deadline_us);
         }
+    }
+
+    /// Records that a message found no room, and returns how many known numbers are not accepted.
+    pub fn record_drop(&mut self, number: u64) -> u32 {
+        self.dropped_end = self.dropped_end.max(number + 1);
+        let end = self.dropped_end.max(self.accepted.get_end());
+        u32::try_from(end - self.accepted.get_number_count()).unwrap_or(u32::MAX)
     }
 
     /// Makes an undelivered message acceptable again, so that a query reports it as missing. Returns

@@ -61,22 +61,22 @@ impl Session {
     }
 
     /// Drops a message for which there is no room. Its sender repeats it, so it is refused only if it
-    /// would expire before that, or if its sender `is_throttled` and repeats would add to the overload.
+    /// would expire before that. Returns how many messages the sender has yet to repeat.
     #[cold]
     pub fn handle_full_queue(
         &mut self,
         now: Nanos,
         number: u64,
         role: Role,
-        is_throttled: bool,
         counters: &mut Counters,
-    ) {
-        if is_throttled || self.convert_deadline(role) < now + 2 * MAX_QUERY_INTERVAL_NS {
+    ) -> u32 {
+        if self.convert_deadline(role) < now + 2 * MAX_QUERY_INTERVAL_NS {
             counters.dropped_overload += 1;
             self.refuse_message(number, Refusal::Overloaded);
         } else {
             counters.dropped_queue_full += 1;
         }
+        self.inbox.record_drop(number)
     }
 
     /// Returns when the sender of a message stops waiting, on this endpoint's clock.

@@ -214,13 +214,9 @@ impl Engine {
             && !self.make_inbound_room(now, index, data.len())
         {
             if let Some(subflow) = self.data.subflows.get_mut(index) {
-                subflow.session.handle_full_queue(
-                    now,
-                    number,
-                    role,
-                    self.delivery.events.get_inbound().is_throttled(now, index),
-                    &mut self.counters,
-                );
+                let dropped_count =
+                    (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
+                self.delivery.events.set_dropped_count(index, dropped_count);
             }
             return;
         }

@@ -359,6 +359,11 @@ impl EventQueues {
         self.inbound.take_throttle()
     }
 
+    /// See [`FairQueue::set_dropped_count`].
+    pub fn set_dropped_count(&mut self, index: u32, dropped_count: u32) {
+        self.inbound.set_dropped_count(index, dropped_count);
+    }
+
     /// See [`FairQueue::evict_oldest`].
     pub fn evict_inbound(
         &mut self,

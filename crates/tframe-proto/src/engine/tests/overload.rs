@@ -102,7 +102,16 @@ fn run_slow_reader(
     paused_steps: std::ops::Range<u64>,
     count_sends: impl Fn(u64, u64) -> u64,
 ) -> (u64, crate::Nanos) {
-    let mut pair = create_connected_pair([4096; 2]);
+    let pair = create_connected_pair([4096; 2]);
+    run_slow_reader_on(pair, accepts_delay, paused_steps, count_sends)
+}
+
+fn run_slow_reader_on(
+    mut pair: Pair,
+    accepts_delay: bool,
+    paused_steps: std::ops::Range<u64>,
+    count_sends: impl Fn(u64, u64) -> u64,
+) -> (u64, crate::Nanos) {
     pair.engines[0].set_accepts_delay(accepts_delay);
     let (mut open_count, mut max_delay_ns) = (0, 0);
     for step in 0..20_000 {
@@ -147,6 +156,40 @@ fn growing_queue_refuses_the_excess_long_before_the_timeout() {
         run_slow_reader(false, 0..0, |step, _| 1 + u64::from(step % 5 == 0));
     assert!((3000..4000).contains(&refused_count), "{refused_count}");
     assert!(max_delay_ns < 100 * MILLISECOND, "{max_delay_ns}");
+}
+
+fn create_pair_with_receive_limit(message_count: usize) -> Pair {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[1].config).clone();
+    config.limits.receive_short_messages = message_count;
+    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
+    pair.engines[0].connect(pair.now, get_address(1)).unwrap();
+    pair.run(10 * MILLISECOND);
+    pair
+}
+
+#[test]
+fn queue_that_grows_beyond_the_receive_limit_refuses_the_excess() {
+    let pair = create_pair_with_receive_limit(1000);
+    let (refused_count, max_delay_ns) = run_slow_reader_on(pair, false, 0..0, |_, _| 2);
+    assert!((19_000..20_000).contains(&refused_count), "{refused_count}");
+    assert!(max_delay_ns < 600 * MILLISECOND, "{max_delay_ns}");
+}
+
+#[test]
+fn full_receive_queue_refuses_no_closed_loop() {
+    let pair = create_pair_with_receive_limit(400);
+    let result = run_slow_reader_on(pair, false, 0..0, |_, open_count| 3000 - open_count);
+    assert_eq!(result.0, 0);
+}
+
+#[test]
+fn full_receive_queue_refuses_no_waiting_sender() {
+    for receive_limit in [400, 1500] {
+        let pair = create_pair_with_receive_limit(receive_limit);
+        let result = run_slow_reader_on(pair, true, 0..0, |step, _| 1 + u64::from(step % 4 == 0));
+        assert_eq!(result.0, 0);
+    }
 }
 
 #[test]
