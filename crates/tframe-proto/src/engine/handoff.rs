@@ -1,5 +1,7 @@
 //! Work that moves between the engines of an endpoint.
 
+use std::sync::Arc;
+
 use super::Engine;
 use super::group::{Command, Handoff, Target};
 use crate::event::SubflowId;
@@ -140,7 +142,12 @@ impl Engine {
                                 && (includes_replies || !submission.is_reply())
                                 && (selects_any_send || submission.accepted_at < requested_at)
                         });
-                if peer.former_engines != 0 && move_count != Some(peer.move_count) {
+                // Only the last copy of a round starts the next, or each move would multiply the copies.
+                let needs_copies = move_count.is_none_or(|count| {
+                    Arc::into_inner(count).is_some_and(|count| count != peer.move_count)
+                });
+                if peer.former_engines != 0 && needs_copies {
+                    let move_count = Arc::new(peer.move_count);
                     let engine_mask = peer.former_engines & !(1 << self.index) | 1 << engine;
                     for former in (0..self.group.get_engine_count())
                         .filter(|&other| engine_mask >> other & 1 == 1)
@@ -150,7 +157,7 @@ impl Engine {
                             engine,
                             includes_replies,
                             requested_at,
-                            move_count: Some(peer.move_count),
+                            move_count: Some(move_count.clone()),
                         };
                         self.group
                             .post_handoff(former, Handoff::Command(Target::Subflow(id), command));

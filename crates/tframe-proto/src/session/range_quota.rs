@@ -74,3 +74,10 @@ impl super::Session {
         self.inbox.quota.set_budget(&budget.ranges);
     }
 }
+
+#[cfg(test)]
+impl super::ReceiveBudget {
+    pub fn count_shared_ranges(&self) -> usize {
+        self.ranges.load(Relaxed)
+    }
+}

@@ -137,6 +137,12 @@ fn messages_time_out_while_their_peer_keeps_moving_on_a_full_link() {
     assert_no_violation(20_157_914);
 }
 
+/// See `journal/bug-cancellation-copies-multiply.md`.
+#[test]
+fn cancellations_do_not_multiply_while_their_peer_keeps_moving() {
+    assert_no_violation(22_008_237);
+}
+
 #[test]
 fn connection_to_the_endpoint_itself_keeps_no_peer_out() {
     for seed in [94_008, 20_030_122, 20_078_686, 20_134_142, 20_147_460] {

@@ -49,8 +49,8 @@ pub enum Command {
         includes_replies: bool,
         requested_at: Nanos,
         /// Set in a copy that follows the submissions which were handed to a former owner. It is the
-        /// subflow's `move_count` when the copy was made.
-        move_count: Option<u32>,
+        /// subflow's `move_count` when the copy was made, and is shared by the copies of that round.
+        move_count: Option<Arc<u32>>,
     },
     Confirm(MessageId),
     Refuse(MessageId, Refusal),

@@ -213,3 +213,23 @@ fn cancellation_follows_a_call_that_has_returned_to_its_engine() {
     group.exchange_handoffs(&[2, 2]);
     group.check_call_is_cancelled();
 }
+
+#[test]
+fn copies_of_a_cancellation_do_not_multiply_with_each_move() {
+    let mut group = EngineGroup::with_posted_call();
+    let now = group.pair.now;
+    group.engines[0].cancel(now, get_address(1).into(), 0);
+    let mut random = fastrand::Rng::with_seed(1);
+    for step in 0..1000 {
+        let engine = &mut group.engines[step % 3];
+        let previous_count = engine.get_counters().handoffs_received;
+        engine.handle_timers(now);
+        let handoff_count = engine.get_counters().handoffs_received - previous_count;
+        // The peer, the call or its outcome, and one copy per engine.
+        assert!(
+            handoff_count <= 5,
+            "{handoff_count} hand-offs at step {step}"
+        );
+        engine.move_all_peers(random.usize(..3));
+    }
+}

@@ -5,7 +5,7 @@ use super::deadlines::create_connected_pair;
 use super::{Packets, Pair};
 use crate::timeouts::RESERVATION_TIMEOUT_NS;
 use crate::wire::frame::{Frame, MAX_INTEGER, Role};
-use crate::{Config, Engine, MILLISECOND, SECOND};
+use crate::{Config, Engine, Limits, MILLISECOND, SECOND};
 
 const ONE_WAY: Role = Role::OneWay {
     deadline_us: MAX_INTEGER,
@@ -101,25 +101,89 @@ fn repeated_receipt_visits_no_call_again() {
     assert_eq!(runs, [Some(1..500), Some(500..1001), None]);
 }
 
+/// Returns a connected pair whose side 1 has `limits`.
+fn create_limited_pair(limits: Limits) -> Pair {
+    let mut pair = Pair::new();
+    let config = Config {
+        limits,
+        ..Config::clone(&pair.engines[1].config)
+    };
+    pair.engines[1] = Engine::create_group(config, 0).remove(0);
+    pair.send_to(1, 0, 10);
+    pair.run(10 * MILLISECOND);
+    pair
+}
+
+/// Announces messages whose bytes never follow.
+fn announce_messages(
+    pair: &mut Pair,
+    numbers: std::ops::Range<u64>,
+    length: u64,
+    unscheduled: bool,
+) {
+    let announcements = numbers.map(|number| Frame::Announce {
+        number,
+        role: ONE_WAY,
+        length,
+        unscheduled,
+    });
+    push_frames(pair, announcements);
+    pair.run(10 * MILLISECOND);
+}
+
+#[test]
+fn unfinished_short_messages_have_a_bounded_share_with_a_minimum() {
+    for (receive_short_messages, expected_count) in [(400, 80), (40, 32)] {
+        for unscheduled in [false, true] {
+            let mut pair = create_limited_pair(Limits {
+                receive_short_messages,
+                ..Limits::default()
+            });
+            announce_messages(&mut pair, 1..300, 10, unscheduled);
+            assert_eq!(pair.engines[1].get_receive_usage(), (expected_count, 0));
+        }
+    }
+}
+
+#[test]
+fn buffer_of_a_cancelled_message_is_reused() {
+    let mut pair = create_pair(false);
+    announce_messages(&mut pair, 1..2, 1 << 20, false);
+    push_frames(&mut pair, [Frame::Cancel { number: 1 }]);
+    pair.run(MILLISECOND);
+    let buffer = pair.engines[1].config.buffer_pool.allocate_buffer(1 << 19);
+    assert_eq!(buffer.capacity(), 1 << 20);
+}
+
+#[test]
+fn gaps_of_a_connected_session_count_against_the_engines_bound() {
+    let mut pair = create_pair(false);
+    let create_message = |index: u64| Frame::Message {
+        number: 2 * index,
+        role: Role::Probe,
+        data: b"",
+    };
+    push_frames(&mut pair, (1..1000).map(create_message));
+    pair.run(10 * MILLISECOND);
+    assert!(
+        pair.engines[1]
+            .delivery
+            .receive_budget
+            .count_shared_ranges()
+            > 0
+    );
+}
+
 #[test]
 fn repeated_finish_keeps_no_scarce_receive_memory() {
     const LENGTH: usize = 1 << 20;
     // A `Finish` of the granted message, and of one that waits for memory.
     for finished_number in [5, 6] {
-        let mut pair = Pair::new();
-        let mut config = Config::clone(&pair.engines[1].config);
-        config.limits.receive_long_bytes = LENGTH;
-        pair.engines[1] = Engine::create_group(config, 0).remove(0);
-        pair.send_to(1, 0, 10);
-        pair.run(10 * MILLISECOND);
-        let announcements = [5, 6].map(|number| Frame::Announce {
-            number,
-            role: ONE_WAY,
-            length: LENGTH as u64,
-            unscheduled: false,
+        let mut pair = create_limited_pair(Limits {
+            receive_long_bytes: LENGTH,
+            ..Limits::default()
         });
-        push_frames(&mut pair, announcements);
-        pair.run(10 * MILLISECOND);
+        announce_messages(&mut pair, 5..7, LENGTH as u64, false);
         assert_eq!(pair.engines[1].get_receive_usage(), (0, LENGTH));
         for _ in 0..4 {
             let (number, checksum) = (finished_number, 0);
