@@ -1,6 +1,6 @@
 """Long messages finish on kernel TCP, also on slow links and behind firewalls that block late."""
 
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import FRAMED, Network
@@ -40,7 +40,6 @@ def test_probe_does_not_restart_a_long_message(lab: Lab) -> None:
     check_long_message(lab, network, MAX_BYTES, 6000)
 
 
-@expect_failure("responder-send-delays-late-fallback", is_race=True)
 def test_responders_long_message_by_address_falls_back_within_a_second(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     network.router.set_sysctl("net.netfilter.nf_conntrack_acct", 1)

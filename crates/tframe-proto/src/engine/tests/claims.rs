@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::timeouts::{CLAIM_LIFETIME_NS, CLAIM_PROBE_DELAY_NS, CLAIM_WAIT_NS};
-use crate::wire::packet::{ACK, RST, SYN};
+use crate::wire::packet::{ACK, RST, SYN, Segment};
 use crate::{MILLISECOND, SECOND};
 
 const ACKNOWLEDGMENT_OFFSET: usize = 28;
@@ -170,4 +170,26 @@ fn endpoint_on_a_fixed_port_receives_probes_from_its_first_dial() {
             .any(|action| matches!(action, Action::ReceiveProbes));
         assert_eq!(is_receiving, !has_ephemeral_port);
     }
+}
+
+#[test]
+fn long_message_that_awaits_a_proof_on_each_flow_reveals_a_late_block() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(100 * MILLISECOND);
+    let (data, options) = (vec![0; 4 << 20], SendOptions::default());
+    (pair.engines[1].send(pair.now, get_address(0).into(), data[..].into(), options)).unwrap();
+    // A firewall drops each flow after 1 MB, until a RST ends its entry.
+    let mut byte_counts = std::collections::BTreeMap::new();
+    pair.run_with(SECOND, |packet| {
+        let segment = Segment::parse(&packet, true).unwrap();
+        let dial_port = (segment.header.source_port).max(segment.header.destination_port);
+        let byte_count = byte_counts.entry(dial_port).or_insert(0);
+        *byte_count = match segment.has_flag(RST) {
+            true => 0,
+            false => *byte_count + packet.len(),
+        };
+        Vec::from_iter((*byte_count <= 1_000_000).then_some(packet))
+    });
+    assert_eq!(pair.list_payloads(0).len(), 1);
 }
