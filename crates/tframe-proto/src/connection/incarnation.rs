@@ -42,6 +42,8 @@ pub fn order_within_process(id: u64, other_id: u64) -> Option<Ordering> {
 pub struct StartTime {
     pub asked_at: Nanos,
     pub answered_at: Nanos,
+    /// The time of the measurement if the delays in both directions are equal.
+    pub estimated_at: Nanos,
     pub age_ns: Nanos,
 }
 
@@ -65,8 +67,9 @@ impl StartTime {
 
     /// Returns whether this start is the later one if both measurements had symmetric delays.
     pub fn is_probably_later(&self, other: &Self) -> bool {
-        let [own, other] = [self, other].map(|start| start.compute_bounds(u64::MAX));
-        own.start() + own.end() > other.start() + other.end()
+        let [own, other] =
+            [self, other].map(|start| i128::from(start.estimated_at) - i128::from(start.age_ns));
+        own > other
     }
 
     /// Returns whether this start can be later than `time`.
@@ -165,6 +168,7 @@ mod tests {
         let [older, younger] = [100 * SECOND, 90 * SECOND].map(|age_ns| StartTime {
             asked_at: 1,
             answered_at: 2,
+            estimated_at: 1,
             age_ns,
         });
         assert_eq!(older.compare(&younger, 50), Some(Ordering::Less));
@@ -183,6 +187,7 @@ mod tests {
             let measurement = StartTime {
                 asked_at: start + age - delays[0],
                 answered_at: start + age + delays[1],
+                estimated_at: start + age,
                 age_ns: age.saturating_add_signed(age as i64 / 1_000_000 * drift_ppm),
             };
             (start, measurement)

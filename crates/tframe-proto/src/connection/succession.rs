@@ -89,6 +89,7 @@ impl Succession {
             let start = StartTime {
                 asked_at: earliest,
                 answered_at: latest + MICROSECOND,
+                estimated_at: earliest.midpoint(latest),
                 age_ns: peer_time.saturating_sub(incumbent.start_on_own_clock),
             };
             incumbent.start.refine(start, AGE_DRIFT_DIVISOR);
@@ -221,6 +222,7 @@ mod tests {
             start: StartTime {
                 asked_at: NOW - MILLISECOND,
                 answered_at: NOW,
+                estimated_at: NOW - MILLISECOND / 2,
                 age_ns: NOW - started_at,
             },
             start_on_own_clock: 0,
@@ -318,6 +320,7 @@ mod tests {
             start: StartTime {
                 asked_at,
                 answered_at: asked_at,
+                estimated_at: asked_at,
                 age_ns: LEASE_NS,
             },
             ..create_incarnation(1, 1, 0)

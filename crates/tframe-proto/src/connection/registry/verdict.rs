@@ -87,12 +87,20 @@ impl Registry {
         if !self.is_current(admission) {
             return Err(Rejection::Retry);
         }
+        // A flow's verification adds a round trip after the responder's credentials, and before the initiator's.
+        let quarter_count = match (completion.kind, hellos.is_initiator) {
+            (PathKind::Framed, true) => 1,
+            (PathKind::Tcp, _) => 2,
+            (PathKind::Framed, false) => 3,
+        };
+        let duration_ns = now.saturating_sub(completion.hello_sent_at);
         let candidate = Incarnation {
             id: hellos.remote.incarnation,
             fencing_token: hellos.remote.fencing_token,
             start: StartTime {
                 asked_at: completion.hello_sent_at,
                 answered_at: now,
+                estimated_at: completion.hello_sent_at + duration_ns / 4 * quarter_count,
                 age_ns: credentials.age_ns,
             },
             start_on_own_clock: credentials.started_at,

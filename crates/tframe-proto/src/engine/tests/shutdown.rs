@@ -1,6 +1,7 @@
 //! An engine stops running once it is closed, so no other engine may still depend on it.
 
 use super::{Pair, get_address};
+use crate::event::SubflowId;
 use crate::{
     Config, Delivery, Engine, Event, FailureReason, MILLISECOND, SECOND, SendError, SendOptions,
 };
@@ -87,7 +88,38 @@ fn binding_in_a_hand_off_queue_keeps_the_drain_open() {
     pair.engines[1].shut_down(pair.now, deadline);
     pair.run(10 * MILLISECOND);
     assert!(!pair.engines[1].is_closed());
+    // The owner takes the binding, and has not checked its own drain again.
+    owner.handle_handoffs(pair.now);
+    pair.run(10 * MILLISECOND);
+    assert!(!pair.engines[1].is_closed());
     owner.handle_timers(pair.now);
     pair.run(10 * MILLISECOND);
     assert!(!pair.engines[1].is_closed());
+}
+
+#[test]
+fn hello_at_a_drained_engine_keeps_the_other_engines_open() {
+    for has_hello in [false, true] {
+        let mut pair = Pair::new();
+        let mut config = Config::clone(&pair.engines[1].config);
+        config.engine_count = 2;
+        let mut engines = Engine::create_group(config, 0);
+        let (now, client) = (pair.now, &mut pair.engines[0]);
+        for engine in engines.iter_mut().chain([&mut *client]) {
+            engine.shut_down(now, now + SECOND);
+        }
+        engines[0].handle_timers(now);
+        if has_hello {
+            let dialer = SubflowId {
+                index: 0,
+                generation: 0,
+            };
+            let hello = client.build_hello(dialer, get_address(1));
+            engines[0]
+                .admit_initiator(now, &hello, get_address(0))
+                .unwrap();
+        }
+        engines[1].handle_timers(now);
+        assert_eq!(engines[1].is_closed(), !has_hello);
+    }
 }
