@@ -196,6 +196,12 @@ fn fence_excludes_a_later_backend_that_answers_at_the_load_balancer() {
     assert_no_violation(182_994);
 }
 
+/// See `journal/bug-close-starts-misordered.md`.
+#[test]
+fn later_start_wins_within_one_round_trip() {
+    assert_no_violation(22_011_006);
+}
+
 /// See `journal/bug-fence-covers-earlier-peer.md`.
 #[test]
 fn fence_excludes_a_peer_that_started_before_it() {
