@@ -59,6 +59,12 @@ fn drain_waits_one_second_for_an_undialable_peer_that_has_closed_its_stream() {
             false => pair.run_disconnected(idle_ns),
         }
         pair.connections.clear();
+        pair.engines[side]
+            .data
+            .subflows
+            .get_mut(0)
+            .unwrap()
+            .has_verified_address = false;
         pair.engines[side].handle_stream_closed(pair.now, stream, false);
         pair.engines[side].shut_down(pair.now, pair.now + 20 * SECOND);
         pair.run_disconnected(900 * MILLISECOND);
