@@ -117,11 +117,24 @@ def test_send_waits_for_whichever_address_answers_first_after_an_outage(lab: Lab
         server = cluster.start_process(f"server{port}", host, port=port)
         destination = by_address(server)._replace(to=f"server.example:{port}")
         network.set_rules("outage", "drop")
-        index = cluster.send(client, destination, 100, 8000)
+        index = cluster.send(client, destination, 100, 20_000)
         outcome = cluster.send_and_wait(client, destination, timeout_ms=700)
         assert outcome == Outcome("failed", "unreachable", "no")
+        cluster.run_for(11 if lab.is_full else 0)
         network.set_rules("outage", f"tcp dport {port} ip daddr != {host.address} drop")
         assert cluster.wait_for_outcome(index).event == "confirmed"
+
+
+def test_refused_address_is_probed_again_while_another_is_silent(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    hosts_text = "".join(f"{host.address} server.example\n" for host in network.hosts[1:])
+    client = start_client(lab, network.hosts[0], hosts_text)
+    network.set_rules("silence", f"ip daddr {network.hosts[2].address} drop")
+    former = cluster.start_process("former", network.hosts[1])
+    former.kill()
+    assert cluster.send_and_wait(client, by_host_name(former), timeout_ms=500).event == "failed"
+    server = cluster.start_process("server", network.hosts[1])
+    assert cluster.send_and_wait(client, by_host_name(server), timeout_ms=4000).event == "confirmed"
 
 
 def test_send_skips_an_address_that_drains(lab: Lab) -> None:
