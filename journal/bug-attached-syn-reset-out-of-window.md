@@ -15,6 +15,6 @@
 | Capture the real SYN | The kernel would clone every outgoing packet, and the SYN may wait for its neighbour |
 | Read the second SYN from a raw socket | It would depend on the input chain, and arrive later with RPS |
 
-**Cost.** One packet socket per device, whose filter rejects each incoming packet at its second instruction. Each unanswered dial takes a SYN and a RST on the loopback interface, or else to the first hop. If the host both drops loopback packets and rewrites source ports, the daemon does not recognize the SYN, and the RST has 0.
+**Cost.** One packet socket per device, whose filter rejects each incoming packet at its second instruction. Each unanswered dial takes a SYN and a RST on the loopback interface, or else to the first hop. If the host both drops loopback packets and [sets the hop limit](bug-second-syn-leaves-half-open-entries.md), the daemon does not recognize the SYN, and both RSTs have 0.
 
 **Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

@@ -97,10 +97,10 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     assert "TCP_REPAIR" not in read_trace()
 
 
-@pytest.mark.parametrize("loopback_verdict", ["accept", "drop"])
-def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, loopback_verdict: str) -> None:
+@pytest.mark.parametrize("rule", ["oifname lo accept", "oifname lo drop", "ip ttl set 64"])
+def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, rule: str) -> None:
     network = lab.create_network()
-    network.hosts[0].namespace.set_rules("host", f"oifname lo {loopback_verdict}", hook="output priority 0")
+    network.hosts[0].namespace.set_rules("host", rule, hook="output priority 0")
     network.set_rules(
         "dials",
         *(f"tcp flags {flag} add @{flag}_sequences {{ tcp sequence }}" for flag in ("syn", "rst")),

@@ -229,7 +229,7 @@ pub(crate) fn build_probe_filter(address: SocketAddr) -> Vec<SockFilter> {
         .assemble()
 }
 
-/// Returns the filter of a datagram packet socket that passes outgoing SYNs with `hop_limit`.
+/// Returns the filter of a datagram packet socket that passes outgoing SYNs to port 0 or with `hop_limit`.
 pub(crate) fn build_sequence_filter(address: IpAddr, hop_limit: u8) -> Vec<SockFilter> {
     let layout = headers::IpLayout::for_address(address);
     Program::default()
@@ -239,6 +239,8 @@ pub(crate) fn build_sequence_filter(address: IpAddr, hop_limit: u8) -> Vec<SockF
         .require_equal(layout.ethertype)
         .load(BPF_B, layout.protocol)
         .require_equal(headers::PROTOCOL_TCP)
+        .load(BPF_H, layout.header_bytes + tcp::DESTINATION_PORT)
+        .jump(BPF_JEQ, 0_u8, Skip(2), NEXT)
         .load(BPF_B, layout.hop_limit)
         .require_equal(hop_limit)
         .load(BPF_B, layout.header_bytes + tcp::FLAGS)

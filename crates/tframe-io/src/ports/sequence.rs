@@ -16,7 +16,7 @@ use crate::{filter, run_without_linger, stream, sys};
 
 /// What `tcp_disconnect` adds to the next sequence number if the peer has advertised no window.
 const RECONNECTION_GAP: u32 = 2;
-/// It identifies the second SYN, which then passes no router.
+/// It identifies a second SYN to the peer, which then passes no router.
 const HOP_LIMIT: u8 = 1;
 
 /// Captures such SYNs on all interfaces.
@@ -52,21 +52,24 @@ impl SequenceReader {
         }
         .ok()?;
         // Nothing can listen on port 0.
-        if let Some((_, sequence)) = self.capture_syn(stream, self.address) {
+        if let Some(sequence) = self.capture_syn(stream, self.address) {
             return Some((sequence.wrapping_sub(RECONNECTION_GAP), None));
         }
         // The output chain has dropped that SYN. Only `remote` is known to pass it.
-        let (local, sequence) = self.capture_syn(stream, remote)?;
-        let reset = stream::build_reset(local, remote, sequence.wrapping_add(1), HOP_LIMIT, &[]);
-        Some((sequence.wrapping_sub(2 * RECONNECTION_GAP + 1), Some(reset)))
+        let sequence = self.capture_syn(stream, remote);
+        // A SYN that was not captured may have left too, and from another port.
+        let [first, second] = sequence.map_or([0; 2], |sequence| {
+            [
+                sequence.wrapping_sub(2 * RECONNECTION_GAP + 1),
+                sequence.wrapping_add(1),
+            ]
+        });
+        let reset = stream::build_reset(stream.local_addr().ok()?, remote, second, HOP_LIMIT, &[]);
+        Some((first, Some(reset)))
     }
 
-    /// Connects `stream` again, and returns the source and the sequence number of its SYN.
-    fn capture_syn(
-        &self,
-        stream: &TcpStream,
-        destination: SocketAddr,
-    ) -> Option<(SocketAddr, u32)> {
+    /// Connects `stream` again, and returns the sequence number of its SYN.
+    fn capture_syn(&self, stream: &TcpStream, destination: SocketAddr) -> Option<u32> {
         let capture = self.capture.lock().unwrap_or_else(PoisonError::into_inner);
         let ignore_outgoing = |is_ignored: bool| {
             let value = libc::c_int::from(is_ignored);
@@ -86,10 +89,12 @@ impl SequenceReader {
         let offset = IpLayout::for_address(self.address.ip()).header_bytes + tcp::SEQUENCE;
         let (mut packet, mut sequence) = ([0; headers::IPV6.header_bytes + tcp::OPTIONS], None);
         while rustix::net::recv(&*capture, &mut packet, RecvFlags::empty()).is_ok() {
-            if headers::parse_flow(&packet)?.0.port() == local.port() {
+            let (source, target) = headers::parse_flow(&packet)?;
+            // The host may translate either.
+            if source.port() == local.port() || (target == destination && target.port() != 0) {
                 sequence = Some(u32::from_be_bytes(*packet[offset..].first_chunk()?));
             }
         }
-        Some((local, sequence?))
+        sequence
     }
 }
