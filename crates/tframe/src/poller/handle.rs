@@ -295,7 +295,8 @@ impl Poller {
 
     /// Starts to drain: new sends and calls are refused, and peers are told to stop sending. What
     /// is unresolved after `timeout` fails. Call it on every poller of the endpoint, and keep
-    /// polling and replying until [`is_closed`](Self::is_closed).
+    /// polling and replying until [`is_closed`](Self::is_closed). A later call can shorten the drain
+    /// but not extend it.
     #[inline]
     pub fn shut_down(&mut self, timeout: Duration) {
         dispatch!(&mut self.0, shut_down(timeout))

@@ -11,7 +11,9 @@ use crate::{FailureReason, Nanos};
 impl Engine {
     /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
     /// to stop sending. What is unresolved at `deadline` fails. Call it on every engine.
+    /// The earliest `deadline` of all calls applies.
     pub fn shut_down(&mut self, now: Nanos, deadline: Nanos) {
+        let deadline = deadline.min(self.control.shutdown_deadline.unwrap_or(Nanos::MAX));
         if self.control.shutdown_deadline.replace(deadline).is_none() {
             for index in self.data.subflows.list_indices() {
                 if let Some(subflow) = self.data.subflows.mark_ready(index) {

@@ -252,3 +252,19 @@ fn repeated_eviction_attempts_send_one_dial_back_request() {
     }
     assert_eq!(packets.0.len(), 1);
 }
+
+#[test]
+fn later_shut_down_shortens_a_drain_but_does_not_extend_it() {
+    for timeouts_ms in [[300, 4000], [4000, 300]] {
+        let mut pair = create_connected_pair([4096; 2]);
+        pair.engines[1].set_delivery_paused(true);
+        pair.send_to(1, 1, 10);
+        for timeout_ms in timeouts_ms {
+            pair.engines[0].shut_down(pair.now, pair.now + timeout_ms * MILLISECOND);
+            pair.run(100 * MILLISECOND);
+            assert!(!pair.engines[0].is_closed());
+        }
+        pair.run(400 * MILLISECOND);
+        assert!(pair.engines[0].is_closed(), "{timeouts_ms:?}");
+    }
+}

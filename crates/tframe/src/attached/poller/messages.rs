@@ -393,6 +393,7 @@ impl AttachedPoller {
     }
 
     fn begin_shutdown(&mut self, deadline: Nanos) {
+        let deadline = deadline.min(self.shutdown_deadline.unwrap_or(Nanos::MAX));
         self.shutdown_deadline = Some(deadline);
         match self.connection {
             Some(_) => self.push_command(Command::ShutDown { deadline }),
