@@ -53,7 +53,10 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(
     outcomes = set(lab.cluster.record.outcome_counts)
     assert outcomes - {REFUSED} == {CONFIRMED_FRAMED}, lab.cluster.summarize()
 
-    client_bytes = sum(lab.cluster.record.lengths[index] for index in loads[0].indices)
+    record = lab.cluster.record
+    client_bytes = sum(
+        record.lengths[index] for index in loads[0].indices if record.outcomes[index] == CONFIRMED_FRAMED
+    )
     invalid_count, syn_count = network.get_hit_count("invalid"), network.get_hit_count("syns")
     lab.figures.update(
         messages=len(lab.cluster.record),
@@ -64,8 +67,9 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(
     assert network.get_hit_count("masquerading") > 0
     assert invalid_count == 0, network.describe_invalid_packets()
     assert syn_count == 1
-    require_promise(REFUSED not in outcomes, lab.cluster.summarize())
     assert client_bytes > 2**32 or not lab.is_full
+    assert record.outcome_counts[REFUSED] < len(record) / 10, "more refusals than the known issue explains"
+    require_promise(REFUSED not in outcomes, lab.cluster.summarize())
 
 
 # Data offset 8, SYN, and options that start with timestamps.

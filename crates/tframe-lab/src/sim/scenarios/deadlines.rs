@@ -274,12 +274,14 @@ mod tests {
             ..MANY_SHORT_SENDERS
         };
         let figures = run_overload(overload);
-        let [wrong_deliveries, goodput, _, recovery] = &figures[..] else {
+        let [wrong_deliveries, goodput, refused_share, recovery] = &figures[..] else {
             panic!("{figures:?}")
         };
         assert!(
             wrong_deliveries.is_met() && goodput.is_met() && recovery.is_met(),
             "{figures:?}"
         );
+        // `journal/bug-link-overload-misses-targets.md` explains no lower share.
+        assert!(refused_share.value >= 0.82, "{refused_share:?}");
     }
 }

@@ -170,12 +170,18 @@ mod tests {
     #[test]
     #[should_panic(expected = "journal/bug-queueing-firewall-refuses-short-messages.md")]
     fn loss_before_a_queueing_firewall_refuses_no_message() {
-        for (seed, queue_length, flow_count) in iproduct!(1..=4, [3, 64], [1, 2]) {
-            assert_eq!(
-                count_undelivered(queue_length, "loss", flow_count, seed),
-                0,
-                "journal/bug-queueing-firewall-refuses-short-messages.md"
-            );
-        }
+        let undelivered_count: u64 = iproduct!(1..=4, [3, 64], [1, 2])
+            .map(|(seed, queue_length, flow_count)| {
+                count_undelivered(queue_length, "loss", flow_count, seed)
+            })
+            .sum();
+        assert!(
+            undelivered_count <= 32_000,
+            "{undelivered_count} undelivered messages exceed the known issue"
+        );
+        assert_eq!(
+            undelivered_count, 0,
+            "journal/bug-queueing-firewall-refuses-short-messages.md"
+        );
     }
 }
