@@ -9,7 +9,7 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
@@ -97,7 +97,17 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     assert "TCP_REPAIR" not in read_trace()
 
 
-@pytest.mark.parametrize("rule", ["oifname lo accept", "oifname lo drop", "ip ttl set 64"])
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "oifname lo accept",
+        "oifname lo drop",
+        "ip ttl set 64",
+        pytest.param(
+            "oifname lo drop; ip ttl set 64", marks=expect_failure("attached-syn-reset-out-of-window")
+        ),
+    ],
+)
 def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, rule: str) -> None:
     network = lab.create_network()
     network.hosts[0].namespace.set_rules("host", rule, hook="output priority 0")

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use rustix::net::RecvFlags;
@@ -25,6 +26,8 @@ pub struct SequenceReader {
     address: SocketAddr,
     /// A packet socket. The kernel clones outgoing packets for it only during a read.
     capture: Mutex<Socket>,
+    /// Whether the host translates source ports. A second SYN then replaces the mapping of the first.
+    has_port_translation: AtomicBool,
 }
 
 impl SequenceReader {
@@ -36,6 +39,7 @@ impl SequenceReader {
         Ok(Self {
             address: replace_port(address, 0),
             capture: capture.into(),
+            has_port_translation: false.into(),
         })
     }
 
@@ -54,6 +58,9 @@ impl SequenceReader {
         // Nothing can listen on port 0.
         if let Some(sequence) = self.capture_syn(stream, self.address) {
             return Some((sequence.wrapping_sub(RECONNECTION_GAP), None));
+        }
+        if self.has_port_translation.load(Ordering::Relaxed) {
+            return None;
         }
         // The output chain has dropped that SYN. Only `remote` is known to pass it.
         let sequence = self.capture_syn(stream, remote);
@@ -92,6 +99,8 @@ impl SequenceReader {
             let (source, target) = headers::parse_flow(&packet)?;
             // The host may translate either.
             if source.port() == local.port() || (target == destination && target.port() != 0) {
+                (self.has_port_translation)
+                    .fetch_or(source.port() != local.port(), Ordering::Relaxed);
                 sequence = Some(u32::from_be_bytes(*packet[offset..].first_chunk()?));
             }
         }
