@@ -637,9 +637,7 @@ fn rarely_polled_attached_poller_sends_a_long_message() {
     );
 }
 
-/// See `journal/bug-out-of-order-reply-deadlocks-caller.md`.
 #[test]
-#[should_panic(expected = "the first request is withheld")]
 fn long_first_request_of_an_attached_caller_passes_later_replies() {
     let mut config = create_tcp_config();
     // Four replies fill the budget.

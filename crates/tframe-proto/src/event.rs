@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::wire::frame::RequestOrder;
 use crate::wire::record::AckPolicy;
 use crate::{Nanos, SECOND};
 
@@ -292,6 +293,7 @@ pub struct MessageId {
     pub(crate) subflow: SubflowId,
     pub(crate) session: u32,
     pub(crate) number: u64,
+    pub(crate) order: RequestOrder,
     /// In microseconds on the sender's clock.
     pub(crate) deadline: u64,
     /// Of a reply: when its call times out.
@@ -323,8 +325,8 @@ impl MessageId {
     /// Returns the message's position among those that its sender has submitted on the subflow.
     #[doc(hidden)]
     #[inline(always)]
-    pub fn get_number(&self) -> u64 {
-        self.number
+    pub fn get_order(&self) -> RequestOrder {
+        self.order
     }
 
     /// Returns a small number that the messages of one subflow share, for use as a table index.

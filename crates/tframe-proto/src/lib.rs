@@ -46,6 +46,8 @@ pub use limits::{Limits, SHORT_MESSAGE_BYTES};
 pub use session::SendUsage;
 pub use stats::{Counters, LatencyHistogram, PeerStatus, SlowMessage, Status};
 pub use timeouts::LEASE_NS;
+#[doc(hidden)]
+pub use wire::frame::RequestOrder;
 
 /// Nanoseconds: a duration, or a time on a monotonic clock that keeps running during suspend.
 /// All engines of an endpoint, and all endpoints on one [`Link`], use the same clock.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::wire::frame::RequestOrder;
+
 /// The announcements without a grant that a receiver keeps per path. It drops further ones.
 pub(super) const MAX_ANNOUNCEMENTS: usize = 4096;
 /// Beyond this many, only a reply to an earlier request than all announced ones is announced. A caller
@@ -10,14 +12,14 @@ const MAX_ORDINARY_ANNOUNCEMENTS: usize = MAX_ANNOUNCEMENTS * 3 / 4;
 
 #[derive(Default)]
 struct MessageSet {
-    /// For the number of each message, that of the request which it answers.
-    requests: BTreeMap<u64, Option<u64>>,
+    /// For the number of each message, the order of the request which it answers.
+    requests: BTreeMap<u64, Option<RequestOrder>>,
     /// The same for the replies, by request.
-    replies: BTreeSet<(u64, u64)>,
+    replies: BTreeSet<(RequestOrder, u64)>,
 }
 
 impl MessageSet {
-    fn insert(&mut self, number: u64, request: Option<u64>) {
+    fn insert(&mut self, number: u64, request: Option<RequestOrder>) {
         self.requests.insert(number, request);
         self.replies
             .extend(request.map(|request| (request, number)));
@@ -42,7 +44,7 @@ impl AnnouncementWindow {
         self.announced.requests.len() < MAX_ORDINARY_ANNOUNCEMENTS
     }
 
-    fn has_room_for_reply(&self, request: u64) -> bool {
+    fn has_room_for_reply(&self, request: RequestOrder) -> bool {
         self.announced.requests.len() < MAX_ANNOUNCEMENTS
             && self
                 .announced
@@ -52,7 +54,7 @@ impl AnnouncementWindow {
     }
 
     /// Returns whether the message may be announced now, and defers it otherwise. `request` is set for a reply.
-    pub(super) fn admit_message(&mut self, number: u64, request: Option<u64>) -> bool {
+    pub(super) fn admit_message(&mut self, number: u64, request: Option<RequestOrder>) -> bool {
         let is_next = self
             .deferred
             .requests

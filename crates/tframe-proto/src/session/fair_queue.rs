@@ -120,7 +120,12 @@ impl<T> FairQueue<T> {
     }
 
     /// Sorts a peer's queue by `get_key`, and keeps newer messages from passing older ones for a while.
-    pub fn order_peer(&mut self, now: Nanos, peer_index: u32, get_key: impl Fn(&T) -> u64) {
+    pub fn order_peer<Key: Ord>(
+        &mut self,
+        now: Nanos,
+        peer_index: u32,
+        get_key: impl Fn(&T) -> Key,
+    ) {
         let Some(peer) = self.peers.get_mut(peer_index as usize) else {
             return;
         };

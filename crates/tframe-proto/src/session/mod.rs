@@ -4,6 +4,7 @@
 mod announcements;
 mod backlog;
 mod budget;
+mod call_order;
 mod drain;
 mod failed_replies;
 mod fair_queue;

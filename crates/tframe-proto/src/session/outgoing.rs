@@ -10,7 +10,7 @@ use crate::Nanos;
 use crate::collections::{RecordId, RecordStore};
 use crate::event::{Delivery, FailureReason};
 use crate::limits::SHORT_MESSAGE_BYTES;
-use crate::wire::frame::Role;
+use crate::wire::frame::{RequestOrder, Role};
 
 /// A prompt transmission is within one part in this many of the message's timeout.
 const PROMPT_DIVISOR: u64 = 8;
@@ -36,6 +36,8 @@ pub struct Submission {
     pub accepted_at: Nanos,
     /// See `Engine::set_call_time`.
     pub called_at: Nanos,
+    /// For a reply, that of its request. For a call that later ones have overtaken, its own.
+    pub order: RequestOrder,
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
@@ -50,6 +52,12 @@ impl Submission {
 
     pub fn get_call_order(&self) -> Option<CallOrder> {
         self.is_call().then_some((self.called_at, self.ticket.tag))
+    }
+
+    /// Returns the order of a call, unless its number implies it.
+    #[inline(always)]
+    pub fn get_overtaken_order(&self) -> Option<RequestOrder> {
+        (self.is_call() && self.order.time > 0).then_some(self.order)
     }
 
     /// Returns whether the message has used only a small part of its timeout at `time`.

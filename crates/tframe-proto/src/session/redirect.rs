@@ -90,6 +90,7 @@ mod tests {
             is_for_address: true,
             accepted_at: 0,
             called_at: 0,
+            order: Default::default(),
             deadline: 1_000_000,
             is_fail_fast: false,
             is_refusable: false,

@@ -86,6 +86,7 @@ impl Session {
     #[must_use]
     pub fn restart(&mut self, records: &mut RecordStore) -> Vec<Failure> {
         self.inbox = Inbox::default();
+        self.received_orders = Default::default();
         self.lease.forget_peer_clock();
         self.received_count = 0;
         self.failed_replies = FailedReplies::default();

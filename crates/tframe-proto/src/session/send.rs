@@ -17,7 +17,7 @@ use crate::driver::Output;
 use crate::event::{Delivery, FailureReason, Payload, SendError};
 use crate::path::{Class, PacketWriter, Path, PathLoss, Stream};
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, STANDING_QUEUE_NS};
-use crate::wire::frame::{Frame, Refusal, Role};
+use crate::wire::frame::{Frame, Refusal, RequestOrder, Role};
 use crate::wire::record::AckPolicy;
 
 /// Streams send this much more without a grant than flows, because the kernel controls their congestion.
@@ -48,10 +48,12 @@ impl Session {
         }
     }
 
-    /// Returns whether a reply to the request with `number`, or to an earlier one, has no outcome.
+    /// Returns whether a reply to the request with `order`, or to an earlier one, has no outcome.
     #[cold]
-    pub fn has_reply_up_to(&self, number: u64) -> bool {
-        self.outbox.iter().any(|(_, message)| matches!(message.submission.role, Role::Reply { request, .. } if request <= number))
+    pub fn has_reply_up_to(&self, order: RequestOrder) -> bool {
+        self.outbox
+            .iter()
+            .any(|(_, message)| message.submission.is_reply() && message.submission.order <= order)
     }
 
     /// Returns whether a queue on the way to the peer's application is too long for new short messages.
@@ -117,10 +119,7 @@ impl Session {
                 .min(STREAM_UNSCHEDULED_FACTOR * self.settings.unscheduled_bytes)
                 .min(MAX_UNSCHEDULED_BYTES),
         };
-        let request = match submission.role {
-            Role::Reply { request, .. } => Some(request),
-            _ => None,
-        };
+        let request = submission.is_reply().then_some(submission.order);
         if message.get_data().len() > unscheduled_bytes
             && !self.announcements.admit_message(number, request)
         {

@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 
 use super::announcements::AnnouncementWindow;
 use super::budget::CallOrder;
+use super::call_order::ReceivedOrders;
 use super::drain::Drain;
 use super::failed_replies::FailedReplies;
 use super::inbox::Inbox;
@@ -18,7 +19,7 @@ use crate::Nanos;
 use crate::collections::RecordId;
 use crate::congestion::HoldingTimeReporter;
 use crate::path::Path;
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, RequestOrder};
 
 #[derive(Clone, Copy)]
 pub struct SessionSettings {
@@ -44,6 +45,7 @@ pub struct Session {
     pub(super) granted_at: Nanos,
     pub(super) holding_time: HoldingTimeReporter,
     pub(super) inbox: Inbox,
+    pub(super) received_orders: ReceivedOrders,
     pub(super) received_count: u64,
     /// The message count at the last `update_use_time`, and its result.
     last_use: (u64, Nanos),
@@ -75,6 +77,7 @@ impl Session {
             granted_at: 0,
             holding_time: HoldingTimeReporter::default(),
             inbox: Inbox::default(),
+            received_orders: ReceivedOrders::default(),
             received_count: 0,
             last_use: (0, 0),
             unconfirmed_replies: 0,
@@ -110,6 +113,16 @@ impl Session {
     ) -> Option<CallOrder> {
         let orders = dropped_replies.filter_map(|reservation| reservation.call_order);
         orders.chain(self.outbox.find_oldest_call()).min()
+    }
+
+    pub fn handle_call_order(&mut self, number: u64, order: RequestOrder) {
+        self.received_orders.insert(number, order);
+    }
+
+    /// Returns the order of a request that has just been accepted.
+    #[inline(always)]
+    pub fn take_request_order(&mut self, number: u64) -> RequestOrder {
+        self.received_orders.take_order(number, &self.inbox)
     }
 
     pub fn get_reassembly(&self) -> Option<&Reassembly> {

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 pub use super::field::{MAX_INTEGER, Reader};
 use super::field::{encode_integer, write_bytes, write_integer};
 use super::hello::{Bind, Hello};
@@ -47,7 +49,8 @@ const THROTTLE: u8 = 49;
 /// Types from here on have a length prefix, and are skipped when unknown.
 const RESOLVED_RANGE: u8 = offer::FRAME_TYPE + 1;
 const DIAL_BACK: u8 = RESOLVED_RANGE + 1;
-const FIRST_UNKNOWN_EXTENSION: u8 = DIAL_BACK + 1;
+const CALL_ORDER: u8 = DIAL_BACK + 1;
+const FIRST_UNKNOWN_EXTENSION: u8 = CALL_ORDER + 1;
 
 /// What a message is to the application. Added to the `MESSAGE` and `ANNOUNCE` types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +68,28 @@ pub enum Role {
     },
     /// Checked and confirmed by the receiving engine, and not delivered.
     Probe,
+}
+
+/// Sorts the requests of a session in the order in which the application made their calls.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct RequestOrder {
+    /// The request's number plus 1. If later calls have overtaken it, the position of the call before it, or 0.
+    pub position: u64,
+    /// Orders the overtaken requests of one position, and is 0 for any other.
+    pub time: u64,
+}
+
+impl RequestOrder {
+    /// Returns the order of a request that no later call has overtaken.
+    #[inline(always)]
+    pub fn from_number(number: u64) -> Self {
+        Self {
+            position: number + 1,
+            time: 0,
+        }
+    }
 }
 
 /// Why a receiver will never deliver a message.
@@ -169,6 +194,11 @@ pub enum Frame<'a> {
     Drained,
     Goodbye,
     DialBack(DialBack),
+    /// Precedes the `Message` or the `Finish` of a request that later calls have overtaken.
+    CallOrder {
+        number: u64,
+        order: RequestOrder,
+    },
     Offer(Box<Offer>),
     Hello(Box<Hello>),
     Bind(Box<Bind>),
@@ -213,6 +243,16 @@ fn write_envelope(buffer: &mut Vec<u8>, base_type: u8, number: u64, role: Role, 
 #[inline(always)]
 fn write_range(buffer: &mut Vec<u8>, frame_type: u8, range: &Range<u64>) {
     write_fields(buffer, frame_type, [range.start, range.end - range.start]);
+}
+
+fn write_extension(buffer: &mut Vec<u8>, frame_type: u8, fields: &[u64]) {
+    buffer.extend([frame_type, 0]);
+    let start = buffer.len();
+    fields
+        .iter()
+        .for_each(|&field| write_integer(buffer, field));
+    // The length of a control frame is an integer of one byte.
+    buffer[start - 1] = (buffer.len() - start) as u8;
 }
 
 impl Frame<'_> {
@@ -261,12 +301,13 @@ impl Frame<'_> {
                 write_fields(buffer, REFUSE, [number, refusal as u64])
             }
             Self::Resolved(number) => write_fields(buffer, RESOLVED, [number]),
-            Self::ResolvedRange(ref range) => {
-                let mut body = Vec::new();
-                write_integer(&mut body, range.start);
-                write_integer(&mut body, range.end - range.start);
-                buffer.push(RESOLVED_RANGE);
-                write_bytes(buffer, &body);
+            Self::ResolvedRange(ref range) => write_extension(
+                buffer,
+                RESOLVED_RANGE,
+                &[range.start, range.end - range.start],
+            ),
+            Self::CallOrder { number, order } => {
+                write_extension(buffer, CALL_ORDER, &[number, order.position, order.time])
             }
             Self::Token { value, urgent } => write_fields(buffer, TOKEN, [value, urgent.into()]),
             Self::Echo {
@@ -438,6 +479,16 @@ impl<'a> Reader<'a> {
                 1 => DialBack::Succeeded,
                 _ => DialBack::Failed,
             }),
+            CALL_ORDER => {
+                let mut body = Reader(self.read_bytes()?);
+                Frame::CallOrder {
+                    number: body.read_integer()?,
+                    order: RequestOrder {
+                        position: body.read_integer()?,
+                        time: body.read_integer()?,
+                    },
+                }
+            }
             FIRST_UNKNOWN_EXTENSION.. => self.read_bytes().map(|_| Frame::Padding)?,
             _ => return None,
         })

@@ -119,7 +119,7 @@ impl ClientQueues {
         let mut cost = 0;
         while cost < BATCH_COST
             && self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
-            && let Some((command, content)) = read_record(&mut commands.queue)?
+            && let Some((mut command, content)) = read_record(&mut commands.queue)?
         {
             cost += match command {
                 Command::Cancel(..)
@@ -131,6 +131,10 @@ impl ClientQueues {
                 }
                 _ => 1,
             };
+            if let Command::Submit { operation, .. } = &mut command {
+                // Short calls pass one that waits for its payload.
+                *operation = operation.with_call_time(now);
+            }
             let has_waiting = self.long_commands.get_waiting_count() > 0;
             match (content, &command) {
                 (Content::Long(length), _) if length > self.limits.max_message_bytes => {

@@ -77,7 +77,7 @@ struct BlockedSender {
 fn is_before(id: MessageId, other: MessageId) -> bool {
     id.get_sender_index() == other.get_sender_index()
         && id.get_session_key() == other.get_session_key()
-        && id.get_number() < other.get_number()
+        && id.get_order() < other.get_order()
 }
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Limits, SendError, SendUsage};
+use tframe_proto::{Limits, RequestOrder, SendError, SendUsage};
 
 use crate::interface::{Operation, Target};
 
@@ -12,27 +12,25 @@ use crate::interface::{Operation, Target};
 pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
-    /// The low bits of the subflow index and the number of a reply's request.
+    /// Of a reply's request: the low bits of its subflow index, and its order.
     pub(crate) sender_index: u16,
-    request_number: u32,
+    request_order: RequestOrder,
 }
 
 impl Charge {
     #[inline(always)]
     pub(crate) fn new(operation: Operation, length: usize) -> Self {
-        let (is_reply, sender_index, request_number) = match operation {
-            Operation::Reply(request) => (
-                true,
-                request.get_sender_index() as u16,
-                request.get_number() as u32,
-            ),
-            _ => (false, 0, 0),
+        let (is_reply, sender_index, request_order) = match operation {
+            Operation::Reply(request) => {
+                (true, request.get_sender_index() as u16, request.get_order())
+            }
+            _ => (false, 0, RequestOrder::default()),
         };
         Self {
             length,
             is_reply,
             sender_index,
-            request_number,
+            request_order,
         }
     }
 
@@ -40,7 +38,7 @@ impl Charge {
     pub(super) fn is_reply_up_to(self, reply: Self) -> bool {
         self.is_reply
             && self.sender_index == reply.sender_index
-            && reply.request_number.wrapping_sub(self.request_number) as i32 >= 0
+            && self.request_order <= reply.request_order
     }
 }
 
@@ -198,7 +196,7 @@ mod tests {
             length: 0,
             is_reply: true,
             sender_index,
-            request_number,
+            request_order: RequestOrder::from_number(request_number),
         };
         let mut budget = Budget::new(&Limits {
             short_messages_per_peer: 1,

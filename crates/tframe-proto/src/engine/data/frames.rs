@@ -297,7 +297,10 @@ impl Engine {
                     None,
                 ),
                 Arrival::Request { deadline_us } => (
-                    subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
+                    MessageId {
+                        order: subflow.session.take_request_order(number),
+                        ..subflow.build_message_id(number, AckPolicy::Prompt, deadline_us)
+                    },
                     None,
                 ),
                 Arrival::Reply { call, deadline_us } => {
@@ -570,6 +573,7 @@ impl Engine {
                 session.record_grant_arrival(&self.bulk.link_state);
                 session.handle_grant(now, number, slot, limit);
             }
+            Some(Frame::CallOrder { number, order }) => session.handle_call_order(number, order),
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Throttle(duration)) => session.handle_throttle(now, duration),
             Some(Frame::Cancel { number }) => {

@@ -207,7 +207,7 @@ impl Engine {
         }
         let is_earliest_reply = || {
             (subflow.as_ref().zip(request))
-                .is_some_and(|(subflow, request)| !subflow.session.has_reply_up_to(request.number))
+                .is_some_and(|(subflow, request)| !subflow.session.has_reply_up_to(request.order))
         };
         let charge = self.delivery.send_budget.reserve(
             primary,
@@ -232,6 +232,7 @@ impl Engine {
             is_for_address: matches!(destination, Destination::Address(_)),
             accepted_at: now,
             called_at: self.delivery.call_time.unwrap_or(now),
+            order: request.map(|request| request.order).unwrap_or_default(),
             deadline: now.saturating_add(options.timeout_ns),
             is_fail_fast: self.is_fail_fast && !is_reply,
             is_refusable: is_refusable && subflow.is_none(),

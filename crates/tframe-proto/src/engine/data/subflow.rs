@@ -15,7 +15,7 @@ use crate::event::{
 use crate::path::Path;
 use crate::session::{ReceiveBudget, Reservation, Session, Submission, Ticket};
 use crate::stats::{Counters, PeerStatus};
-use crate::wire::frame::{Refusal, Role};
+use crate::wire::frame::{Refusal, RequestOrder, Role};
 use crate::wire::record::AckPolicy;
 
 /// What a valid lease says about a received message.
@@ -145,6 +145,7 @@ impl Subflow {
             subflow: self.id,
             session: self.session.get_serial(),
             number,
+            order: RequestOrder::from_number(number),
             receipt_policy,
             deadline,
             call_deadline: Nanos::MAX,

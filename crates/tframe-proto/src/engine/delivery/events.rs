@@ -11,6 +11,7 @@ use crate::limits::SHORT_MESSAGE_BYTES;
 use crate::session::{Charge, Failure, FairQueue, QueueTimes, ReceiveBudget, Ticket};
 use crate::stats::Counters;
 use crate::timeouts::MAX_LENDING_NS;
+use crate::wire::frame::RequestOrder;
 
 /// The initial value of a queue entry, which is overwritten at once. It owns no memory.
 const PLACEHOLDER: Event = Event::Confirmed {
@@ -41,8 +42,8 @@ pub struct EventQueues {
     /// The peers that may have cancellations in `inbound`.
     cancelling_peers: FxHashSet<u32>,
     queued_requests: QueuedRequests,
-    /// By peer, the number of the request of `set_withheld_request`.
-    withheld_requests: FxHashMap<u32, u64>,
+    /// By peer, the order of the request of `set_withheld_request`.
+    withheld_requests: FxHashMap<u32, RequestOrder>,
     /// The peers that have queued an earlier request than that.
     pub earlier_senders: Vec<u32>,
     /// The span in which the endpoint was created, and so the parent of its peer events.
@@ -57,9 +58,9 @@ fn get_event_length(event: &Event) -> usize {
     }
 }
 
-fn is_request_before(event: &Event, number: u64) -> bool {
+fn is_request_before(event: &Event, order: RequestOrder) -> bool {
     matches!(event, Event::Message(message)
-        if matches!(message.kind, MessageKind::Request { .. }) && message.id.number < number)
+        if matches!(message.kind, MessageKind::Request { .. }) && message.id.order < order)
 }
 
 impl EventQueues {
@@ -121,8 +122,11 @@ impl EventQueues {
     pub fn order_inbound(&mut self, now: Nanos, peer_index: u32) {
         for queue in [&mut self.inbound, &mut self.postponed] {
             queue.order_peer(now, peer_index, |event| match event {
-                Event::Message(message) => message.id.number,
-                _ => u64::MAX,
+                Event::Message(message) => message.id.order,
+                _ => RequestOrder {
+                    position: u64::MAX,
+                    time: 0,
+                },
             });
         }
     }
@@ -138,11 +142,11 @@ impl EventQueues {
         let has_earlier_request = [&self.inbound, &self.postponed]
             .into_iter()
             .flat_map(|queue| queue.iter_messages_of(peer_index))
-            .any(|event| is_request_before(event, request.number));
+            .any(|event| is_request_before(event, request.order));
         if has_earlier_request {
             self.earlier_senders.push(peer_index);
         } else {
-            self.withheld_requests.insert(peer_index, request.number);
+            self.withheld_requests.insert(peer_index, request.order);
         }
     }
 
@@ -268,8 +272,8 @@ impl EventQueues {
             self.cancelling_peers.insert(peer_index);
         }
         if !self.withheld_requests.is_empty()
-            && let Some(&number) = self.withheld_requests.get(&peer_index)
-            && is_request_before(&event, number)
+            && let Some(&order) = self.withheld_requests.get(&peer_index)
+            && is_request_before(&event, order)
         {
             self.withheld_requests.remove(&peer_index);
             self.earlier_senders.push(peer_index);

@@ -168,3 +168,72 @@ fn unread_replies_are_bounded_and_can_be_read_in_the_order_of_their_calls() {
         (CALL_COUNT, (0, 0))
     );
 }
+
+/// Makes calls that the engine accepts in the order of `call_times`, and returns their requests with those times.
+fn make_timed_calls(
+    pair: &mut Pair,
+    call_times: &[u8],
+    length: usize,
+) -> Vec<(u8, crate::MessageId)> {
+    for &time in call_times {
+        let (destination, payload) = (super::get_address(1).into(), vec![time; length]);
+        pair.engines[0].set_call_time(Some(time.into()));
+        (pair.engines[0].call(
+            pair.now,
+            destination,
+            payload[..].into(),
+            Default::default(),
+        ))
+        .unwrap();
+    }
+    pair.run(500 * MILLISECOND);
+    let find_request = |event| match event {
+        Event::Message(request) => Some((request.data[0], request.id)),
+        _ => None,
+    };
+    pair.events[1].drain(..).filter_map(find_request).collect()
+}
+
+#[test]
+fn requests_have_the_order_in_which_their_calls_were_made() {
+    for (length, is_forced_tcp) in [
+        (1, false),
+        (5000, false),
+        (500_000, false),
+        (1, true),
+        (5000, true),
+        (500_000, true),
+    ] {
+        let mut pair = Pair::new();
+        pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
+        let expected = Vec::from_iter(1..=40);
+        let mut call_times = expected.clone();
+        let mut random = fastrand::Rng::with_seed(length as u64);
+        call_times
+            .chunks_mut(10)
+            .for_each(|times| random.shuffle(times));
+        let mut requests = make_timed_calls(&mut pair, &call_times, length);
+        requests.sort_by_key(|(_, id)| id.get_order());
+        assert_eq!(
+            Vec::from_iter(requests.iter().map(|request| request.0)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn overtaken_call_is_answered_although_later_replies_fill_the_budget() {
+    let mut pair = Pair::new();
+    let mut config = crate::Config::clone(&pair.engines[1].config);
+    config.limits.short_messages_per_peer = 1;
+    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
+    pair.defers_receipts = true;
+    // Each reply has arrived, and is unread, before the next call reaches the engine.
+    let are_accepted = [20, 40, 50, 30, 10].map(|time| {
+        let request = make_timed_calls(&mut pair, &[time], 1)[0].1;
+        let result = pair.engines[1].reply(pair.now, request, b"".into(), Default::default());
+        pair.run(MILLISECOND);
+        result.is_ok()
+    });
+    assert_eq!(are_accepted, [true, true, false, true, true]);
+}
