@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::backlog::QueueTimes;
 use super::inbox::Inbox;
 use super::lease::Lease;
 use super::long_message::MAX_UNSCHEDULED_BYTES;
@@ -34,6 +35,27 @@ fn append_frames(
 ) {
     inbox.append_receipts(record, capacity);
     lease.append_frames(now, record, capacity);
+}
+
+/// Returns whether sendable bytes of `outgoing` have waited so long that later messages must be announced.
+/// Granted bytes use the long class, so short messages are announced only if they might expire otherwise.
+fn is_backlogged(now: Nanos, outgoing: &Outgoing) -> bool {
+    let Body::Long(message) = &outgoing.body else {
+        return false;
+    };
+    let times = get_queue_times(outgoing);
+    let max_wait_ns = match message.is_short() {
+        true => times.get_max_wait() / 2,
+        false => STANDING_QUEUE_NS,
+    };
+    message.has_granted_bytes() && now >= times.queued_at + max_wait_ns
+}
+
+fn get_queue_times(outgoing: &Outgoing) -> QueueTimes {
+    QueueTimes::new(
+        outgoing.submission.accepted_at,
+        outgoing.submission.deadline,
+    )
 }
 
 impl Session {
@@ -95,10 +117,8 @@ impl Session {
         // Behind a backlog the receiver chooses what to start, so that nothing expires in transit.
         let has_backlog = queue
             .peek()
-            .and_then(|&Reverse((_, first))| self.outbox.get_long_message(first))
-            .is_some_and(|(first, accepted_at)| {
-                first.has_granted_bytes() && now >= accepted_at + STANDING_QUEUE_NS
-            });
+            .and_then(|&Reverse((_, first))| self.outbox.get_mut(first))
+            .is_some_and(|first| is_backlogged(now, first));
         let (
             Some(path),
             Some(Outgoing {
@@ -268,12 +288,29 @@ impl Session {
                 if has_room && writer.has_capacity() {
                     writer.record_short_messages();
                     message.send_burst(now, max_bytes, path, records, writer);
+                    if !message.has_granted_bytes() {
+                        self.throttle_segmented(now, number);
+                    }
                 }
                 return has_room;
             }
             self.segmented.pop();
         }
         false
+    }
+
+    /// Records that message `number` of `segmented` has left, and refuses new messages if that queue grows.
+    fn throttle_segmented(&mut self, now: Nanos, number: u64) -> Option<()> {
+        let oldest = get_queue_times(self.outbox.get_mut(number)?);
+        let rtt_ns = self.path.as_ref()?.get_flow()?.get_rtt().get_minimum();
+        let length = self.segmented.len() as u64;
+        let backlog = self.segmented_backlog.get_or_insert_default();
+        // The queue stays in order. `is_backlogged` protects it from deadlines.
+        backlog.choose_end(now, length, oldest, || QueueTimes::new(now, Nanos::MAX));
+        backlog.record_service(1);
+        let duration = backlog.update_throttle(now, length, || rtt_ns)?;
+        self.outbox.extend_throttle(now, duration);
+        Some(())
     }
 
     /// Returns the priority and remaining bytes of the long data that can be sent now. Repairs

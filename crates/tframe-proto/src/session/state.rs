@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::announcements::AnnouncementWindow;
+use super::backlog::Backlog;
 use super::budget::CallOrder;
 use super::call_order::ReceivedOrders;
 use super::drain::Drain;
@@ -41,6 +42,7 @@ pub struct Session {
     pub(super) sendable: BinaryHeap<Reverse<(u64, u64)>>,
     /// Like `sendable`, for the short messages that exceed a record of the path and need no grant.
     pub(super) segmented: BinaryHeap<Reverse<(u64, u64)>>,
+    pub(super) segmented_backlog: Option<Box<Backlog>>,
     pub(super) announcements: AnnouncementWindow,
     pub(super) granted_at: Nanos,
     pub(super) holding_time: HoldingTimeReporter,
@@ -73,6 +75,7 @@ impl Session {
             queries: QuerySchedule::default(),
             sendable: BinaryHeap::new(),
             segmented: BinaryHeap::new(),
+            segmented_backlog: None,
             announcements: AnnouncementWindow::default(),
             granted_at: 0,
             holding_time: HoldingTimeReporter::default(),

@@ -45,7 +45,7 @@ fn an_endpoint_can_send_to_itself() {
     assert_eq!(pair.list_confirmed_tags(), [1, 2]);
 }
 
-fn drop_tagged_segment(packet: Vec<u8>) -> Vec<Vec<u8>> {
+pub(super) fn drop_tagged_segment(packet: Vec<u8>) -> Vec<Vec<u8>> {
     let is_tagged = Segment::parse(&packet, true).is_ok_and(|segment| {
         !segment.payload.is_empty() && tag::get_slot(segment.header.window) != 0
     });

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::cancellation::{count_cancellations, list_requests, start_calls};
 use super::deadlines::{create_connected_pair, list_failures};
+use super::messages::drop_tagged_segment;
 use super::{Packets, Pair, get_address};
 use crate::congestion::RemoteHosts;
 use crate::{Link, MILLISECOND, Nanos, SECOND, SendError, SendOptions};
@@ -190,6 +191,49 @@ fn full_receive_queue_refuses_no_waiting_sender() {
         let result = run_slow_reader_on(pair, true, 0..0, |step, _| 1 + u64::from(step % 4 == 0));
         assert_eq!(result.0, 0);
     }
+}
+
+/// Returns a connected pair whose messages of 1,000 bytes take two packets.
+fn create_pair_with_small_mtu(bits_per_second: Option<u64>) -> Pair {
+    let mut pair = Pair::new();
+    for engine in &mut pair.engines {
+        let mut config = (*engine.config).clone();
+        (config.mtu, config.link) = (1000, Link::new(bits_per_second));
+        *engine = crate::Engine::create_group(config, 0).remove(0);
+    }
+    pair.engines[0].connect(pair.now, get_address(1)).unwrap();
+    pair.run(100 * MILLISECOND);
+    pair
+}
+
+#[test]
+fn growing_queue_refuses_the_excess_at_a_small_mtu() {
+    let mut pair = create_pair_with_small_mtu(Some(20_000_000));
+    let data = Bytes::from(vec![0; 1000]);
+    for _ in 0..6000 {
+        _ = submit_message(&mut pair, get_address(1), &data, 5 * SECOND);
+        pair.run(MILLISECOND / 4);
+    }
+    // The link carries about 220 in 100 ms.
+    let queued_count = pair.engines[0].get_status().queued_short_messages;
+    assert!(queued_count < 220, "{queued_count}");
+    assert!(pair.list_confirmed_tags().len() > 3000);
+    assert_eq!(list_failures(&pair.events[0]), []);
+}
+
+#[test]
+fn backlog_at_a_small_mtu_does_not_wait_for_a_stalled_long_message() {
+    let mut pair = create_pair_with_small_mtu(None);
+    pair.send_to(1, 0, 4 << 20);
+    pair.run_with(10 * MILLISECOND, drop_tagged_segment);
+    pair.is_device_full[0] = true;
+    for tag in 1..=200 {
+        pair.send_to(1, tag, 1000);
+        pair.run_with(MILLISECOND / 5, drop_tagged_segment);
+    }
+    pair.is_device_full[0] = false;
+    pair.run_with(100 * MILLISECOND, drop_tagged_segment);
+    assert_eq!(pair.list_confirmed_tags().len(), 200);
 }
 
 #[test]
