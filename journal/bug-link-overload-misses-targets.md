@@ -19,8 +19,9 @@ Neither a lower target for the queue nor round-trip samples from needless probes
 **Open.** Goodput cannot reach 0.9 with this wire format. Many of the other failures are probably first messages whose handshake takes longer than their timeout. Before this change, the full scenario also missed a
 target in at least 19 other cases, nearly all with 200 senders or 5 s timeouts, and mostly the recovery within a second. See also [bug-slow-link-incast-collapses.md](bug-slow-link-incast-collapses.md).
 
-In wall-clock time, 100 senders of 1 MiB calls at ten times a 1 Gb/s token bucket complete 84 to 102 of the 114 possible calls a second (six runs, before and after), where the simulator reaches 0.95. The cause was not
-traced, and that case has no test. The goodput of 0 to 0.2 that `docs/performance.md` gives for 200 senders of short calls was not measured again.
+Probes 130 or 250 ms apart after a message has expired gave a goodput of 0.76 and a refused share of 0.86 to 0.87 (three seeds), and were not kept.
+
+[Long calls](bug-link-overload-long.md) had a separate cause. The goodput of 0 to 0.2 that `docs/performance.md` gives for 200 senders of short calls was not measured again.
 
 **Test.** `senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput` now requires the scenario's 0.738 instead of 0.656.
 `senders_that_outnumber_the_packets_of_a_timeout_meet_the_targets_of_other_overloads` has the earlier targets, and is the expected failure.

@@ -15,6 +15,6 @@ Nearly all were refused on a saturated link. Why the attempts below gain so litt
 
 On 8 hosts for 20 s, 10 messages failed. Aging the priorities of senders and receivers 20, 80 and 160 times faster failed 11, 15 and 23. With 20 times and no yielding, 4 failed; without yielding or the check of spare time, 6.
 
-None was kept. A prototype whose grants carried that rank, with a reworked grant controller, failed at most one in the simulator, but still 29 on the 16 machines.
+None was kept. [Starting fewer messages at once](bug-link-overload-long.md) gained nothing either: seeds 1 and 2 fail 41 and 44, against 36 and 44 without its factor. A prototype whose grants carried that rank, with a reworked grant controller, failed at most one in the simulator, but still 29 on the 16 machines.
 
 **Test.** `no_message_fails_at_80_percent_of_100_mbps` is the expected failure, in virtual time.
