@@ -1,6 +1,6 @@
-# A late reply to an early call waited behind unread replies (partly open)
+# A late reply to an early call waited behind unread replies
 
-**Found by** a model-run review of [the fix for ordered calls](bug-calls-awaited-in-order-stall.md). A caller that awaited its calls in order waited until their timeout, in three ways.
+**Found by** a model-run review of [the fix for ordered calls](bug-calls-awaited-in-order-stall.md). A caller that awaited its calls in order waited until their timeout, in four ways.
 
 ## The first reply is late
 
@@ -24,9 +24,20 @@ one. The handle ends it when the replies before that request are confirmed. It r
 
 **Test.** `long_first_request_is_received_although_later_replies_fill_the_budget`.
 
-**Open.** An attached caller's daemon numbers a long request only after its copy, so the server takes it for the last call: 36 of 100 calls failed in both runs. Engines that reorder a caller's requests by more than
-the budget do the same: a model-run test with three engines stalled in 1 of 209 runs. Two fixes were rejected on paper, and none was built. Keeping short calls behind the copy breaks the promise that a long message delays no short one. Ordering requests by deadline fails
-if the first call has the longer timeout. The caller's order would have to be on the wire. `long_first_request_of_an_attached_caller_passes_later_replies` is the expected failure.
+## Later calls get lower numbers
+
+An attached caller's daemon numbers a long request only after its copy, so the server took it for the last call: 36 of 100 calls failed in both runs. Engines that reorder a caller's requests by more than
+the budget did the same: a model-run test with three engines stalled in 1 of 209 runs.
+
+**Rejected on paper.** Keeping short calls behind the copy breaks the promise that a long message delays no short one. Ordering requests by deadline fails if the first call has the longer timeout.
+Reserving the number before the copy does not cover engines.
+
+**Fix.** The order is on the wire. A session that gets a call after a later one sends a `CallOrder` frame with it, which sorts it directly after the last open call that was made before it. Every rule
+above, the announcement window and the server's queue compare that order instead of the number. A server of version 3 skips the frame.
+
+**Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire. COST
+
+**Tests.** `long_first_request_of_an_attached_caller_passes_later_replies`, `overtaken_call_is_answered_although_later_replies_fill_the_budget` and `requests_have_the_order_in_which_their_calls_were_made`.
 
 ## The caller's engines reorder its calls
 

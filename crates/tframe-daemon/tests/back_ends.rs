@@ -670,3 +670,20 @@ fn long_first_request_of_an_attached_caller_passes_later_replies() {
     assert!(request_count >= 4, "only {request_count} requests arrived");
     assert_eq!(request_count, 5, "the first request is withheld");
 }
+
+/// See `journal/bug-periodic-attached-poller-copies-slowly.md`.
+#[test]
+#[should_panic(expected = "the reply has not left the client")]
+fn periodic_attached_poller_sends_a_long_reply_in_few_polls() {
+    let back_end = BackEnd::start_daemon();
+    let (client, mut server) = back_end.connect_to_poller();
+    let mut call = client.call(server.get_info().address, b"request").unwrap();
+    let request = wait_for_message(&mut server);
+    (server.reply(request.id, &vec![7; 4_000_000][..], SendOptions::default())).unwrap();
+    for _ in 0..16 {
+        server.poll();
+        server.flush();
+        sleep(Duration::from_millis(40));
+    }
+    assert!(!is_pending(&mut call), "the reply has not left the client");
+}

@@ -286,3 +286,29 @@ fn tower_client_waits_for_the_capacity_of_long_requests() {
         assert!(tframe::block_on(call).unwrap() == request);
     }
 }
+
+/// See `journal/bug-cancellation-is-forgotten.md`.
+#[test]
+#[should_panic(expected = "the cancellation is forgotten")]
+fn cancellation_outlasts_many_later_ones() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let client = client.with_timeout(100 * TIMEOUT);
+    let cancel_calls = |count| {
+        let calls = Vec::from_iter(
+            (0..count).map(|_| block_on(client.call_when_ready(address, b"")).unwrap()),
+        );
+        let requests = Vec::from_iter((0..count).map(|_| server.recv_timeout(TIMEOUT).unwrap()));
+        drop(calls);
+        for request in &requests {
+            wait_until("the call is cancelled", || server.is_cancelled(request));
+        }
+        requests
+    };
+    let first = cancel_calls(1).remove(0);
+    (0..66).for_each(|_| drop(cancel_calls(1000)));
+    assert!(server.is_cancelled(&first), "the cancellation is forgotten");
+}

@@ -292,7 +292,7 @@ fn rarely_polled_receiver_gets_a_long_message() {
     );
 }
 
-fn check_periodic_receiver_on_slow_link(opening_side: usize) {
+fn check_periodic_receiver_on_slow_link(opening_side: usize, is_fail_fast: bool) {
     let mut pair = Pair::new();
     for engine in &mut pair.engines {
         let link = crate::Link::new(Some(100_000_000));
@@ -309,6 +309,7 @@ fn check_periodic_receiver_on_slow_link(opening_side: usize) {
     pair.run(MILLISECOND);
     pair.send_to(1, 0, 10);
     pair.run(SECOND);
+    pair.engines[0].set_fail_fast(is_fail_fast);
     assert!(
         run_periodic_receiver(pair, 4_000_000, SECOND),
         "every path ended before the message"
@@ -317,10 +318,17 @@ fn check_periodic_receiver_on_slow_link(opening_side: usize) {
 
 #[test]
 fn rarely_polled_receiver_gets_a_long_message_on_a_slow_link() {
-    check_periodic_receiver_on_slow_link(0);
+    check_periodic_receiver_on_slow_link(0, false);
 }
 
 #[test]
 fn rarely_polled_initiator_gets_a_long_message_on_a_slow_link() {
-    check_periodic_receiver_on_slow_link(1);
+    check_periodic_receiver_on_slow_link(1, false);
+}
+
+/// See `journal/bug-rare-poller-long-message.md`.
+#[test]
+#[should_panic(expected = "every path ended before the message")]
+fn rarely_polled_receiver_gets_a_long_fail_fast_message_on_a_slow_link() {
+    check_periodic_receiver_on_slow_link(0, true);
 }
