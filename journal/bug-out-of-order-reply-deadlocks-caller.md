@@ -35,7 +35,7 @@ Reserving the number before the copy does not cover engines.
 **Fix.** The order is on the wire. A session that gets a call after a later one sends a `CallOrder` frame with it, which sorts it directly after the last open call that was made before it. Every rule
 above, the announcement window and the server's queue compare that order instead of the number. A server of version 3 skips the frame.
 
-**Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire. COST
+**Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire.
 
 **Tests.** `long_first_request_of_an_attached_caller_passes_later_replies`, `overtaken_call_is_answered_although_later_replies_fill_the_budget` and `requests_have_the_order_in_which_their_calls_were_made`.
 

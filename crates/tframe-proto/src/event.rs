@@ -287,7 +287,7 @@ impl PathKind {
 }
 
 /// Identifies a received message, to reply to it or to confirm it, on any engine.
-#[derive(Clone, Copy, Debug, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct MessageId {
     pub(crate) peer: PeerId,
     pub(crate) subflow: SubflowId,
@@ -302,6 +302,48 @@ pub struct MessageId {
     pub(crate) receipt_policy: AckPolicy,
     /// Whether the message has been requeued, and so is part of `messages_delivered` already.
     pub(crate) is_requeued: bool,
+}
+
+/// These share a byte with the receipt policy, so that rare fields do not lengthen every serialized identifier.
+const REQUEUED_FLAG: u8 = 0x40;
+const ORDER_FLAG: u8 = 0x80;
+
+impl BorshSerialize for MessageId {
+    #[inline(always)]
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let has_order = self.order != RequestOrder::from_number(self.number);
+        let flags = self.receipt_policy as u8
+            | (u8::from(self.is_requeued) * REQUEUED_FLAG)
+            | (u8::from(has_order) * ORDER_FLAG);
+        (self.peer, self.subflow, self.session, self.number).serialize(writer)?;
+        (self.deadline, self.call_deadline, flags).serialize(writer)?;
+        if has_order {
+            self.order.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for MessageId {
+    #[inline(always)]
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (peer, subflow, session, number) = BorshDeserialize::deserialize_reader(reader)?;
+        let (deadline, call_deadline, flags) = <(u64, Nanos, u8)>::deserialize_reader(reader)?;
+        Ok(Self {
+            peer,
+            subflow,
+            session,
+            number,
+            order: match flags & ORDER_FLAG {
+                0 => RequestOrder::from_number(number),
+                _ => RequestOrder::deserialize_reader(reader)?,
+            },
+            deadline,
+            call_deadline,
+            receipt_policy: borsh::from_slice(&[flags & !(REQUEUED_FLAG | ORDER_FLAG)])?,
+            is_requeued: flags & REQUEUED_FLAG != 0,
+        })
+    }
 }
 
 impl PartialEq for MessageId {

@@ -86,7 +86,7 @@ impl RequestOrder {
     #[inline(always)]
     pub fn from_number(number: u64) -> Self {
         Self {
-            position: number + 1,
+            position: number.wrapping_add(1),
             time: 0,
         }
     }

@@ -222,6 +222,19 @@ fn requests_have_the_order_in_which_their_calls_were_made() {
 }
 
 #[test]
+fn serialized_identifier_has_an_order_only_if_its_call_was_overtaken() {
+    let mut requests = make_timed_calls(&mut Pair::new(), &[2, 1], 1);
+    requests[0].1.is_requeued = true;
+    let lengths = requests.iter().map(|(_, id)| {
+        let bytes = borsh::to_vec(id).unwrap();
+        let copy: crate::MessageId = borsh::from_slice(&bytes).unwrap();
+        assert_eq!(format!("{copy:?}"), format!("{id:?}"));
+        bytes.len()
+    });
+    assert_eq!(Vec::from_iter(lengths), [45, 61]);
+}
+
+#[test]
 fn overtaken_call_is_answered_although_later_replies_fill_the_budget() {
     let mut pair = Pair::new();
     let mut config = crate::Config::clone(&pair.engines[1].config);
