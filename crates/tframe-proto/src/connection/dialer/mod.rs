@@ -493,10 +493,14 @@ impl Dialer {
         );
         let has_worked =
             loss == PathLoss::Goodbye || (is_reconnect && path.received_at >= established_at);
-        if has_worked && path.kind == PathKind::Framed {
+        // Frequent reconnects end each blocked flow before its stall timeout.
+        let is_stalling =
+            path.is_retransmitting && (is_early || now >= path.received_at + STALL_NS / 4);
+        let has_failed = !is_orderly && (loss != PathLoss::Revoked || is_stalling);
+        if has_worked && !is_stalling && path.kind == PathKind::Framed {
             self.fallback.handle_flow_finished();
         }
-        if !is_orderly && loss != PathLoss::Revoked && path.kind == PathKind::Framed {
+        if has_failed && path.kind == PathKind::Framed {
             self.fallback
                 .handle_flow_failed(now, loss, is_early && path.is_initiator);
             // Packets arrived and were of no use, which neither a pause nor a partition explains.

@@ -44,6 +44,7 @@ impl Fixture {
             opened_at: self.now,
             received_at: self.now,
             has_bad_records: false,
+            is_retransmitting: false,
             has_restarted_transfers: false,
             delivered_bytes: 0,
         };
@@ -589,4 +590,23 @@ fn early_failures_between_reconnects_cause_no_fallback() {
             (fixture.dialer).handle_path_lost(fixture.now, path, reconnect, &mut fixture.random);
         }
     }
+}
+
+#[test]
+fn reconnects_of_blocked_flows_cause_a_fallback() {
+    let mut fixture = Fixture::new();
+    for _ in 0..4 {
+        let path = PathSummary {
+            is_retransmitting: true,
+            ..fixture.open_path(PathKind::Framed, true)
+        };
+        fixture.now += 300 * MILLISECOND;
+        (fixture.dialer).handle_path_lost(
+            fixture.now,
+            path,
+            PathLoss::Revoked,
+            &mut fixture.random,
+        );
+    }
+    assert_eq!(fixture.plan_dial().segment_limit, None);
 }
