@@ -1,6 +1,6 @@
 """Long messages finish on kernel TCP, also on slow links and behind firewalls that block late."""
 
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import FRAMED, Network
@@ -57,3 +57,14 @@ def test_responders_long_message_by_address_falls_back_within_a_second(lab: Lab)
         cluster.stop_loads()
         for process in (pair.client, pair.server):
             assert cluster.terminate_process(process) == 0
+
+
+@expect_failure("stream-defeats-mtu-probing")
+def test_stream_outlasts_the_kernels_mtu_probing(lab: Lab) -> None:
+    """A plain TCP connection needs under 7 s."""
+    network = lab.create_network()
+    for host in network.hosts:
+        host.set_offloads("tso off gso off gro off")
+        host.namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 1)
+    network.set_rules("mtu", "meta length > 1400 drop")
+    check_long_message(lab, network, 3000, 10_000, "tcp_only = true")

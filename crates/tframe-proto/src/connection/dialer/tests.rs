@@ -610,3 +610,19 @@ fn reconnects_of_blocked_flows_cause_a_fallback() {
     }
     assert_eq!(fixture.plan_dial().segment_limit, None);
 }
+
+/// See `journal/bug-reconnects-prevent-fallback.md`.
+#[test]
+#[should_panic(expected = "each revoked handshake has cancelled a failure")]
+fn reconnects_of_blocked_handshakes_cause_a_fallback() {
+    let mut fixture = Fixture::new();
+    let has_fallen_back = (0..10).any(|_| {
+        fixture.stall_flow(true, 0);
+        let plan = fixture.plan_after(PathLoss::Revoked.into());
+        plan.segment_limit.is_none()
+    });
+    assert!(
+        has_fallen_back,
+        "each revoked handshake has cancelled a failure"
+    );
+}
