@@ -2,6 +2,7 @@
 
 import pytest
 
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
 from tframe_checker.network import HOST_INTERFACE
@@ -66,3 +67,22 @@ def test_framing_continues_after_the_interface_joins_a_bridge(lab: Lab) -> None:
     lab.cluster.run_for(0.3)
     lab.wait_for_path(pair, CONFIRMED_FRAMED, 20)
     lab.cluster.check_promises()
+
+
+@expect_failure("bypass-drops-upper-interface-packets")
+def test_framing_continues_on_a_bridge_with_its_own_hardware_address(lab: Lab) -> None:
+    network = lab.create_network()
+    pair = lab.start_pair(network)
+    host = pair.server.host
+    host.namespace.run_ip(
+        "link add upper up address 02:00:00:00:00:77 type bridge",
+        f"link set {HOST_INTERFACE} master upper",
+        f"address flush dev {HOST_INTERFACE}",
+        f"address add {host.address}/24 dev upper",
+        f"route add default via {host.gateway}",
+    )
+    network.router.run_ip(f"neighbour flush dev {host.router_interface}")
+    lab.cluster.run_for(0.3)
+    outcome = lab.cluster.send_and_wait(pair.client, pair.to_server)
+    assert outcome.event == "confirmed"
+    require_promise(outcome == CONFIRMED_FRAMED, f"{outcome} through the bridge")
