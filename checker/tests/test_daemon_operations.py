@@ -14,6 +14,7 @@ from test_host_policy import set_firewall_rule
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import PORT, Host
@@ -275,3 +276,34 @@ def test_sends_by_name_wait_for_the_next_daemon(lab: Lab) -> None:
         lab.cluster.run_for(0.05)
         indices.append(lab.cluster.send(pair.client, destination, 100, 20_000))
     assert {lab.cluster.wait_for_outcome(index).event for index in indices} == {"confirmed"}
+
+
+def test_partition_during_a_drain_fails_no_send(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    daemon, pair = start_attached_pair(lab, network)
+    network.set_rules("outage", "drop")
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 100, timeouts_ms=(20_000,)))
+    cluster.run_for(0.05)
+    daemon.is_running = False
+    daemon.child.terminate()
+    cluster.run_for(0.8)
+    network.clear_rules("outage")
+    load.stop()
+    cluster.wait_until(lambda: daemon.child.poll() == 0, 20, "end of the drain")
+    daemon.start()
+    assert {cluster.wait_for_outcome(index).event for index in load.indices} == {"confirmed"}
+
+
+@expect_failure("stopped-client-stalls-daemon-restart")
+def test_stopped_peer_of_one_client_does_not_suspend_the_others_during_a_drain(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    daemon = Daemon(lab, network.hosts[0], options="--drain-timeout-ms 60000")
+    clients = [daemon.start_client(f"client{index}", PORT + index) for index in range(2)]
+    servers = [cluster.start_process(f"server{i}", network.hosts[1], port=PORT + i) for i in range(2)]
+    assert cluster.send_and_wait(clients[0], by_address(servers[0])).event == "confirmed"
+    servers[0].stop()
+    daemon.is_running = False
+    daemon.child.terminate()
+    cluster.run_for(2)
+    outcome = cluster.send_and_wait(clients[1], by_address(servers[1]), timeout_ms=1000)
+    require_promise(outcome.event == "confirmed", f"{outcome} between live endpoints")

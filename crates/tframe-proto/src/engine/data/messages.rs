@@ -234,7 +234,12 @@ impl Engine {
             called_at: self.delivery.call_time.unwrap_or(now),
             order: request.map(|request| request.order).unwrap_or_default(),
             deadline: now.saturating_add(options.timeout_ns),
-            is_fail_fast: self.is_fail_fast && !is_reply,
+            // A nested send is fail-fast only to bound its dial. On a path it must outlast an outage.
+            is_fail_fast: self.is_fail_fast
+                && !is_reply
+                && !(self.control.admits_nested_sends
+                    && (subflow.as_ref())
+                        .is_some_and(|subflow| subflow.session.get_path().is_some())),
             is_refusable: is_refusable && subflow.is_none(),
         };
         match subflow {

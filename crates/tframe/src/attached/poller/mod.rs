@@ -313,8 +313,11 @@ impl AttachedPoller {
                 == Ok(true)
             {}
             self.history.attach_count += 1;
-            self.sends
-                .await_names(read_clock(), connection.list_peer_names());
+            // An endpoint with a default name does not redial its peers.
+            if self.config.name.is_some() {
+                self.sends
+                    .await_names(read_clock(), connection.list_peer_names());
+            }
             self.dialled_peers = connection.dialled_peers;
             self.forced_peers = connection.forced_peers;
             self.fences.extend(connection.fences);
