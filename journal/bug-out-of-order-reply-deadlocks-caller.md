@@ -34,8 +34,9 @@ Reserving the number before the copy does not cover engines.
 
 **Fix.** The order is on the wire. A session that gets a call after a later one sends a `CallOrder` frame with it, which sorts it directly after the last open call that was made before it. Every rule
 above, the announcement window and the server's queue compare that order instead of the number. A server of version 3 skips the frame.
+In separate processes, an attached caller made 300 calls with 4 MiB replies, the first 25 with 4 MB requests. 214 to 236 failed in three runs before, and none in five runs after. The stall with three engines is too rare to measure.
 
-**Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire.
+**Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire. With the fixes beside it, memory per peer in `rate` rose from 5.45 to 5.72 KB. Its call rate varied twofold on a busy machine, so the cost in speed is unknown.
 
 **Tests.** `long_first_request_of_an_attached_caller_passes_later_replies`, `overtaken_call_is_answered_although_later_replies_fill_the_budget` and `requests_have_the_order_in_which_their_calls_were_made`.
 
