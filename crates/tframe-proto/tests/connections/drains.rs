@@ -58,3 +58,43 @@ fn drain_waits_only_for_a_successor_that_it_can_dial() {
         );
     }
 }
+
+/// See `journal/bug-drain-waits-for-killed-clients-successor.md`.
+#[test]
+#[should_panic(expected = "the drain waits for a successor that it refuses")]
+fn drain_does_not_wait_for_the_undialable_successor_of_a_killed_client() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let start_client = |network: &mut Network| {
+        let client = network.start_process("client", 2);
+        network.processes[client].source_address = get_address(100);
+        network.processes[client].listener_address = None;
+        client
+    };
+    // Dials of the client's private and public addresses get no answer.
+    for host in [2, 100] {
+        let index = network.start_process("", host);
+        network.processes[index].is_partitioned = true;
+    }
+    let client = start_client(&mut network);
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    network.kill_process(client);
+    network.run_for(100 * MILLISECOND);
+    let successor = start_client(&mut network);
+    network
+        .start_send(server, Destination::Name("client"), 5 * SECOND)
+        .unwrap();
+    let now = network.now;
+    network.processes[server]
+        .engine
+        .shut_down(now, now + 5 * SECOND);
+    network.run_for(50 * MILLISECOND);
+    network
+        .start_send(successor, get_address(1).into(), 5 * SECOND)
+        .unwrap();
+    network.run_for(3 * SECOND);
+    assert!(
+        network.processes[server].engine.is_closed(),
+        "the drain waits for a successor that it refuses"
+    );
+}

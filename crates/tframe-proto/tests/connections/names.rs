@@ -376,6 +376,79 @@ fn peer_stops_dialling_after_an_unanswered_fence_check() {
     }
 }
 
+/// See `journal/bug-silent-port-admits-rescheduled-receiver.md`.
+#[test]
+#[should_panic(expected = "the replacement has delivered")]
+fn superseded_sender_is_refused_once_a_silent_advertised_port_moves() {
+    let mut network = Network::default();
+    let receiver = start_translated_process(&mut network, 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.kill_process(receiver);
+    let replacement = network.start_process_with("", 9, |config| {
+        config.advertised_address = Some(get_address(PUBLIC_HOST + 1))
+    });
+    network.processes[replacement].source_address = get_address(PUBLIC_HOST + 1);
+    _ = network.send_to_host(replacement, 2);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), replacement));
+    let name = tframe_proto::format_default_name(get_address(9), replacement as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    assert!(outcome.is_err(), "the replacement has delivered");
+}
+
+/// See `journal/bug-fence-denial-ends-redials.md`.
+#[test]
+#[should_panic(expected = "the denial has ended the redials")]
+fn undialable_client_redials_after_an_unanswered_fence_check() {
+    let mut network = Network::default();
+    let receiver = network.start_process("", 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(predecessor, PUBLIC_HOST), Ok(()));
+    let client = network.start_process("", 5);
+    network.processes[client].listener_address = None;
+    assert_eq!(network.send_to_host(client, 2), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    let (forwarded_address, now) = (network.forwarded_address.take(), network.now);
+    network.processes[predecessor].engine.reconnect_all(now);
+    network.run_for(400 * MILLISECOND);
+    network.forwarded_address = forwarded_address;
+    network.run_for(1500 * MILLISECOND);
+    let name = tframe_proto::format_default_name(get_address(5), client as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), 2 * SECOND);
+    assert_eq!(outcome, Ok(()), "the denial has ended the redials");
+}
+
+/// See `journal/bug-fence-denial-outlasts-outage.md`.
+#[test]
+#[should_panic(expected = "the denial has outlasted the outage")]
+fn first_send_succeeds_after_an_outage_of_the_fenced_address() {
+    for (is_closed, is_inbound) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut network = Network::default();
+        let (receiver, predecessor) = start_fenced_pair(&mut network);
+        network.processes[receiver].is_partitioned = true;
+        network.forwarded_address.take_if(|_| is_closed);
+        let peer = network.start_process("", 5);
+        let (sender, host) = if is_inbound {
+            (peer, 2)
+        } else {
+            (predecessor, 5)
+        };
+        _ = network.send_to_host(sender, host);
+        network.run_for(3 * SECOND);
+        network.processes[receiver].is_partitioned = false;
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        network.run_for(20 * SECOND);
+        assert_eq!(
+            network.send_to_host(sender, host),
+            Ok(()),
+            "the denial has outlasted the outage: is_closed is {is_closed}, is_inbound is {is_inbound}"
+        );
+    }
+}
+
 #[test]
 fn closed_port_admits_an_earlier_peer_that_connects_much_later() {
     let mut network = Network::default();
