@@ -69,9 +69,9 @@ impl DialFailure {
             Self::VersionMismatch(peer_version) => {
                 Some(FailureReason::VersionMismatch { peer_version })
             }
-            Self::Lost(PathLoss::Rejected(Rejection::Denied | Rejection::Superseded)) => {
-                Some(FailureReason::Rejected)
-            }
+            Self::Lost(PathLoss::Rejected(
+                Rejection::Denied | Rejection::Superseded | Rejection::TemporarilyDenied,
+            )) => Some(FailureReason::Rejected),
             Self::Lost(PathLoss::Refused) => Some(FailureReason::Unreachable),
             _ => None,
         }

@@ -6,7 +6,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 use crate::Nanos;
-use crate::timeouts::REDIAL_NS;
+use crate::timeouts::{CONNECT_TIMEOUT_NS, REDIAL_NS};
 
 /// Bounds the dials for one candidate. The addresses of the latest fences are dialled.
 pub const MAX_FENCE_DIALS: usize = 1024;
@@ -15,6 +15,9 @@ const MAX_CHECKS: usize = 1024;
 /// The interval between the dial series for an address. It is also the longest wait of a fail-fast
 /// message, and for an answer that is not required.
 const CHECK_INTERVAL_NS: Nanos = REDIAL_NS / 2;
+/// The wait for a required answer once the dials of an address resume. Its candidates redial every
+/// 10 to 20 ms meanwhile, so it is shorter than `CHECK_INTERVAL_NS`.
+const RESUMPTION_TIMEOUT_NS: Nanos = 2 * CONNECT_TIMEOUT_NS;
 
 /// An address at which a candidate answers only if it is the successor of a fenced peer.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +46,20 @@ struct DialledAddress {
     /// The serial number of the latest answer.
     answer_serial: u64,
     refusal_serial: u64,
+    /// When the last dial series ends, or 0 after an answer.
+    series_end: Nanos,
+    /// Until this time no required answer is overdue.
+    answer_deadline: Nanos,
+}
+
+impl DialledAddress {
+    /// Discards the silence and the refusals of dial series that have ended, because the outage may be over.
+    fn expire_failures(&mut self, now: Nanos) {
+        if now >= self.series_end {
+            self.refusal_serial = 0;
+            self.answer_deadline = now + RESUMPTION_TIMEOUT_NS;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,8 +116,15 @@ impl FenceChecks {
                 .addresses
                 .entry(address)
                 .or_insert_with(Default::default);
+            if state.answer_serial > check.last_serial {
+                continue;
+            }
+            if requires_answer {
+                state.expire_failures(now);
+            }
+            let is_overdue = is_overdue && !(requires_answer && now < state.answer_deadline);
             let is_vacant = is_overdue || state.refusal_serial > check.last_serial;
-            if state.answer_serial <= check.last_serial && (requires_answer || !is_vacant) {
+            if requires_answer || !is_vacant {
                 is_waiting = true;
                 is_unanswered |= is_vacant;
                 // A new candidate does not wait for the backoff of refused dials.
@@ -109,6 +133,7 @@ impl FenceChecks {
                 {
                     state.dial_serial = self.last_serial;
                     state.next_dial_at = now + CHECK_INTERVAL_NS;
+                    state.series_end = now + REDIAL_NS;
                     start_dial(address);
                 }
             }
@@ -134,7 +159,7 @@ impl FenceChecks {
         };
         self.last_serial += 1;
         state.answer_serial = self.last_serial;
-        state.next_dial_at = 0;
+        (state.next_dial_at, state.series_end) = (0, 0);
         if let Some(check) = self.checks.get_mut(&incarnation) {
             check.has_candidate_answered = true;
         }

@@ -398,11 +398,8 @@ fn superseded_sender_is_refused_once_a_silent_advertised_port_moves() {
     assert!(outcome.is_err(), "the replacement has delivered");
 }
 
-/// See `journal/bug-fence-denial-ends-redials.md`.
-#[test]
-#[should_panic(expected = "the denial has ended the redials")]
-fn undialable_client_redials_after_an_unanswered_fence_check() {
-    let mut network = Network::default();
+/// Returns a superseded sender, and an undialable client that had connected to it before the fence.
+fn start_fenced_server_with_client(network: &mut Network) -> (usize, usize) {
     let receiver = network.start_process("", 1);
     network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
     let predecessor = network.start_process("shard", 2);
@@ -410,7 +407,15 @@ fn undialable_client_redials_after_an_unanswered_fence_check() {
     let client = network.start_process("", 5);
     network.processes[client].listener_address = None;
     assert_eq!(network.send_to_host(client, 2), Ok(()));
-    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    supersede_shard(network, predecessor, PUBLIC_HOST);
+    (predecessor, client)
+}
+
+/// See `journal/bug-fence-denial-ends-redials.md`.
+#[test]
+fn undialable_client_redials_after_an_unanswered_fence_check() {
+    let mut network = Network::default();
+    let (predecessor, client) = start_fenced_server_with_client(&mut network);
     let (forwarded_address, now) = (network.forwarded_address.take(), network.now);
     network.processes[predecessor].engine.reconnect_all(now);
     network.run_for(400 * MILLISECOND);
@@ -421,9 +426,47 @@ fn undialable_client_redials_after_an_unanswered_fence_check() {
     assert_eq!(outcome, Ok(()), "the denial has ended the redials");
 }
 
+#[test]
+fn temporarily_denied_client_backs_off_and_reconnects_after_a_long_outage() {
+    for (is_closed, max_syn_count) in [(false, 300), (true, 50)] {
+        let mut network = Network::default();
+        let (predecessor, client) = start_fenced_server_with_client(&mut network);
+        let (address, receiver) = network.forwarded_address.unwrap();
+        network.processes[receiver].is_partitioned = true;
+        network.forwarded_address.take_if(|_| is_closed);
+        let now = network.now;
+        network.processes[predecessor].engine.reconnect_all(now);
+        network.run_for(60 * SECOND);
+        let syn_count = network.processes[client].engine.get_counters().syns_sent;
+        assert!(
+            syn_count <= max_syn_count,
+            "{syn_count} SYNs, is_closed is {is_closed}"
+        );
+        network.processes[receiver].is_partitioned = false;
+        network.forwarded_address = Some((address, receiver));
+        network.run_for(7 * SECOND);
+        let name = tframe_proto::format_default_name(get_address(5), client as u64 + 1);
+        let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+        assert_eq!(outcome, Ok(()), "is_closed is {is_closed}");
+    }
+}
+
+#[test]
+fn resumed_fence_check_refuses_the_replacement_that_ends_the_outage() {
+    let mut network = Network::default();
+    let (receiver, predecessor) = start_fenced_pair(&mut network);
+    network.processes[receiver].is_partitioned = true;
+    let replacement = network.start_process("", 9);
+    for owner in [receiver, receiver, replacement, replacement] {
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), owner));
+        let outcome = network.send_to_host(predecessor, 9);
+        assert_eq!(outcome, Err(FailureReason::Rejected), "owner {owner}");
+        network.run_for(5 * SECOND);
+    }
+}
+
 /// See `journal/bug-fence-denial-outlasts-outage.md`.
 #[test]
-#[should_panic(expected = "the denial has outlasted the outage")]
 fn first_send_succeeds_after_an_outage_of_the_fenced_address() {
     for (is_closed, is_inbound) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut network = Network::default();

@@ -30,9 +30,8 @@ use crate::timeouts::{
     CANARY_DIAL_NS, CONNECT_TIMEOUT_NS, DISTANT_PEER_RTT_NS, EARLY_LOSS_NS,
     FIRST_CONNECT_TIMEOUT_NS, FLOW_BUDGET_WAIT_NS, FORGET_ANONYMOUS_NS, FORGET_NS,
     MAX_CONNECT_TIMEOUT_NS, MAX_DIAL_BACKOFF_NS, MAX_FIRST_CONNECT_TIMEOUT_NS,
-    MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS,
-    PERSISTENT_DIAL_INTERVAL_NS, REDIAL_NS, RESPONDER_DELAY_NS, RESPONDER_RECOVERY_DELAY_NS,
-    STALL_NS,
+    MAX_REFUSAL_LIFETIME_NS, MIN_DIAL_BACKOFF_NS, MIN_FLOW_LIFETIME_NS, REDIAL_NS,
+    RESPONDER_DELAY_NS, RESPONDER_RECOVERY_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
 use crate::{MILLISECOND, Nanos, PathKind};
@@ -256,7 +255,7 @@ impl Dialer {
             true => Nanos::MAX,
             false => {
                 self.dialled_at.max(self.redial.get_loss_time())
-                    + add_jitter(random, PERSISTENT_DIAL_INTERVAL_NS)
+                    + add_jitter(random, self.redial.get_background_interval())
             }
         });
         has_waited
@@ -482,6 +481,10 @@ impl Dialer {
         let is_early = path.received_at < established_at && now < path.opened_at + EARLY_LOSS_NS;
         if now >= established_at {
             self.redial.reset_interruptions();
+        }
+        // A rejection of the `Bind` arrives sooner.
+        if now >= path.opened_at + REDIAL_NS {
+            self.redial.reset_denials();
         }
         if !is_orderly && loss != PathLoss::Revoked {
             // The silence counts as the wait for the flow budget, so that a fallback takes no longer.

@@ -111,6 +111,10 @@ impl Registry {
             FenceStatus::Unfenced => {}
             FenceStatus::Pending if hellos.is_initiator => return Ok(Verdict::FenceCheckPending),
             FenceStatus::Pending => return Err(Rejection::Retry),
+            // The application may send to a peer that it knows, and be unable to dial it.
+            FenceStatus::Unanswered if self.find_incumbent(admission, &candidate).is_some() => {
+                return Err(Rejection::TemporarilyDenied);
+            }
             // After `Retry` the peer would dial without a backoff or an end.
             FenceStatus::Unanswered | FenceStatus::Fenced => return Err(Rejection::Denied),
         }
@@ -219,6 +223,17 @@ impl Registry {
         })
     }
 
+    /// Returns the incumbent of the peer's name, if that is `candidate`.
+    fn find_incumbent(
+        &self,
+        admission: &Admission,
+        candidate: &Incarnation,
+    ) -> Option<&Incarnation> {
+        (self.peers.get(admission.peer)?.succession.get_incumbent()).filter(|incumbent| {
+            (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret)
+        })
+    }
+
     /// Returns whether `candidate` is the successor of a peer that has superseded this endpoint.
     fn check_fences(
         &mut self,
@@ -228,10 +243,7 @@ impl Registry {
         notices: &mut Notices,
     ) -> FenceStatus {
         // The allowance for drift grows with the age, so an earlier measurement is more precise.
-        if let Some(peer) = self.peers.get(admission.peer)
-            && let Some(incumbent) = peer.succession.get_incumbent()
-            && (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret)
-        {
+        if let Some(incumbent) = self.find_incumbent(admission, &candidate) {
             candidate.start.refine(incumbent.start, CLOCK_RATE_DIVISOR);
         }
         if self
