@@ -1,6 +1,9 @@
-# A fence denial outlasts the outage of the fenced address (open)
+# A fence denial outlasted the outage of the fenced address
 
-- **Found by** a model-run test of [the fix for endless retries](bug-fence-retries-fill-firewall.md), of which it is a regression.
+- **Found by** a model-run test of [the fix for endless retries](bug-fence-retries-fill-firewall.md), of which it was a regression.
 - **Symptom.** After one rejected send during a 3 s outage of the fenced address, the pair's next send was rejected too, 5 or 20 s after the outage (8 of 8 runs).
-- **Cause.** The candidate's `FenceCheck` keeps its start time and its refusals. The next handshake starts a dial, but is denied before that dial can be answered.
-- **Test.** `first_send_succeeds_after_an_outage_of_the_fenced_address` is expected to fail.
+- **Cause.** The candidate's `FenceCheck` kept its start time and its refusals. The next handshake started a dial, but was denied before that dial could be answered.
+- **Fix.** An address's silence and refusals expire with its dial series, which lasts 1 s. The next handshake starts another series, and is pending until an answer, a refusal or 200 ms.
+- **Cost.** While the address stays silent, such a handshake is repeated every 10 to 20 ms for those 200 ms. The state is per address, so peers that keep it dialled are denied at once.
+- **Limit.** If the answer takes over 200 ms, as after a lost SYN, that send is still rejected.
+- **Tests.** `first_send_succeeds_after_an_outage_of_the_fenced_address`. `resumed_fence_check_refuses_the_replacement_that_ends_the_outage` shows that the expiry admits nobody.
