@@ -85,6 +85,7 @@ pub struct Handshake {
     state: State,
     deadline: Nanos,
     takeover: Takeover,
+    peer_version: u8,
     routed_key: Option<FlowKey>,
     replaced_stream: Option<(Stream, Box<FlowSetup>)>,
     /// The sequence number of the flow's position 0.
@@ -110,6 +111,7 @@ impl Handshake {
             state: State::Connecting,
             deadline: now + timeout_ns,
             takeover: Takeover::new(now, settings),
+            peer_version: LOWEST_VERSION,
             routed_key: None,
             replaced_stream: None,
             first_sequence: 0,
@@ -156,6 +158,11 @@ impl Handshake {
 
     pub fn get_kernel_rtt(&self) -> Nanos {
         self.takeover.get_kernel_rtt()
+    }
+
+    /// Returns the highest protocol version in the peer's offer.
+    pub fn get_peer_version(&self) -> u8 {
+        self.peer_version
     }
 
     pub fn is_connecting(&self) -> bool {
@@ -391,6 +398,7 @@ impl Handshake {
         if offer.lowest_version.max(LOWEST_VERSION) > offer.highest_version.min(VERSION) {
             return Err(DialFailure::VersionMismatch(offer.highest_version));
         }
+        self.peer_version = offer.highest_version;
         let positions = Positions {
             received: position as u32,
             ..self.get_stream_positions().unwrap_or_default()

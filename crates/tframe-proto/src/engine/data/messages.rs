@@ -231,7 +231,7 @@ impl Engine {
             session,
             is_for_address: matches!(destination, Destination::Address(_)),
             accepted_at: now,
-            called_at: self.delivery.call_time.unwrap_or(now),
+            called_at: self.delivery.allocate_call_time(now),
             order: request.map(|request| request.order).unwrap_or_default(),
             deadline: now.saturating_add(options.timeout_ns),
             // A nested send is fail-fast only to bound its dial. On a path it must outlast an outage.

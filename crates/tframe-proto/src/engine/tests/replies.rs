@@ -6,7 +6,7 @@ use super::deadlines::{create_connected_pair, list_failures, start_call};
 use super::{Packets, Pair, drop_packets_of, get_address};
 use crate::{
     Delivery, Engine, Event, FailureReason, MICROSECOND, MILLISECOND, Message, MessageKind, Nanos,
-    SECOND, SendOptions,
+    RequestOrder, SECOND, SendOptions,
 };
 
 fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<Item = Message> {
@@ -232,6 +232,49 @@ fn serialized_identifier_has_an_order_only_if_its_call_was_overtaken() {
         bytes.len()
     });
     assert_eq!(Vec::from_iter(lengths), [45, 61]);
+}
+
+/// Returns how many of `requests` arrived with a `CallOrder` frame.
+fn count_call_orders(requests: impl Iterator<Item = crate::MessageId>) -> usize {
+    requests
+        .filter(|id| id.get_order() != RequestOrder::from_number(id.number))
+        .count()
+}
+
+#[test]
+fn call_order_is_sent_only_to_a_peer_of_version_4() {
+    for (version, expected_count) in [(3, 0), (4, 2)] {
+        for (length, is_forced_tcp) in [1, 5000, 500_000]
+            .into_iter()
+            .flat_map(|length| [(length, false), (length, true)])
+        {
+            let mut pair = Pair::new();
+            pair.offered_version = Some(version);
+            pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
+            // The first calls are queued before the handshake shows the version.
+            for call_times in [[3, 1, 2], [6, 4, 5]] {
+                let requests = make_timed_calls(&mut pair, &call_times, length);
+                let order_count = count_call_orders(requests.iter().map(|request| request.1));
+                assert_eq!((requests.len(), order_count), (3, expected_count));
+            }
+        }
+    }
+}
+
+#[test]
+fn calls_of_a_batch_with_descending_tags_need_no_call_order() {
+    let mut pair = Pair::new();
+    for tag in (0..10).rev() {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        (pair.engines[0].call(pair.now, get_address(1).into(), b"".into(), options)).unwrap();
+    }
+    pair.run(500 * MILLISECOND);
+    let requests = Vec::from_iter(extract_messages(pair.events[1].drain(..)));
+    let order_count = count_call_orders(requests.iter().map(|request| request.id));
+    assert_eq!((requests.len(), order_count), (10, 0));
 }
 
 #[test]
