@@ -8,7 +8,7 @@
 
 ## What is open
 
-While no endpoint answers at the fenced address, sends to and from later default-named peers fail explicitly. That lasts for good if the receiver never returns. Named and [clearly earlier](bug-fence-locks-out-earlier-peer.md) peers are not affected (`unanswered_fence_check_refuses_only_later_default_names_until_an_answer`).
+While no endpoint answers at the fenced address, sends to and from later default-named peers fail explicitly. That lasts for good if the receiver never returns, or if it falsely advertises the port of a host that is off (`tframe faults` seed 23067520). Named and [clearly earlier](bug-fence-locks-out-earlier-peer.md) peers are not affected (`unanswered_fence_check_refuses_only_later_default_names_until_an_answer`).
 
 Such a peer sends the same packets as the restarted receiver whose port loses SYNs. A timeout of 500 ms admitted both, and [delivered stale messages](bug-lost-syns-bypass-fence-check.md). An explicit failure in a process that was told to exit is the smaller harm. The expected failures are `unanswered_fence_check_fails_no_send_to_an_unrelated_peer`, `unanswered_fence_check_fails_no_send_from_an_unrelated_peer` and `refused_fence_check_fails_no_send_from_an_unrelated_peer`.
 

@@ -178,14 +178,18 @@ impl FallbackPolicy {
                 });
                 self.set_degradation("the framed handshake is slow and gets no answer");
             }
-            // Kernel TCP fails too, which explains the last flow's end.
-            DialFailure::Unanswered | DialFailure::Lost(_) => {
-                self.is_flow_failure_unexplained = false;
-                self.early_failure_count = self.early_failure_count.saturating_sub(1);
-            }
+            // This side has ended the handshake, which shows nothing about kernel TCP.
+            DialFailure::Lost(PathLoss::Revoked) => {}
+            DialFailure::Unanswered | DialFailure::Lost(_) => self.handle_tcp_failure(),
             _ => {}
         }
         false
+    }
+
+    /// Records that kernel TCP fails too, which explains the last flow's end.
+    pub fn handle_tcp_failure(&mut self) {
+        self.is_flow_failure_unexplained = false;
+        self.early_failure_count = self.early_failure_count.saturating_sub(1);
     }
 
     /// Probes that reach another endpoint cause no backoff until each dial port has been tried.

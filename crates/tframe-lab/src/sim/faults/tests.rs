@@ -196,6 +196,14 @@ fn fence_excludes_a_later_backend_that_answers_at_the_load_balancer() {
     assert_no_violation(182_994);
 }
 
+/// See `journal/bug-release-misses-aliased-peer.md`.
+#[test]
+fn framing_resumes_for_a_peer_that_states_a_released_address() {
+    for seed in [22_065_752, 22_092_172, 23_016_338, 23_102_372, 23_186_030] {
+        assert_no_violation(seed);
+    }
+}
+
 /// See `journal/bug-close-starts-misordered.md`.
 #[test]
 fn later_start_wins_within_one_round_trip() {

@@ -557,16 +557,18 @@ impl Dialer {
             _ if now < path.opened_at + MIN_DIAL_BACKOFF_NS / 2 => {
                 add_jitter(random, MIN_DIAL_BACKOFF_NS / 2)
             }
-            _ => self.get_reuse_delay(),
+            // Each packet of the flow that is still queued causes another RST.
+            PathLoss::Forgotten => self.get_reuse_delay(CONNECT_TIMEOUT_NS),
+            _ => self.get_reuse_delay(MIN_DIAL_BACKOFF_NS),
         };
         self.schedule_dial(now + delay);
         None
     }
 
-    /// Returns how long the resets of a connection may be in flight. One that follows the next SYN
-    /// would close the 4-tuple's new firewall entry.
-    fn get_reuse_delay(&self) -> Nanos {
-        (MILLISECOND + 2 * self.last_rtt_ns.unwrap_or(MILLISECOND)).min(MIN_DIAL_BACKOFF_NS)
+    /// Returns how long the resets of a connection may be in flight, up to `max_delay_ns`. One that
+    /// follows the next SYN would close the 4-tuple's new firewall entry.
+    fn get_reuse_delay(&self, max_delay_ns: Nanos) -> Nanos {
+        (MILLISECOND + 2 * self.last_rtt_ns.unwrap_or(MILLISECOND)).min(max_delay_ns)
     }
 
     pub fn set_handshake_rtt(&mut self, rtt_ns: Nanos) {
@@ -587,6 +589,7 @@ impl Dialer {
                 .handle_dial_failed(now, failure, rtt_ns > DISTANT_PEER_RTT_NS);
         let is_newly_reachable =
             failure == DialFailure::EphemeralPort && !self.ports.is_reachable();
+        let is_refusal_inconclusive = self.ports.is_refusal_inconclusive();
         let is_retry = failure == PathLoss::Rejected(Rejection::Retry).into();
         match failure {
             _ if is_retry && has_path => self.ports.handle_misrouted_probe(),
@@ -608,7 +611,8 @@ impl Dialer {
         } else {
             0
         };
-        self.schedule_dial(now + self.get_reuse_delay().max(rtt_ns.min(CONNECT_TIMEOUT_NS)));
+        let reuse_delay_ns = self.get_reuse_delay(MIN_DIAL_BACKOFF_NS);
+        self.schedule_dial(now + reuse_delay_ns.max(rtt_ns.min(CONNECT_TIMEOUT_NS)));
         if has_path {
             if !has_smaller_size && !is_newly_reachable {
                 self.ports.finish_series();
@@ -649,6 +653,7 @@ impl Dialer {
             {
                 return None;
             }
+            DialFailure::Lost(PathLoss::Refused) if is_refusal_inconclusive => return None,
             DialFailure::Inconclusive => {
                 self.back_off(now, failure, random);
                 if self.redial.record_interruption() {

@@ -30,6 +30,9 @@ const MAX_UNANSWERED_PORTS: u8 = 3;
 /// Dial ports to try at a closed port. The first may still be translated to a stopped backend.
 const INITIAL_REFUSAL_LIMIT: u32 = 2;
 
+/// After this many refused dial ports in a series, an answer to an ephemeral port excuses no refusal.
+const MAX_INCONCLUSIVE_REFUSALS: u32 = 16;
+
 /// Bounds the firewall entries that the dials to a paused peer take.
 const STALL_PORT_COUNT: usize = 4;
 
@@ -252,6 +255,14 @@ impl PortSelector {
     /// Makes the next dial use another port.
     pub fn rotate_port(&mut self) {
         self.index += 1;
+    }
+
+    /// Returns whether the address has answered an ephemeral port before this dial port, so that a refusal
+    /// may come from another backend of a load balancer.
+    pub fn is_refusal_inconclusive(&self) -> bool {
+        self.is_reachable
+            && self.selected_port.is_some()
+            && self.refused_count < MAX_INCONCLUSIVE_REFUSALS
     }
 
     pub fn handle_refusal(&mut self) {

@@ -611,9 +611,7 @@ fn reconnects_of_blocked_flows_cause_a_fallback() {
     assert_eq!(fixture.plan_dial().segment_limit, None);
 }
 
-/// See `journal/bug-reconnects-prevent-fallback.md`.
 #[test]
-#[should_panic(expected = "each revoked handshake has cancelled a failure")]
 fn reconnects_of_blocked_handshakes_cause_a_fallback() {
     let mut fixture = Fixture::new();
     let has_fallen_back = (0..10).any(|_| {
@@ -624,5 +622,72 @@ fn reconnects_of_blocked_handshakes_cause_a_fallback() {
     assert!(
         has_fallen_back,
         "each revoked handshake has cancelled a failure"
+    );
+}
+
+/// Returns how many dials fail all messages before a dial port reaches the only live backend of a
+/// round-robin load balancer. The dial with `live_index` is the first that the backend answers.
+fn count_failures_after_backend_start(backend_count: usize, live_index: usize) -> usize {
+    let mut fixture = Fixture::new();
+    fixture.plan_dial();
+    for _ in 0..10 {
+        fixture.plan_after(REFUSED);
+    }
+    let mut failure_count = 0;
+    for index in 0..100 {
+        let is_dial_port = fixture.plan_dial().local_port.is_some();
+        let failure = match index % backend_count == live_index {
+            true if is_dial_port => return failure_count,
+            true => DialFailure::EphemeralPort,
+            false => REFUSED,
+        };
+        failure_count += usize::from(fixture.fail_dial(failure).is_some());
+    }
+    panic!("no dial port has reached the backend");
+}
+
+#[test]
+fn messages_outlast_the_refusals_that_follow_a_backends_answer() {
+    // With four backends, an ephemeral port is refused before the second answer.
+    for (backend_count, excess_count) in [(2, 0), (3, 0), (4, 1)] {
+        for live_index in 0..backend_count {
+            let failure_count = count_failures_after_backend_start(backend_count, live_index);
+            assert_eq!(
+                failure_count,
+                live_index + excess_count,
+                "backend_count = {backend_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn answers_to_ephemeral_ports_delay_a_refusal_by_a_bounded_number_of_dials() {
+    let mut fixture = Fixture::new();
+    let mut delayed_count = 0;
+    for _ in 0..1000 {
+        let port = fixture.plan_dial().local_port;
+        delayed_count =
+            match fixture.fail_dial(port.map_or(DialFailure::EphemeralPort, |_| REFUSED)) {
+                None => delayed_count + 1,
+                Some(_) => 0,
+            };
+        assert!(delayed_count < 20, "delayed_count = {delayed_count}");
+    }
+}
+
+#[test]
+fn redial_after_a_reset_waits_for_the_queued_packets_of_the_flow() {
+    let (mut fixture, loss) = (Fixture::new(), PathLoss::Forgotten);
+    let path = PathSummary {
+        rtt_ns: 70 * MILLISECOND,
+        ..fixture.open_path(PathKind::Framed, true)
+    };
+    fixture.now += SECOND;
+    (fixture.dialer).handle_path_lost(fixture.now, path, loss, &mut fixture.random);
+    let delay_ns = fixture.dialer.get_deadline() - fixture.now;
+    assert!(
+        (path.rtt_ns..CANARY_DIAL_NS).contains(&delay_ns),
+        "delay_ns = {delay_ns}"
     );
 }

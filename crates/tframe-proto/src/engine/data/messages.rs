@@ -355,21 +355,26 @@ impl Engine {
                     return;
                 };
                 let others = self.group.with_registry(|registry| {
+                    let mut others = Vec::new();
                     if !forced {
                         // A forced address would force its peer again at the next handshake.
                         for address in registry.list_aliases(id).1 {
                             if let Some(holder) = registry.find_address(address) {
                                 registry.set_forced_tcp(holder, false);
+                                // The holder may belong to another peer than `id` does.
+                                others.push(holder);
+                                others.extend(registry.list_siblings(holder));
                             }
                         }
                     }
                     registry.set_forced_tcp(id, forced);
                     // A release also needs this link from the address to a peer that was forced by name.
                     let stating_subflows = registry.force_stating_peers(id);
-                    match forced {
+                    others.extend(match forced {
                         true => stating_subflows,
                         false => registry.take_forced_subflows(id),
-                    }
+                    });
+                    others
                 });
                 self.broadcast_command(now, Target::Subflow(id), || Command::ApplyForcedTcp);
                 for other in others {

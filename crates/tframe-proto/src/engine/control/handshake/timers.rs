@@ -57,6 +57,9 @@ impl Engine {
                     && opening.dial.is_some_and(|dial| dial.peer == id))
         });
         if let Some((index, _)) = overdue {
+            if let Some(subflow) = self.data.subflows.find(id) {
+                subflow.dialer.fallback.handle_tcp_failure();
+            }
             self.fail_handshake(now, index, PathLoss::Revoked.into());
         }
     }
