@@ -12,6 +12,13 @@ from tframe_checker.process import PipeProcess
 from tframe_checker.record import Outcome
 
 
+def build_resolver_wrapper(lab: Lab, host: Host, hosts_text: str) -> list[str]:
+    (lab.output_directory / "resolv.conf").write_text(f"nameserver {host.address}\noptions timeout:30\n")
+    (lab.output_directory / "hosts").write_text(hosts_text)
+    script = 'for file in resolv.conf hosts; do mount --bind "$0/$file" /etc/$file || exit; done; exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, str(lab.output_directory)]
+
+
 def start_client(
     lab: Lab, host: Host, hosts_text: str = "", *, has_silent_server: bool = True
 ) -> PipeProcess:
@@ -19,11 +26,7 @@ def start_client(
     if has_silent_server:
         with host.namespace.enter():
             lab.resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((host.address, 53))
-    (lab.output_directory / "resolv.conf").write_text(f"nameserver {host.address}\noptions timeout:30\n")
-    (lab.output_directory / "hosts").write_text(hosts_text)
-    script = 'for file in resolv.conf hosts; do mount --bind "$0/$file" /etc/$file || exit; done; exec "$@"'
-    wrapper = ["unshare", "--mount", "sh", "-c", script, str(lab.output_directory)]
-    return lab.cluster.start_process("client", host, wrapper=wrapper)
+    return lab.cluster.start_process("client", host, wrapper=build_resolver_wrapper(lab, host, hosts_text))
 
 
 def by_host_name(server: PipeProcess, host_name: str = "server.example") -> Destination:

@@ -3,10 +3,13 @@
 import time
 
 import pytest
+from test_host_names import build_resolver_wrapper
 
 from tframe_checker.daemon import Daemon, ReattachingRecord
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name
+from tframe_checker.network import PORT
+from tframe_checker.process import PipeProcess
 
 
 @pytest.mark.parametrize("has_receiver_restarted", [False, True], ids=["age", "fence"])
@@ -39,6 +42,60 @@ def test_predecessor_stays_superseded_after_its_daemon_restarts(
     later_index = cluster.send(successor, by_address(server), 100)
     lab.check_undelivered(load.indices)
     cluster.check_confirmed([later_index])
+
+
+def wait_for_event(lab: Lab, process: PipeProcess, value: str, count: int = 1) -> None:
+    """Waits until count output lines of process have a field with value."""
+    lab.cluster.wait_until(
+        lambda: sum(value in event.values() for event in process.events) >= count, 20, f"{value} event"
+    )
+
+
+def test_chosen_address_of_a_receiver_is_fenced_after_the_daemon_restarts(lab: Lab) -> None:
+    network, cluster = lab.create_network(3), lab.cluster
+    cluster.record = ReattachingRecord()
+    sender_host, inside_host, other_host = network.hosts
+    forwarded_address = f"{sender_host.gateway}:{PORT + 1}"
+    network.enable_masquerading(inside_host)
+    rule = f"ip daddr {sender_host.gateway} tcp dport {PORT + 1} dnat to {inside_host.address}:{PORT}"
+    network.set_rules("forwarding", rule, hook="prerouting priority dstnat")
+    daemon = Daemon(lab, sender_host)
+    predecessor = daemon.start_client("client")
+    receiver = cluster.start_process(
+        "receiver", inside_host, has_default_name=True, config=f'advertised_address = "{forwarded_address}"'
+    )
+    lab.check_delivery(receiver, by_address(predecessor), predecessor)
+    lab.check_delivery(predecessor, by_address(receiver)._replace(to=forwarded_address), receiver)
+    for restart_count in (1, 2):
+        daemon.kill()
+        daemon.start()
+        wait_for_event(lab, predecessor, "reattached", restart_count)
+    lab.wait_for_confirmation(receiver, by_address(predecessor), 20)
+    successor = cluster.start_process("client", other_host, fencing_token=1)
+    lab.check_delivery(successor, by_address(receiver), receiver)
+    wait_for_event(lab, predecessor, "superseded")
+    receiver.kill()
+    replacement = cluster.start_process("replacement", other_host, port=PORT + 2, has_default_name=True)
+    assert cluster.send_and_wait(replacement, by_address(predecessor)).detail == "rejected"
+
+
+def test_default_named_client_looks_up_a_former_peers_name_after_the_daemon_restarts(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    server = cluster.start_process(f"server:{PORT}", network.hosts[1])
+    client = cluster.start_process(
+        "client",
+        daemon.host,
+        has_default_name=True,
+        config=f'daemon = "{daemon.socket_path}"',
+        wrapper=build_resolver_wrapper(lab, daemon.host, f"{server.host.address} server\n"),
+    )
+    lab.check_delivery(client, by_name(server), server)
+    daemon.drain()
+    daemon.start()
+    wait_for_event(lab, client, "reattached")
+    lab.check_delivery(client, by_name(server), server)
 
 
 def test_client_behind_nat_is_reached_by_name_after_its_daemon_restarts(lab: Lab) -> None:

@@ -193,11 +193,7 @@ enum Fence {
     /// An address that the peer advertises, whether or not it has answered there.
     Advertised(SocketAddr),
     /// A translated address of the peer. Its successor may state other addresses, so only a dial reveals it.
-    Translated {
-        address: SocketAddr,
-        /// Whether the application has chosen the address.
-        is_destination: bool,
-    },
+    Translated(SocketAddr),
 }
 
 /// When a fenced peer is known to have run.
@@ -227,6 +223,15 @@ pub struct FencedPeer {
     times: FenceTimes,
 }
 
+/// What the application's later engines need to refuse the same peers as this one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum FenceRecord {
+    /// A peer that has reported a successor of this process.
+    Peer(FencedPeer),
+    /// An address that the application has chosen, directly or by a peer's name.
+    Destination(SocketAddr),
+}
+
 #[derive(Debug)]
 #[cfg_attr(test, derive(Clone, Hash))]
 pub struct LocalIdentity {
@@ -243,8 +248,10 @@ pub struct LocalIdentity {
     fences: LinkedHashMap<Fence, FenceTimes, FxBuildHasher>,
     /// Those that `take_new_fence` has not returned.
     new_fences: VecDeque<FencedPeer>,
-    /// The addresses that were dialled for the application, oldest first.
+    /// The addresses that the application has chosen, oldest first.
     destinations: LinkedHashSet<SocketAddr, FxBuildHasher>,
+    /// Those that `take_new_fence` has not returned.
+    new_destinations: VecDeque<SocketAddr>,
 }
 
 impl LocalIdentity {
@@ -261,6 +268,7 @@ impl LocalIdentity {
             fences: LinkedHashMap::default(),
             new_fences: VecDeque::new(),
             destinations: LinkedHashSet::default(),
+            new_destinations: VecDeque::new(),
         }
     }
 
@@ -325,12 +333,21 @@ impl LocalIdentity {
     }
 
     pub fn record_destination(&mut self, address: SocketAddr) {
-        if !is_default_name(&self.name, self.incarnation)
-            && self.destinations.insert(address)
-            && self.destinations.len() > MAX_DESTINATIONS
-        {
+        if !is_default_name(&self.name, self.incarnation) && self.insert_destination(address) {
+            if self.new_destinations.len() == MAX_DESTINATIONS {
+                self.new_destinations.pop_front();
+            }
+            self.new_destinations.push_back(address);
+        }
+    }
+
+    /// Returns whether `address` is new.
+    fn insert_destination(&mut self, address: SocketAddr) -> bool {
+        let is_new = self.destinations.insert(address);
+        if self.destinations.len() > MAX_DESTINATIONS {
             self.destinations.pop_front();
         }
+        is_new
     }
 
     /// Records that the peer, which has answered at `dialled_addresses`, knows a successor of this
@@ -351,7 +368,7 @@ impl LocalIdentity {
         let times = fenced_at.unwrap_or(times);
         let address_fences = match is_default_name(name, incarnation) {
             true => Vec::from_iter(
-                list_address_fences(location, dialled_addresses, &self.destinations)
+                list_address_fences(location, dialled_addresses)
                     .into_iter()
                     .map(Some),
             ),
@@ -379,11 +396,22 @@ impl LocalIdentity {
         fenced_at.is_none()
     }
 
-    pub fn take_new_fence(&mut self) -> Option<FencedPeer> {
-        self.new_fences.pop_front()
+    pub fn take_new_fence(&mut self) -> Option<FenceRecord> {
+        (self
+            .new_destinations
+            .pop_front()
+            .map(FenceRecord::Destination))
+        .or_else(|| self.new_fences.pop_front().map(FenceRecord::Peer))
     }
 
-    pub fn insert_fence(&mut self, peer: FencedPeer) {
+    pub fn restore_fence(&mut self, record: FenceRecord) {
+        match record {
+            FenceRecord::Peer(peer) => self.insert_fence(peer),
+            FenceRecord::Destination(address) => _ = self.insert_destination(address),
+        }
+    }
+
+    fn insert_fence(&mut self, peer: FencedPeer) {
         if let Some(fence) = peer.address_fence {
             self.fences.entry(fence).or_insert(peer.times);
         }
@@ -437,16 +465,18 @@ impl LocalIdentity {
             .iter()
             .rev()
             .filter_map(|(fence, times)| match *fence {
-                Fence::Translated {
-                    address,
-                    is_destination,
-                } if times.covers_start(peer.start, CLOCK_RATE_DIVISOR) => Some(FenceDial {
-                    address,
-                    // A stranger's silent address must not lock out the peers at other IP addresses.
-                    // The lease's allowance for drift would soon lock out earlier peers too.
-                    requires_answer: (is_destination || address.ip() == peer.location.observed_ip)
-                        && times.covers_start(peer.start, AGE_DRIFT_DIVISOR),
-                }),
+                Fence::Translated(address)
+                    if times.covers_start(peer.start, CLOCK_RATE_DIVISOR) =>
+                {
+                    Some(FenceDial {
+                        address,
+                        // A stranger's silent address must not lock out the peers at other IP addresses.
+                        // The lease's allowance for drift would soon lock out earlier peers too.
+                        requires_answer: (self.destinations.contains(&address)
+                            || address.ip() == peer.location.observed_ip)
+                            && times.covers_start(peer.start, AGE_DRIFT_DIVISOR),
+                    })
+                }
                 _ => None,
             });
         addresses.take(MAX_FENCE_DIALS).collect()
@@ -457,16 +487,12 @@ impl LocalIdentity {
 fn list_address_fences(
     location: Location,
     dialled_addresses: impl IntoIterator<Item = SocketAddr>,
-    destinations: &LinkedHashSet<SocketAddr, FxBuildHasher>,
 ) -> Vec<Fence> {
     let mut fences = Vec::from_iter(location.get_advertised_address().map(Fence::Advertised));
     for addresses @ [_, address] in iter_address_keys(location, dialled_addresses) {
         fences.push(Fence::Addresses(addresses));
         if address != location.addresses[1] {
-            fences.push(Fence::Translated {
-                address,
-                is_destination: destinations.contains(&address),
-            });
+            fences.push(Fence::Translated(address));
         }
     }
     fences

@@ -34,7 +34,7 @@ pub use incarnation::is_default_name;
 pub use extras::{ExtraMonitor, ExtraStep, ExtraUsage, SubflowSet};
 pub use incarnation::{derive_incarnation, format_default_name};
 pub use limiter::{DialLimiter, yields_first_dial};
-pub use local::FencedPeer;
+pub use local::{FenceRecord, FencedPeer};
 pub use ping::{Ping, PingTable};
 pub use registry::{
     Acceptance, Admission, AdmissionError, ClaimProbe, Completion, Notice, Notices, Registry,

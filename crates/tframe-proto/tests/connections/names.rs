@@ -398,6 +398,82 @@ fn superseded_sender_is_refused_once_a_silent_advertised_port_moves() {
     assert!(outcome.is_err(), "the replacement has delivered");
 }
 
+/// Lets `choose` name a receiver that has dialled the sender, and then replaces it at another IP address.
+fn check_replacement_of_chosen_receiver(choose: impl Fn(&mut Network, usize, usize)) {
+    for is_closed in [false, true] {
+        let mut network = Network::default();
+        let receiver = start_translated_process(&mut network, 1);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+        let predecessor = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        choose(&mut network, predecessor, receiver);
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        network.kill_process(receiver);
+        network.forwarded_address.take_if(|_| is_closed);
+        let replacement = network.start_process_with("", 9, |config| {
+            config.advertised_address = Some(get_address(PUBLIC_HOST + 1))
+        });
+        network.processes[replacement].source_address = get_address(PUBLIC_HOST + 1);
+        _ = network.send_to_host(replacement, 2);
+        network.forwarded_address = Some((get_address(PUBLIC_HOST), replacement));
+        let name = tframe_proto::format_default_name(get_address(9), replacement as u64 + 1);
+        let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+        assert!(
+            outcome.is_err(),
+            "the replacement has delivered, is_closed is {is_closed}"
+        );
+    }
+}
+
+/// Returns the first peer that the process with `index` has reported.
+fn find_first_peer(network: &Network, index: usize) -> Destination<'static> {
+    let peer = (network.processes[index].events.iter()).find_map(|event| match event {
+        tframe_proto::Event::Peer { peer, .. } => Some(*peer),
+        _ => None,
+    });
+    Destination::Peer(peer.expect("a peer must have connected"))
+}
+
+#[test]
+fn silent_port_refuses_the_replacement_of_a_receiver_chosen_by_name() {
+    check_replacement_of_chosen_receiver(|network, sender, receiver| {
+        let name = tframe_proto::format_default_name(get_address(1), receiver as u64 + 1);
+        assert_eq!(
+            network.send_message(sender, Destination::Name(&name), SECOND),
+            Ok(())
+        );
+    });
+}
+
+#[test]
+fn silent_port_refuses_the_replacement_of_a_receiver_chosen_after_a_redial() {
+    check_replacement_of_chosen_receiver(|network, sender, _| {
+        // The sender's redial binds the advertised address before any message is for it.
+        let (listener_address, now) = (
+            network.processes[sender].listener_address.take(),
+            network.now,
+        );
+        network.processes[sender].engine.reconnect_all(now);
+        let peer = find_first_peer(network, sender);
+        assert_eq!(network.send_message(sender, peer, SECOND), Ok(()));
+        assert_eq!(network.send_to_host(sender, PUBLIC_HOST), Ok(()));
+        network.processes[sender].listener_address = listener_address;
+    });
+}
+
+#[test]
+fn answer_to_a_stranger_by_its_peer_id_locks_out_no_peer_elsewhere() {
+    let mut network = Network::default();
+    let stranger = start_translated_process(&mut network, 1);
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(stranger, 2), Ok(()));
+    let peer = find_first_peer(&network, predecessor);
+    assert_eq!(network.send_message(predecessor, peer, SECOND), Ok(()));
+    supersede_shard(&mut network, predecessor, 1);
+    let unrelated = network.start_process("", 5);
+    assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
+}
+
 /// Returns a superseded sender, and an undialable client that had connected to it before the fence.
 fn start_fenced_server_with_client(network: &mut Network) -> (usize, usize) {
     let receiver = network.start_process("", 1);

@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe_io::Ports;
 use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{
-    Arena, Event, FencedPeer, Message, MessageId, MessageKind, Nanos, Payload, PeerId,
+    Arena, Event, FenceRecord, FencedPeer, Message, MessageId, MessageKind, Nanos, Payload, PeerId,
     PeerIdentity, SHORT_MESSAGE_BYTES,
 };
 
@@ -33,6 +33,8 @@ use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
 
 /// The default of `max_peers`.
 const MAX_DIALLED_PEERS: usize = 1 << 15;
+/// As many chosen addresses as an engine remembers.
+const MAX_DESTINATIONS: usize = 1 << 16;
 
 /// How often a thread that does not sleep makes the system call for the listener and the control socket.
 const SOCKET_INTERVAL_NS: Nanos = 100_000;
@@ -82,6 +84,8 @@ pub(super) struct Connection {
     arena: Arena,
     /// Those that this engine has learned.
     pub(super) fences: Vec<FencedPeer>,
+    /// The addresses that the application has chosen on any engine, oldest first.
+    pub(super) destinations: VecDeque<SocketAddr>,
     /// The addresses that the next engine must redial, each with whether this endpoint is behind NAT.
     pub(super) dialled_peers: BTreeMap<SocketAddr, bool>,
     pub(super) forced_peers: ForcedPeers,
@@ -117,6 +121,7 @@ impl Connection {
             release_deadline: None,
             arena: Arena::default(),
             fences: Vec::new(),
+            destinations: VecDeque::new(),
             dialled_peers: BTreeMap::new(),
             forced_peers: ForcedPeers::default(),
             copied_requests: FxHashMap::default(),
@@ -305,7 +310,15 @@ impl Connection {
             Notice::Owner(..) => {}
             Notice::Sender(index, identity) => _ = self.senders.insert(index, identity),
             Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
-            Notice::Fence(peer) => self.fences.push(*peer),
+            Notice::Fence(record) => match *record {
+                FenceRecord::Peer(peer) => self.fences.push(peer),
+                FenceRecord::Destination(address) => {
+                    if self.destinations.len() == MAX_DESTINATIONS {
+                        self.destinations.pop_front();
+                    }
+                    self.destinations.push_back(address);
+                }
+            },
             Notice::Dialled {
                 address,
                 is_behind_nat,

@@ -58,7 +58,6 @@ pub(crate) struct Reporter {
     has_backlog: bool,
     /// Whether the current batch of commands has taken messages from the window.
     has_dequeues: bool,
-    has_new_fences: bool,
     /// The peers that have connected since `report_dialled_peers`, or `None` if that is never called.
     connected_peers: Option<Vec<PeerId>>,
 }
@@ -79,7 +78,6 @@ impl Adapter {
             new_count: 0,
             has_backlog: false,
             has_dequeues: false,
-            has_new_fences: false,
             connected_peers: None,
         };
         Self { commands, reporter }
@@ -165,13 +163,11 @@ impl Reporter {
         self.renewals.get_deadline()
     }
 
-    /// Reports the fences behind the `Superseded` events since the last call.
+    /// Reports the fences and the chosen addresses that the engine has learned since the last call.
     #[inline]
     pub(crate) fn report_fences(&mut self, engine: &mut Engine) {
-        if std::mem::take(&mut self.has_new_fences) {
-            while let Some(peer) = engine.take_new_fence() {
-                self.report_notice(Notice::Fence(peer.into()));
-            }
+        while let Some(record) = engine.take_new_fence() {
+            self.report_notice(Notice::Fence(record.into()));
         }
     }
 
@@ -376,7 +372,7 @@ impl Reporter {
                 }
                 engine.set_forced_tcp(now, target.as_ref().map(Target::as_destination), forced)
             }
-            Command::RestoreFence(peer) => engine.restore_fence(*peer),
+            Command::RestoreFence(record) => engine.restore_fence(*record),
             Command::RestoreDialled {
                 address,
                 is_behind_nat,
@@ -561,7 +557,6 @@ impl Handler for Reporter {
                 identity,
                 event,
             } => {
-                self.has_new_fences |= event == PeerEvent::Superseded;
                 if let (PeerEvent::Connected(_), Some(peers)) = (event, &mut self.connected_peers) {
                     peers.push(peer);
                 }

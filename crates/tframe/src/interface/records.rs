@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tframe_proto::{
-    Delivery, Destination, FailureReason, FencedPeer, MessageId, MessageKind, Nanos, PathKind,
+    Delivery, Destination, FailureReason, FenceRecord, MessageId, MessageKind, Nanos, PathKind,
     PeerEvent, PeerId, PeerIdentity, SendError,
 };
 
@@ -160,7 +160,7 @@ pub(crate) enum Command {
         deadline: Nanos,
     },
     /// Repeats a [`Notice::Fence`] of a previous engine.
-    RestoreFence(Box<FencedPeer>),
+    RestoreFence(Box<FenceRecord>),
     /// Refuses a message that was dequeued without a receipt, and that the application will never see.
     Refuse(MessageId),
     /// Asks for a [`Notice::Renewal`] of a message that the application keeps and has not seen.
@@ -207,7 +207,7 @@ pub(crate) enum Notice {
     Cancelled(MessageId),
     Peer(PeerId, Arc<PeerIdentity>, PeerEvent),
     /// Only for an application that can outlive the engine.
-    Fence(Box<FencedPeer>),
+    Fence(Box<FenceRecord>),
     /// The message's new `valid_until`, or 0 if it must be requeued.
     Renewal(MessageId, Nanos),
     /// A peer that the next engine must redial. Only for an application that can outlive the engine.

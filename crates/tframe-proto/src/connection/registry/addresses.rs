@@ -6,12 +6,33 @@
 use std::net::SocketAddr;
 
 use super::{Notice, Notices, Registry};
-use crate::event::SubflowId;
+use crate::connection::incarnation::is_default_name;
+use crate::event::{PeerId, SubflowId};
 use crate::timeouts::CLOCK_RATE_DIVISOR;
 
 impl Registry {
     pub fn find_address(&self, address: SocketAddr) -> Option<SubflowId> {
         self.addresses.get(&address).copied()
+    }
+
+    /// Like `find_address`, for an address that the application has chosen.
+    pub fn resolve_destination_address(&mut self, address: SocketAddr) -> Option<SubflowId> {
+        (self.find_address(address)).inspect(|_| self.local.record_destination(address))
+    }
+
+    /// Like `find_name`, for a name that the application has chosen. A default name stands for the
+    /// translated address at which its successor may answer.
+    pub fn resolve_destination_name(&mut self, name: &str) -> Option<PeerId> {
+        let peer = self.find_name(name)?;
+        if let Some(incumbent) =
+            (self.peers.get(peer)).and_then(|peer| peer.succession.get_incumbent())
+            && let Some(address) = incumbent.location.get_advertised_address()
+            && incumbent.location.get_dial_address() == Some(address)
+            && is_default_name(name, incumbent.id)
+        {
+            self.local.record_destination(address);
+        }
+        Some(peer)
     }
 
     pub fn get_address(&self, id: SubflowId) -> Option<SocketAddr> {

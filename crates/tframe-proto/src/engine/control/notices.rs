@@ -11,16 +11,16 @@ use crate::wire::frame::{Frame, Rejection};
 use crate::{FailureReason, Nanos, PeerEvent};
 
 impl Engine {
-    /// Returns a fence that a `Superseded` event has announced, for the application's later engines.
-    pub fn take_new_fence(&mut self) -> Option<crate::FencedPeer> {
+    /// Returns a new fence or chosen address, for the application's later engines.
+    pub fn take_new_fence(&mut self) -> Option<crate::FenceRecord> {
         self.group
             .with_registry(|registry| registry.get_local_identity().take_new_fence())
     }
 
-    /// Adds a fence of the application's previous engine.
-    pub fn restore_fence(&mut self, peer: crate::FencedPeer) {
+    /// Adds a record of the application's previous engine.
+    pub fn restore_fence(&mut self, record: crate::FenceRecord) {
         self.group
-            .with_registry(|registry| registry.get_local_identity().insert_fence(peer));
+            .with_registry(|registry| registry.get_local_identity().restore_fence(record));
     }
 
     pub(crate) fn route_notices(&mut self, now: Nanos, notices: Notices) {

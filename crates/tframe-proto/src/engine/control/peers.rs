@@ -193,7 +193,7 @@ impl Engine {
             Destination::Peer(id) => Ok(Target::Peer(id)),
             Destination::Name(name) => self
                 .group
-                .with_registry(|registry| registry.find_name(name))
+                .with_registry(|registry| registry.resolve_destination_name(name))
                 .map(Target::Peer)
                 .ok_or(SendError::Unreachable),
         }

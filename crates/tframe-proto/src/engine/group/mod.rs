@@ -215,7 +215,9 @@ impl Group {
         }
         self.refresh_caches();
         find_cached(&mut self.address_cache, address, || {
-            lock(&self.shared.directory).registry.find_address(address)
+            lock(&self.shared.directory)
+                .registry
+                .resolve_destination_address(address)
         })
     }
 
@@ -229,7 +231,7 @@ impl Group {
         std::hint::cold_path();
         let id = lock(&self.shared.directory)
             .registry
-            .find_address(address.into())?;
+            .resolve_destination_address(address.into())?;
         self.ipv4_cache.insert(key, id);
         Some(id)
     }

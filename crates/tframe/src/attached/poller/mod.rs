@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use tframe_io::Ports;
-use tframe_proto::{Counters, Event, FailureReason, FencedPeer, Limits, Nanos, Payload};
+use tframe_proto::{
+    Counters, Event, FailureReason, FenceRecord, FencedPeer, Limits, Nanos, Payload,
+};
 
 use super::connection::{Connection, EventQueue, wait_for_input};
 use super::forced_peers::ForcedPeers;
@@ -53,6 +55,8 @@ pub(crate) struct AttachedPoller {
     history: ProcessHistory,
     /// Those that the previous engines have learned.
     fences: VecDeque<FencedPeer>,
+    /// The `destinations` of the last connection, until there is another.
+    destinations: VecDeque<SocketAddr>,
     /// The `dialled_peers` of the last connection, until there is another.
     dialled_peers: BTreeMap<SocketAddr, bool>,
     sends: OpenSends,
@@ -213,6 +217,7 @@ impl AttachedPoller {
             reattachment: None,
             history,
             fences: VecDeque::new(),
+            destinations: VecDeque::new(),
             dialled_peers: BTreeMap::new(),
             sends: OpenSends::new(&connection.acceptance.get_limits()),
             has_new_limits: false,
@@ -320,6 +325,7 @@ impl AttachedPoller {
             }
             self.dialled_peers = connection.dialled_peers;
             self.forced_peers = connection.forced_peers;
+            self.destinations = connection.destinations;
             self.fences.extend(connection.fences);
             self.fences
                 .drain(..self.fences.len().saturating_sub(MAX_FENCES));
@@ -353,10 +359,10 @@ impl AttachedPoller {
         connection
             .forced_peers
             .configure_engine(&mut connection.commands);
-        for peer in &self.fences {
-            connection
-                .commands
-                .push(Command::RestoreFence(peer.clone().into()));
+        connection.destinations = std::mem::take(&mut self.destinations);
+        let destinations = (connection.destinations.iter().copied()).map(FenceRecord::Destination);
+        for record in (self.fences.iter().cloned().map(FenceRecord::Peer)).chain(destinations) {
+            (connection.commands).push(Command::RestoreFence(record.into()));
         }
         connection.dialled_peers = std::mem::take(&mut self.dialled_peers);
         for (&address, &is_behind_nat) in &connection.dialled_peers {
