@@ -5,5 +5,5 @@
 - **Cause.** The new engine knows a name only once that peer has connected again.
 - **Fix.** A client with a `name` remembers its previous peers' names until 5 s after it has attached again. Their sends wait until the peer connects, unless they are fail-fast.
 - **Cost.** In that time, a send to a peer that has gone fails only at its timeout.
-- **Later find.** The first version also did so for default-named clients, which do not redial. If the server's name was its `HOST:PORT`, `pipe` then did not look it up, and 19 of 60 sends timed out. That correction has no test.
+- **Later find.** The first version also did so for default-named clients, which do not redial. That [hid a host name](bug-awaited-name-hides-host-name.md).
 - **Test.** `test_sends_by_name_wait_for_the_next_daemon` in `checker/tests/test_daemon_operations.py`.

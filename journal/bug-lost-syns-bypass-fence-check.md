@@ -13,6 +13,6 @@
 
 A process that connects while the old receiver, or another backend, answers at the address is admitted. If the address moves to it later, it delivers the sender's messages by name.
 
-No handshake can prevent that. Until the move, the same packets pass as with an unrelated peer, and the move itself sends none. The sender would have to refuse every later default-named peer, or dial the address before each message to one. A periodic dial only shortens the exposure. A `name` or a constant `advertised_address` on the receiver excludes the case.
+No handshake can prevent that. Until the move, the same packets pass as with an unrelated peer, and the move itself sends none. The sender would have to refuse every later default-named peer, or dial the address before each message to one. The first fails every new client of a process that only one peer has superseded, while that peer still answers. The second costs a firewall entry per message, and still misses a move between the dial and the delivery. A periodic dial only shortens the exposure. The record of chosen addresses does not help, because the application makes the same calls in both runs. A `name` or a constant `advertised_address` on the receiver excludes the case.
 
 The expected failure is `superseded_sender_is_refused_once_the_port_moves_to_a_connected_peer`.
