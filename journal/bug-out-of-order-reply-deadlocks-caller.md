@@ -33,7 +33,7 @@ the budget did the same: a model-run test with three engines stalled in 1 of 209
 Reserving the number before the copy does not cover engines.
 
 **Fix.** The order is on the wire. A session that gets a call after a later one sends a `CallOrder` frame with it, which sorts it directly after the last open call that was made before it. Every rule
-above, the announcement window and the server's queue compare that order instead of the number. A server of version 3 skips the frame.
+above, the announcement window and the server's queue compare that order instead of the number. A server of version 3 [does not get the frame](bug-call-order-sent-needlessly.md).
 In separate processes, an attached caller made 300 calls with 4 MiB replies, the first 25 with 4 MB requests. 214 to 236 failed in three runs before, and none in five runs after. The stall with three engines is too rare to measure.
 
 **Cost.** 16 bytes per message identifier and per open send in each layer. An overtaken call costs an index of its session's open calls, and up to 26 bytes on the wire. With the fixes beside it, memory per peer in `rate` rose from 5.45 to 5.72 KB. Its call rate varied twofold on a busy machine, so the cost in speed is unknown.

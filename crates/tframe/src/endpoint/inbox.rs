@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tframe_proto::{MessageKind, Nanos, Payload, PeerId, PeerIdentity};
 
+use super::cancellation::Registration;
 use super::slots::Slots;
 use crate::interface::{Command, MessageHeader, Sender};
 use crate::poller::RENEWAL_TIMEOUT_NS;
@@ -25,6 +26,7 @@ pub struct Received {
     pub from: Arc<PeerIdentity>,
     pub(super) header: MessageHeader,
     pub(super) engine_index: usize,
+    pub(super) registration: Registration,
 }
 
 impl std::fmt::Debug for Received {

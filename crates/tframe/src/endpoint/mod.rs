@@ -472,7 +472,7 @@ impl Endpoint {
         shared
             .notifications
             .cancellations
-            .watch(&shared.channels[0], request.header.id, deadline)
+            .watch(&shared.channels[0], request, deadline)
     }
 
     /// Starts to drain at once, and returns a future that completes when the engines have stopped.

@@ -221,6 +221,7 @@ impl Endpoint {
             let request = message.is_request().then(|| Received {
                 data: Bytes::new(),
                 from: message.from.clone(),
+                registration: message.registration.clone(),
                 ..message
             });
             handlers.push(self.run_handler(request, service.call(message)));

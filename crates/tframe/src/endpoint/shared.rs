@@ -82,7 +82,7 @@ impl Shared {
         let notifications = Arc::new(Notifications {
             owners: (0..owner_count).map(|_| AtomicU8::new(0)).collect(),
             arrival: Event::new(),
-            cancellations: Cancellations::new(),
+            cancellations: Cancellations::new(pollers.len()),
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
         });

@@ -287,9 +287,7 @@ fn tower_client_waits_for_the_capacity_of_long_requests() {
     }
 }
 
-/// See `journal/bug-cancellation-is-forgotten.md`.
 #[test]
-#[should_panic(expected = "the cancellation is forgotten")]
 fn cancellation_outlasts_many_later_ones() {
     let Pair {
         client,
@@ -309,6 +307,14 @@ fn cancellation_outlasts_many_later_ones() {
         requests
     };
     let first = cancel_calls(1).remove(0);
-    (0..66).for_each(|_| drop(cancel_calls(1000)));
-    assert!(server.is_cancelled(&first), "the cancellation is forgotten");
+    let cancellation = server.wait_for_cancellation(&cancel_calls(1)[0]);
+    // The second round evicts again.
+    for _ in 0..2 {
+        (0..66).for_each(|_| drop(cancel_calls(1000)));
+        assert!(server.is_cancelled(&first), "the cancellation is forgotten");
+    }
+    assert_eq!(
+        futures_util::FutureExt::now_or_never(cancellation),
+        Some(())
+    );
 }

@@ -283,12 +283,16 @@ impl Channel {
                     let from = state.senders[id.get_sender_index() as usize]
                         .clone()
                         .expect("a sender precedes its messages");
+                    let registration = matches!(kind, MessageKind::Request { .. }).then(|| {
+                        (self.notifications.cancellations).register_request(self.engine_index, id)
+                    });
                     state.inbox.push(
                         Received {
                             data,
                             from,
                             header,
                             engine_index: self.engine_index,
+                            registration,
                         },
                         is_first,
                     );
@@ -604,6 +608,7 @@ impl Channel {
         state.inbox.shrink_to_fit();
         state.direct_completions.shrink_to_fit();
         state.arena = Arena::default();
+        (self.notifications.cancellations).release_idle_memory(self.engine_index);
     }
 }
 
