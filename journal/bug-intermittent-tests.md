@@ -7,6 +7,9 @@ Found by CI, and by model-run repetitions of the suites under CPU load. In each 
 | `merged_packets_equal_the_kernels` | The kernel flushed a burst that the model merged | GRO flushes when `jiffies` changes, and the guard read the coarse clock, which can lag a whole tick. An IPv6 frame on the link flushes too | The guard reads `jiffies` through `TCP_INFO`, and IPv6 is off. Seeds and comparisons are the same. With late ticks or IPv6 frames provoked, 120 of 186 runs failed before and none after |
 | `test_backend_change_never_delivers_twice`, `test_old_process_resumes_at_another_address` | A confirmed message had no receiver, in 1 of 13 full-size runs | The checker reads two pipes, and read the outcome up to 11 ms before the `received` line | `Cluster.wait_for_receiver` |
 | `test_short_messages_pass_a_hole` | A median of 26 to 40 ms against a limit of 37.5 | The sample is 75 ms long, and includes each wait of five processes for a core. The median was 0.5 to 2.2 ms on two cores, and 1.3 to 9.2 ms beside six busy loops | The file's tests run at niceness -20, with the same limits and load. Beside 24 busy loops on two cores, 9 of 14 cases failed before, because a send failed, and the others had medians up to 29 ms. Afterwards none of 16 failed, and the worst median was 4 ms |
+| `test_short_messages_pass_a_hole_behind_a_queueing_firewall` | The second flow opened 37 to 74 ms after the hole, in five traced failures | Short messages accumulated behind the 5.6 MB input line, and left as one burst just before the hole. They queued for up to 15 ms in the middlebox process, which raised the round-trip estimate and so the probe timeout | Until the hole starts, the load skips its sends while ten are open. The measured interval has the same load and limit. With eight to ten copies on four cores, 15 of 72 runs failed before, and 1 of 148 after. That one was not traced; a middlebox that gets no core for 10 ms still raises the estimate |
+| `test_responders_long_message_by_address_falls_back_within_a_second` | The message took 1.31 to 1.55 s against a limit of 1.3 | In eight captured failures, the pair fell back after two flows, as designed. The rest was the time in which the checker and both processes encoded, parsed and copied 4 MiB | Niceness -20, with the same limit and load. Beside 16 busy loops on four cores, 2 of 8 runs failed before (four copies), and none of 20 after (two copies). Six copies on four cores still fail 9 of 48 runs, one of them because a first message used kernel TCP, which was not traced |
+| `test_one_flow_carries_mixed_messages_without_invalid_packets` | Two SYNs, in 1 of 64 cases with four copies on four cores | [A receiver that waits for a core](bug-pause-causes-second-syn.md). The capture has a second dial, which its sender reset after 10 ms | Niceness -20, with the same assertions and load |
 | `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
 | Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
 

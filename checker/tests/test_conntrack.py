@@ -26,6 +26,7 @@ def create_nat_network(lab: Lab) -> Network:
     return network
 
 
+@pytest.mark.usefixtures("raise_priority")
 @pytest.mark.parametrize("gro", ["on", "off"], ids=lambda value: f"gro_{value}")
 @pytest.mark.parametrize("tso", ["on", "off"], ids=lambda value: f"tso_{value}")
 def test_one_flow_carries_mixed_messages_without_invalid_packets(

@@ -32,7 +32,12 @@ def measure_short_latency(lab: Lab, ending: str, *filters: Filter, allows_second
     if not allows_second_flow:
         network.set_rules("one_flow", f"{SYN_ONLY} drop")
     assert cluster.send_and_wait(pair.client, pair.to_server, 100_000).event == "confirmed"
-    load = cluster.add_load(Load(pair.client, [pair.to_server], 1000))
+
+    def has_backlog_before_hole() -> bool:
+        """A backlog behind the long input line would queue in the middlebox and raise the probe timeout."""
+        return hole.is_enabled.value and pair.client.outstanding_count >= 10
+
+    load = cluster.add_load(Load(pair.client, [pair.to_server], 1000, should_skip=has_backlog_before_hole))
     hole_starts, outcomes = [], set()
     # On a busy machine a hole can outlast the stall timer, after which the sender uses no tags.
     for _ in range(10 if lab.is_full else 1):

@@ -1,5 +1,7 @@
 """Long messages finish on kernel TCP, also on slow links and behind firewalls that block late."""
 
+import pytest
+
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
@@ -40,6 +42,7 @@ def test_probe_does_not_restart_a_long_message(lab: Lab) -> None:
     check_long_message(lab, network, MAX_BYTES, 6000)
 
 
+@pytest.mark.usefixtures("raise_priority")
 def test_responders_long_message_by_address_falls_back_within_a_second(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     network.router.set_sysctl("net.netfilter.nf_conntrack_acct", 1)

@@ -325,6 +325,8 @@ class Cluster:
                 if load.is_finished or not load.is_window_open:
                     break
                 load.credit -= 1
+                if load.should_skip and load.should_skip():
+                    continue
                 destination, timeout_ms = (
                     generator.choice(load.destinations),
                     generator.choice(load.timeouts_ms),

@@ -50,6 +50,8 @@ class Load:
     # Closes the loop: no send while the sender has this many messages or bytes without an outcome.
     window_messages: float = math.inf
     window_bytes: float = math.inf
+    # A message that is due while this returns True is not sent, then or later.
+    should_skip: Callable[[], bool] | None = None
     # Record indices of the messages sent.
     indices: list[int] = field(default_factory=list)
     credit: float = 0.0
