@@ -61,7 +61,6 @@ fn drain_waits_only_for_a_successor_that_it_can_dial() {
 
 /// See `journal/bug-drain-waits-for-killed-clients-successor.md`.
 #[test]
-#[should_panic(expected = "the drain waits for a successor that it refuses")]
 fn drain_does_not_wait_for_the_undialable_successor_of_a_killed_client() {
     let mut network = Network::default();
     let server = network.start_process("server", 1);
@@ -97,4 +96,26 @@ fn drain_does_not_wait_for_the_undialable_successor_of_a_killed_client() {
         network.processes[server].engine.is_closed(),
         "the drain waits for a successor that it refuses"
     );
+}
+
+#[test]
+fn drain_waits_for_a_paused_client_whose_name_another_process_states() {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let [client, impostor] = [2, 3].map(|host| network.start_process("client", host));
+    network.processes[client].source_address = get_address(100);
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    network.processes[client].is_running = false;
+    let now = network.now;
+    network.processes[server].engine.reconnect_all(now);
+    let tag = network
+        .start_send(server, Destination::Name("client"), 5 * SECOND)
+        .unwrap();
+    network.processes[server]
+        .engine
+        .shut_down(now, now + 5 * SECOND);
+    let outcome = network.send_message(impostor, get_address(1).into(), 3 * SECOND);
+    assert!(outcome.is_err());
+    network.processes[client].is_running = true;
+    assert_eq!(network.wait_for_outcome(server, tag), Ok(()));
 }

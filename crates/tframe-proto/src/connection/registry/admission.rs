@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::{Registry, SubflowKey};
+use super::{Notice, Notices, Registry, SubflowKey};
 use crate::Nanos;
 use crate::connection::local::{FenceTimes, HelloPair};
 use crate::event::{PeerId, SubflowId};
@@ -65,6 +65,19 @@ impl Registry {
         index
             .and_then(|index| self.own_hello_keys.remove(index))
             .is_some()
+    }
+
+    /// Returns the notices for the other incarnations of a name whose `hello` a drain has refused.
+    pub fn list_refusal_notices(&self, hello: &Hello) -> Notices {
+        (self.find_name(&hello.name).into_iter())
+            .flat_map(|peer| self.iter_accepted(peer))
+            .filter(|(_, entry)| {
+                entry
+                    .key
+                    .is_some_and(|key| key.incarnation != hello.incarnation)
+            })
+            .map(|(id, _)| (id, Notice::SuccessorRefused))
+            .collect()
     }
 
     /// Admits an initiator's hello from `source`. The answer is `hellos.local` of the result.

@@ -57,6 +57,8 @@ pub enum Notice {
     VerifyAddress(SocketAddr),
     /// End the wait before the next dial, because an endpoint states the address.
     Redial,
+    /// A drain has refused another incarnation of the peer's name.
+    SuccessorRefused,
 }
 
 pub type Notices = Vec<(SubflowId, Notice)>;

@@ -40,8 +40,13 @@ impl Engine {
             .group
             .with_registry(|registry| registry.record_own_hello(hello))
             || now < self.control.ready_at
-            || !self.is_admitting(hello)
         {
+            return Err(Rejection::Retry);
+        }
+        if !self.is_admitting(hello) {
+            let notices =
+                (self.group).with_registry(|registry| registry.list_refusal_notices(hello));
+            self.route_notices(now, notices);
             return Err(Rejection::Retry);
         }
         self.extend_drain();

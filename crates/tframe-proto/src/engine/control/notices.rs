@@ -54,6 +54,7 @@ impl Engine {
             }
             Notice::RenewClaim => _ = self.renew_claim(now, id),
             Notice::VerifyAddress(address) => _ = self.verify_address(now, address),
+            Notice::SuccessorRefused => subflow.record_refused_successor(now),
             Notice::Redial => {
                 subflow.dialer.skip_backoff(now);
                 if subflow.dialer.is_queued() {

@@ -79,6 +79,14 @@ impl Subflow {
         }
     }
 
+    /// Treats the peer as shut down if it may have exited and has missed its `redial_deadline`. The
+    /// successor's hello alone proves nothing, because any host can state a name.
+    pub fn record_refused_successor(&mut self, now: Nanos) {
+        if self.session.get_path().is_none() && now >= self.redial_deadline {
+            self.successor_deadline.get_or_insert(Nanos::MAX);
+        }
+    }
+
     /// Returns whether a drain must fail the messages for a peer that has shut down. It admits no successor,
     /// so only a dial could deliver them.
     pub fn poll_successor_timeout(&mut self, now: Nanos) -> bool {
