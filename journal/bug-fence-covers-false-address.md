@@ -9,7 +9,7 @@ A superseded endpoint refuses the peer that told it so, and that peer's successo
 | 12910, 39608, 118112 | The fenced peer advertised another endpoint's address, at which it had never answered | These pass. That endpoint is refused if it starts later and advertises the address too, as in seed 21003418, which passed before [advertised addresses were fenced](bug-fence-skips-advertised-port.md) |
 | 136480 | A process starts later, falsely advertises the fenced peer's port of their NAT address, and dials | Open |
 | 21212026 | The fenced peer and a later process both advertise a third endpoint's address | Open |
-| 22060342, 22075722, 22145846, 22147524, 22169044, 23006874, 23041402, 23075150, 23085438 | The fenced peer and a later process advertise the same forwarded port or load balancer | Open |
+| 22060342, 22075722, 22145846, 22147524, 22169044, 23006874, 23041402, 23075150, 23085438, 23108878, 23138860, 23166582, 23172700, 23184590 | The fenced peer and a later process advertise the same forwarded port or load balancer | Open |
 | 74272 | No false address: the fenced peer and a later backend both advertise their load balancer | Open |
 | 182994 | No false address: a later backend answers at the load balancer where the fenced peer did | Open |
 
