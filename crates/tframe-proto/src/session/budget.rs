@@ -234,6 +234,7 @@ pub struct StarvedPeer {
 pub struct ReceiveBudget {
     limit: Usage,
     usage: Usage,
+    max_message_bytes: usize,
     held_count: usize,
     /// The bytes of the long replies in `usage`.
     reply_bytes: BTreeMap<CallOrder, usize>,
@@ -255,6 +256,7 @@ impl ReceiveBudget {
         Self {
             limit,
             usage: Usage::default(),
+            max_message_bytes: limits.max_message_bytes,
             held_count: 0,
             reply_bytes: BTreeMap::new(),
             oldest_call: None,
@@ -273,8 +275,10 @@ impl ReceiveBudget {
         &self.pool
     }
 
+    /// Returns whether over half of the limit is used, or the largest message would not fit.
     pub fn is_long_memory_scarce(&self) -> bool {
-        self.usage.long_bytes > self.limit.long_bytes / 2
+        let limit = self.limit.long_bytes;
+        self.usage.long_bytes > (limit / 2).min(limit.saturating_sub(self.max_message_bytes))
     }
 
     pub fn is_short_memory_scarce(&self) -> bool {

@@ -106,6 +106,22 @@ fn outage_fails_no_held_message() {
 }
 
 #[test]
+fn held_message_soon_frees_the_memory_that_the_largest_message_needs() {
+    let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[1].config);
+    config.limits.receive_long_bytes = config.limits.max_message_bytes;
+    pair.engines[1] = Engine::create_group(config, 0).remove(0);
+    queue_messages(&mut pair, 1, LONG_BYTES, 60 * SECOND);
+    pair.run_disconnected(400 * MILLISECOND);
+    pair.engines[1].set_delivery_paused(false);
+    pair.run_disconnected(3 * SECOND);
+    assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
+    pair.run(3 * SECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0]);
+    assert_eq!(pair.list_payloads(1), [create_payload(0, LONG_BYTES)]);
+}
+
+#[test]
 fn outage_fails_no_held_reply() {
     for (count, length, outage_s) in [(2, 100, 12), (2, LONG_BYTES, 12), (6, LONG_BYTES, 3)] {
         let mut pair = create_small_pair();
