@@ -10,7 +10,6 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | A send that needs a dial during a [daemon's drain](bug-nested-call-stalls-daemon-restart.md) can end as `unknown` in an outage | Read in the code |
 | While a stopped client delays a daemon's drain, the other clients answer `/health` with 503 although they are served | 3 of 3 runs |
 | In a user namespace with `drop_capabilities`, [one congested route stops the device](bug-slow-route-stops-device-in-user-namespace.md) | The fix opens further sockets, which needs a capability |
-| Of 90 sends of 4 MiB that started on a 200 kb/s route, about 65 timed out at 30 s although the route was raised to 1 Gb/s | 4 of 4 runs on saturated cores; 56 at aa69945; not traced |
 | `test_short_messages_pass_a_hole_behind_a_queueing_firewall` fails if the second flow opens over 37 ms after the hole | With 12 copies on six cores: 5 of 100 runs, and 9 of 100 at aa69945. In one capture the flow opened after 42 ms |
 | `tframe scenario overload` fills 0.87 to 0.88 of the links at 150% load, against its target of 0.9 | Simulated, as at aa69945; not traced |
 | `tframe scenario recovery` has a short p99 of 53 µs a second after `incast-restart-overload`, against its target of 50 | Simulated; 57 µs at aa69945; not traced |

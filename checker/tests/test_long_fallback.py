@@ -2,6 +2,7 @@
 
 import pytest
 
+from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
@@ -62,7 +63,6 @@ def test_responders_long_message_by_address_falls_back_within_a_second(lab: Lab)
             assert cluster.terminate_process(process) == 0
 
 
-@expect_failure("stream-defeats-mtu-probing")
 def test_stream_outlasts_the_kernels_mtu_probing(lab: Lab) -> None:
     """A plain TCP connection needs under 7 s."""
     network = lab.create_network()
@@ -71,3 +71,19 @@ def test_stream_outlasts_the_kernels_mtu_probing(lab: Lab) -> None:
         host.namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 1)
     network.set_rules("mtu", "meta length > 1400 drop")
     check_long_message(lab, network, 3000, 10_000, "tcp_only = true")
+
+
+@expect_failure("stream-defeats-mtu-probing", is_race=True)
+def test_attached_clients_stream_passes_an_mtu_black_hole(lab: Lab) -> None:
+    """It passes if the server redials first."""
+    network, cluster = lab.create_network(), lab.cluster
+    for host in network.hosts:
+        host.set_offloads("tso off gso off gro off")
+        host.namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 1)
+    network.set_rules("mtu", "meta length > 1400 drop")
+    client = Daemon(lab, network.hosts[0]).start_client("client")
+    server = cluster.start_process("server", network.hosts[1], config="tcp_only = true")
+    assert cluster.send_and_wait(client, by_address(server)).event == "confirmed"
+    outcome = cluster.send_and_wait(client, by_address(server), 3000, 10_000)
+    cluster.check_promises(allow_failures=True)
+    require_promise(outcome.event == "confirmed", f"3000 bytes: {outcome}")

@@ -201,15 +201,25 @@ impl Ports {
         remote: SocketAddr,
         local_port: Option<u16>,
     ) -> io::Result<TcpStream> {
+        self.connect_with_mss(remote, local_port, None)
+    }
+
+    /// Like [`connect_stream`](Self::connect_stream), with an MSS of at most `mss_limit`.
+    pub fn connect_with_mss(
+        &self,
+        remote: SocketAddr,
+        local_port: Option<u16>,
+        mss_limit: Option<u16>,
+    ) -> io::Result<TcpStream> {
         match local_port {
             Some(port) => self
-                .connect_from(port, remote)
+                .connect_from(port, remote, mss_limit)
                 .or_else(|_| {
                     self.follow_user(port)?;
-                    self.connect_from(port, remote)
+                    self.connect_from(port, remote, mss_limit)
                 })
-                .or_else(|_| self.connect_from(0, remote)),
-            None => self.connect_from(0, remote),
+                .or_else(|_| self.connect_from(0, remote, mss_limit)),
+            None => self.connect_from(0, remote, mss_limit),
         }
     }
 
@@ -252,8 +262,16 @@ impl Ports {
         Ok(())
     }
 
-    fn connect_from(&self, port: u16, remote: SocketAddr) -> io::Result<TcpStream> {
+    fn connect_from(
+        &self,
+        port: u16,
+        remote: SocketAddr,
+        mss_limit: Option<u16>,
+    ) -> io::Result<TcpStream> {
         let socket = stream::open_socket(self.address)?;
+        if let Some(mss) = mss_limit {
+            socket.set_tcp_mss(mss.into())?;
+        }
         if port != 0 {
             socket.set_reuse_port(true)?;
             // The stream must not keep the listener of `follow_user` from the port.

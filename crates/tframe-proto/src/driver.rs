@@ -165,6 +165,8 @@ pub enum Action {
         /// A dial port to connect from, which a flow needs. Without one, or if it cannot be used,
         /// the kernel chooses a port.
         local_port: Option<u16>,
+        /// A limit on the MSS of both directions, for `TCP_MAXSEG`.
+        mss_limit: Option<u16>,
     },
     /// Close a stream. The engine has already forgotten it.
     Close {

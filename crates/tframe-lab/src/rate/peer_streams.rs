@@ -148,6 +148,7 @@ impl PeerStreams {
                         stream: id,
                         remote,
                         local_port,
+                        ..
                     },
                     Some(ports),
                 ) => {

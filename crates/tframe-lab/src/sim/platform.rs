@@ -203,6 +203,7 @@ impl Platform for CorePlatform<'_, '_> {
                 stream,
                 remote,
                 local_port,
+                ..
             } => {
                 self.now += self.costs.stream_call_ns;
                 let remote = SocketAddrV4::new(get_ipv4(remote), remote.port());

@@ -13,6 +13,8 @@ use crate::{Config, Nanos, PathKind};
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
+/// The MSS of a connection that follows two stalled streams. Linux starts its MTU probing there.
+const BLACK_HOLE_MSS: u16 = 1024;
 /// A pause that starts within a handshake fails one verification, and very rarely two in a row.
 const MAX_BLOCK_SCORE: u8 = 2 * BLOCKED_HANDSHAKE_SCORE;
 const BLOCKED_HANDSHAKE_SCORE: u8 = 3;
@@ -32,6 +34,8 @@ pub struct FallbackPolicy {
     is_flow_failure_unexplained: bool,
     /// Flows in a row that failed just after their handshake.
     early_failure_count: u8,
+    /// Streams in a row that stalled, all but the first just after their handshake.
+    stream_stall_count: u8,
     /// Probes that have failed on the current stream.
     failed_probe_count: u8,
     /// Further probes, which have reached another endpoint.
@@ -79,6 +83,21 @@ impl FallbackPolicy {
 
     pub(super) fn get_segment_limit(&self) -> usize {
         SEGMENT_LIMITS[usize::from(self.size_index)]
+    }
+
+    /// Returns a limit if streams stall although their handshakes pass, as in an MTU black hole. A stream is
+    /// replaced before the kernel would lower its MSS.
+    pub(super) fn get_mss_limit(&self) -> Option<u16> {
+        (self.stream_stall_count >= 2).then_some(BLACK_HOLE_MSS)
+    }
+
+    /// Records the end of any path.
+    pub(super) fn count_stream_stall(&mut self, is_stalled_stream: bool, is_early: bool) {
+        self.stream_stall_count = match (is_stalled_stream, is_early) {
+            (true, true) => self.stream_stall_count.saturating_add(1),
+            (true, false) => 1,
+            (false, _) => 0,
+        };
     }
 
     /// A probe that passes and yields a failing flow interrupts the traffic, so those back off further.
@@ -188,6 +207,7 @@ impl FallbackPolicy {
 
     /// Records that kernel TCP fails too, which explains the last flow's end.
     pub fn handle_tcp_failure(&mut self) {
+        self.stream_stall_count = 0;
         self.is_flow_failure_unexplained = false;
         self.early_failure_count = self.early_failure_count.saturating_sub(1);
     }

@@ -195,6 +195,7 @@ impl Network {
                     stream,
                     remote,
                     local_port,
+                    ..
                 } => self.open_stream((index, stream), remote, local_port),
                 Action::Close { stream, mode } => self.close_stream((index, stream), mode),
                 _ => {}

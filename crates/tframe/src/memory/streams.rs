@@ -93,6 +93,7 @@ impl MemoryDevice {
                 stream,
                 remote,
                 local_port,
+                ..
             } if self.is_reachable(remote.ip()) => {
                 self.connect_stream(
                     now,

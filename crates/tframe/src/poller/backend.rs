@@ -218,7 +218,8 @@ impl Platform for Backend {
                 stream,
                 remote,
                 local_port,
-            } => streams.connect(now, engine, stream, remote, local_port),
+                mss_limit,
+            } => streams.connect(now, engine, stream, remote, local_port, mss_limit),
             Action::Close { stream, .. } | Action::Transfer { stream, .. } => {
                 streams.release(stream, action)
             }

@@ -339,11 +339,12 @@ impl Streams {
         id: StreamId,
         remote: SocketAddr,
         local_port: Option<u16>,
+        mss_limit: Option<u16>,
     ) {
         if let Some(dials) = &mut self.delegated {
             return dials.request_dial((id, remote, local_port));
         }
-        match self.ports.connect_stream(remote, local_port) {
+        match self.ports.connect_with_mss(remote, local_port, mss_limit) {
             Ok(socket) => self.insert_socket(now, engine, id, socket.into(), Some(remote)),
             Err(error) => {
                 engine.handle_stream_closed(now, id, error.kind() == ErrorKind::ConnectionRefused)

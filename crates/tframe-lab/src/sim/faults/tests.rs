@@ -161,6 +161,20 @@ fn stream_with_a_corrupted_record_length_is_replaced() {
     }
 }
 
+/// See `journal/bug-pending-echo-doubles-stall-timeout.md`.
+#[test]
+#[should_panic(expected = "host 2 received nothing from host 0")]
+fn stream_that_breaks_during_an_echo_request_is_replaced_within_a_second() {
+    assert_no_violation(23_070_695);
+}
+
+/// See `journal/bug-gro-hides-resegmentation.md`.
+#[test]
+#[should_panic(expected = "FallbackInTime")]
+fn resegmentation_that_gro_sometimes_reverses_causes_a_prompt_fallback() {
+    assert_no_violation(23_175_661);
+}
+
 /// See `journal/bug-pause-inflates-round-trip.md`.
 #[test]
 fn pause_delays_no_retransmission() {

@@ -95,6 +95,8 @@ pub struct DialPlan {
     pub local_port: Option<u16>,
     /// The largest segment to propose, or `None` to stay on kernel TCP.
     pub segment_limit: Option<usize>,
+    /// A limit on the MSS of the kernel connection.
+    pub mss_limit: Option<u16>,
     /// Whether a connection from an ephemeral port is kept as a stream. Otherwise it only shows that
     /// the peer is reachable.
     pub keeps_ephemeral_port: bool,
@@ -420,6 +422,7 @@ impl Dialer {
             local_port,
             segment_limit: (is_probe || self.fallback.allows_framing(now))
                 .then(|| self.fallback.get_segment_limit()),
+            mss_limit: self.fallback.get_mss_limit().filter(|_| !is_probe),
             keeps_ephemeral_port: self.ports.is_reachable() && !is_probe,
             connect_timeout_ns: connect_timeout_ns.min(MAX_FIRST_CONNECT_TIMEOUT_NS),
         }
@@ -516,6 +519,11 @@ impl Dialer {
                 self.fallback.handle_unusable_flow();
             }
         }
+        // Either side may notice the stall first.
+        let is_stalled_stream = path.kind == PathKind::Tcp
+            && matches!(loss, PathLoss::Stalled | PathLoss::ResetByPeer)
+            && now >= path.received_at + STALL_NS;
+        (self.fallback).count_stream_stall(is_stalled_stream, now < path.opened_at + EARLY_LOSS_NS);
         if path.is_initiator && (!is_orderly || loss == PathLoss::Rejected(Rejection::Retry)) {
             // The peer may have messages for this side and no way to dial it.
             self.required_until = now + REDIAL_NS;

@@ -691,3 +691,28 @@ fn redial_after_a_reset_waits_for_the_queued_packets_of_the_flow() {
         "delay_ns = {delay_ns}"
     );
 }
+
+#[test]
+fn mss_is_limited_only_after_a_replacement_stream_has_stalled_at_once() {
+    let mut fixture = Fixture::new();
+    for (index, (lifetime_ms, has_outage, is_limit_expected)) in [
+        (5000, false, false),
+        (5000, false, false),
+        (700, true, false),
+        (700, false, false),
+        (700, false, true),
+        (5000, false, false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (path, loss) = (fixture.open_path(PathKind::Tcp, true), PathLoss::Stalled);
+        fixture.now += lifetime_ms * MILLISECOND;
+        (fixture.dialer).handle_path_lost(fixture.now, path, loss, &mut fixture.random);
+        if has_outage {
+            fixture.fail_dial(DialFailure::Unanswered);
+        }
+        let has_limit = fixture.plan_dial().mss_limit.is_some();
+        assert_eq!(has_limit, is_limit_expected, "index = {index}");
+    }
+}

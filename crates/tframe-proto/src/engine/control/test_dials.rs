@@ -18,6 +18,7 @@ impl Engine {
         let plan = DialPlan {
             purpose: DialPurpose::Test(test),
             local_port: None,
+            mss_limit: None,
             segment_limit: None,
             keeps_ephemeral_port: false,
             connect_timeout_ns: MAX_FIRST_CONNECT_TIMEOUT_NS,

@@ -195,6 +195,7 @@ impl Pair {
                 stream,
                 remote,
                 local_port,
+                ..
             } => {
                 let Some(other_side) = (0..2).find(|&other| remote == get_address(other)) else {
                     return;

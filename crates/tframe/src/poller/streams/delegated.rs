@@ -12,7 +12,7 @@ use tframe_proto::{Engine, Nanos, StreamId};
 
 use super::Streams;
 
-/// The arguments of [`Streams::connect`].
+/// The arguments of [`Streams::connect`] that the daemon's interface carries.
 type DialRequest = (StreamId, SocketAddr, Option<u16>);
 
 #[derive(Default)]

@@ -123,6 +123,7 @@ impl Engine {
             stream,
             remote: address,
             local_port: plan.local_port,
+            mss_limit: plan.mss_limit,
         });
         self.counters.syns_sent += 1;
         if !self.config.has_ephemeral_port {
