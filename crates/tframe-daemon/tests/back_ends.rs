@@ -671,19 +671,33 @@ fn long_first_request_of_an_attached_caller_passes_later_replies() {
     assert_eq!(request_count, 5, "the first request is withheld");
 }
 
-/// See `journal/bug-periodic-attached-poller-copies-slowly.md`.
 #[test]
-#[should_panic(expected = "the reply has not left the client")]
 fn periodic_attached_poller_sends_a_long_reply_in_few_polls() {
     let back_end = BackEnd::start_daemon();
     let (client, mut server) = back_end.connect_to_poller();
     let mut call = client.call(server.get_info().address, b"request").unwrap();
     let request = wait_for_message(&mut server);
     (server.reply(request.id, &vec![7; 4_000_000][..], SendOptions::default())).unwrap();
-    for _ in 0..16 {
+    // A single check at the end could coincide with the renewal of the unread reply's lease.
+    let has_reply = (0..16).any(|_| {
         server.poll();
         server.flush();
         sleep(Duration::from_millis(40));
-    }
-    assert!(!is_pending(&mut call), "the reply has not left the client");
+        !is_pending(&mut call)
+    });
+    assert!(has_reply, "the reply has not left the client");
+}
+
+#[test]
+fn periodic_attached_poller_gets_a_long_message_in_few_polls() {
+    let back_end = BackEnd::start_daemon();
+    let (sender, mut receiver) = back_end.connect_to_poller();
+    let _call = (sender.call(receiver.get_info().address, &vec![7; 4_000_000][..])).unwrap();
+    // At one batch per poll, the copy takes 41 polls.
+    let has_message = (0..40).any(|_| {
+        sleep(Duration::from_millis(30));
+        receiver.poll();
+        std::iter::from_fn(|| receiver.poll_event()).any(|event| matches!(event, Event::Message(_)))
+    });
+    assert!(has_message, "the message has not reached the client");
 }

@@ -35,7 +35,7 @@ use crate::{BindError, Config, EndpointInfo, EngineStatus, Monitor, PeerStatus, 
 
 /// Completions read per poll. With more, the application and the daemon would take turns.
 const COMPLETION_BATCH_LENGTH: usize = 64;
-/// A poll after a longer gap reads all completions.
+/// A poll after a longer gap reads all completions, and copies a batch of long payloads per such interval.
 const LATE_POLL_NS: Nanos = 500_000;
 const REATTACH_INTERVAL: Duration = Duration::from_millis(50);
 const PORT_RELEASE_ATTEMPTS: usize = 6;
@@ -263,8 +263,17 @@ impl AttachedPoller {
             } else {
                 COMPLETION_BATCH_LENGTH
             };
-            let result = connection.read_completions(&mut self.sends, &mut self.events, limit);
+            let mut result = connection.read_completions(&mut self.sends, &mut self.events, limit);
             is_busy |= result == Ok(true);
+            let mut batch_count = (now - previous_time).min(RARE_POLL_NS) / LATE_POLL_NS;
+            while batch_count > 0 && result.is_ok() {
+                let has_copied = connection.flush();
+                result = connection.read_completions(&mut self.sends, &mut self.events, 0);
+                if !has_copied && result == Ok(false) {
+                    break;
+                }
+                (batch_count, is_busy) = (batch_count - 1, true);
+            }
             if self.sends.end_deferral() && !connection.is_draining {
                 submit_unsent(&mut self.sends, connection);
             }
