@@ -14,7 +14,7 @@ from test_host_policy import set_firewall_rule
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import PORT, Host
@@ -294,7 +294,6 @@ def test_partition_during_a_drain_fails_no_send(lab: Lab) -> None:
     assert {cluster.wait_for_outcome(index).event for index in load.indices} == {"confirmed"}
 
 
-@expect_failure("stopped-client-stalls-daemon-restart")
 def test_stopped_peer_of_one_client_does_not_suspend_the_others_during_a_drain(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     daemon = Daemon(lab, network.hosts[0], options="--drain-timeout-ms 60000")
@@ -307,3 +306,44 @@ def test_stopped_peer_of_one_client_does_not_suspend_the_others_during_a_drain(l
     cluster.run_for(2)
     outcome = cluster.send_and_wait(clients[1], by_address(servers[1]), timeout_ms=1000)
     require_promise(outcome.event == "confirmed", f"{outcome} between live endpoints")
+
+
+@pytest.mark.parametrize("stopped_role", ["client", "peer"])
+@pytest.mark.parametrize("config", ["", "tcp_only = true"], ids=["framed", "tcp"])
+def test_drain_waits_for_a_stopped_process_only_once(lab: Lab, stopped_role: str, config: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    daemon = Daemon(lab, network.hosts[0], config)
+    client = daemon.start_client("client")
+    if stopped_role == "client":
+        stopped = daemon.start_client("stopped", PORT + 1)
+    else:
+        stopped = cluster.start_process("stopped", network.hosts[1])
+    assert cluster.send_and_wait(client, by_address(stopped)).event == "confirmed"
+    stopped.stop()
+    cluster.add_load(Load(client, [by_address(stopped)], 20, timeouts_ms=(20_000,)))
+    cluster.run_for(0.2)
+    daemon.is_running = False
+    daemon.child.terminate()
+    cluster.run_for(3)
+    assert daemon.child.poll() is None
+    cluster.wait_until(lambda: daemon.child.poll() == 0, 6, "exit before twice the drain's timeout")
+
+
+def test_served_client_stays_healthy_while_a_drain_waits_for_a_stopped_one(lab: Lab) -> None:
+    cluster, daemon = (
+        lab.cluster,
+        Daemon(lab, lab.create_network(1).hosts[0], options="--drain-timeout-ms 60000"),
+    )
+    daemon.start_client("client", config=METRICS_CONFIG)
+    stopped, predecessor = daemon.start_client("stopped", PORT + 1), daemon.child
+    stopped.stop()
+    cluster.run_for(0.2)
+    predecessor.terminate()
+    cluster.wait_until(lambda: not daemon.socket_path.exists(), 10, "removal of the socket")
+    assert "200 OK" in daemon.host.namespace.fetch_page(METRICS_PORT, "/health")
+    daemon.start()
+    cluster.wait_until(lambda: "listening" in daemon.log_path.read_text(), 10, "readiness")
+    assert "200 OK" in daemon.host.namespace.fetch_page(METRICS_PORT, "/health")
+    stopped.resume()
+    cluster.wait_until(lambda: predecessor.poll() == 0, 20, "end of the drain")
+    assert list(daemon.directory.glob("daemon.sock*")) == [daemon.socket_path]

@@ -83,6 +83,10 @@ pub struct Daemon {
     metrics_server: Option<MetricsServer>,
     /// Each client that has not answered since `prepare_drain` holds a clone.
     ping_token: Arc<()>,
+    /// So does each client with a peer that has not.
+    peer_token: Arc<()>,
+    socket: Option<Arc<SocketFile>>,
+    socket_path: PathBuf,
 }
 
 fn check_config(config: &Config) -> Result<(), ConfigError> {
@@ -181,14 +185,18 @@ impl Daemon {
                 (metrics_server.transpose()?, Arc::new(Signal::new()?));
             let (signal, acceptor) = (stop_signal.clone(), server.clone());
             let builder = std::thread::Builder::new().name("tframe-listen".into());
-            let listener_thread = Some(
-                builder
-                    .spawn(move || acceptor.serve_connections(socket.get_listener(), &signal))?,
-            );
+            let socket = Arc::new(socket);
+            let thread_socket = socket.clone();
+            let listener_thread = Some(builder.spawn(move || {
+                acceptor.serve_connections(thread_socket.get_listener(), &signal)
+            })?);
             Ok(Self {
                 server,
                 stop_signal,
                 ping_token: Arc::default(),
+                peer_token: Arc::default(),
+                socket: Some(socket),
+                socket_path: socket_path.into(),
                 listener_thread,
                 metrics_server,
             })
@@ -201,12 +209,23 @@ impl Daemon {
         self.server.broadcast_task(|| Task::ReconnectAll);
     }
 
-    /// Leaves the socket and the metrics address to a successor, and pings the clients, which are still served.
-    /// A stopped client would keep the drained ones waiting for this daemon's exit.
-    pub fn prepare_drain(&mut self) {
-        self.stop_listening();
+    /// Leaves the socket and the metrics address to a successor, and pings the clients and their peers.
+    /// All clients are still served, because a silent one or its silent peer would keep the drained ones
+    /// waiting for this daemon's exit. The drain does not wait for a peer that stays silent for `timeout`.
+    pub fn prepare_drain(&mut self, timeout: Duration) {
+        self.metrics_server = None;
+        if let Some(socket) = &self.socket {
+            socket.release_path();
+        }
         self.server
             .broadcast_task(|| Task::Ping(self.ping_token.clone()));
+        self.server
+            .broadcast_task(|| Task::PingPeers(self.peer_token.clone(), timeout.as_nanos() as u64));
+    }
+
+    /// Returns whether all clients and their peers have answered since [`prepare_drain`](Self::prepare_drain).
+    pub fn is_drain_prepared(&self) -> bool {
+        self.count_stopped_clients() == 0 && Arc::strong_count(&self.peer_token) == 1
     }
 
     /// Returns how many clients have not answered since [`prepare_drain`](Self::prepare_drain).
@@ -219,7 +238,9 @@ impl Daemon {
     pub fn begin_drain(&mut self, timeout: Duration) {
         self.stop_listening();
         let deadline = read_clock().saturating_add(timeout.as_nanos() as u64);
-        self.server.broadcast_task(|| Task::Drain(deadline));
+        let token = Arc::new(self.socket_path.clone());
+        self.server
+            .broadcast_task(|| Task::Drain(deadline, token.clone()));
     }
 
     /// Returns whether a client other than the stopped ones is attached.
@@ -232,6 +253,7 @@ impl Daemon {
         self.stop_signal.wake_by_ref();
         // The panic hook has already reported a thread's panic.
         _ = self.listener_thread.take().map(JoinHandle::join);
+        self.socket = None;
     }
 }
 

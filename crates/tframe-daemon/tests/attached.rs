@@ -267,8 +267,9 @@ fn handles_wait_at_the_limits_of_each_daemon() {
 
 #[test]
 fn handler_makes_a_call_during_the_daemons_drain() {
-    let mut host = Host::start();
-    let (proxy, neighbour) = (host.bind_endpoint(), host.bind_endpoint());
+    let (mut host, mut other_host) = (Host::start(), Host::start());
+    let (proxy, neighbour) = (host.bind_endpoint(), other_host.bind_endpoint());
+    other_host.daemon = None;
     let [client, backend] = [(); 2].map(|()| {
         let endpoint = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
         endpoint.with_timeout(TIMEOUT)
@@ -293,24 +294,97 @@ fn handler_makes_a_call_during_the_daemons_drain() {
         assert!(Instant::now() < deadline, "the drain has not ended");
         std::thread::sleep(Duration::from_millis(5));
     }
+    other_host.restart_daemon();
     host.restart_daemon();
     assert_eq!(neighbour.recv_timeout(TIMEOUT).unwrap().data, b"later"[..]);
     receipt.wait().unwrap();
 }
 
-/// See journal/bug-nested-call-stalls-daemon-restart.md.
 #[test]
-#[should_panic(expected = "the nested call waits for the end of the drain")]
 fn handler_calls_a_client_of_the_same_daemon_during_its_drain() {
+    for is_connected in [false, true] {
+        let mut host = Host::start();
+        let [proxy, backend, store] = [(); 3].map(|()| host.bind_endpoint());
+        let links = [(&proxy, &backend), (&backend, &store)];
+        for (caller, callee) in links.into_iter().filter(|_| is_connected) {
+            let receipt = caller.send(callee.get_info().address, b"").unwrap();
+            callee.recv_timeout(TIMEOUT).unwrap();
+            receipt.wait().unwrap();
+        }
+        let (_client, call, request) = start_call(&proxy);
+        let daemon = host.daemon.as_mut().unwrap();
+        daemon.begin_drain(6 * TIMEOUT);
+        std::thread::sleep(Duration::from_secs(1));
+        let nested_calls = links.map(|(caller, callee)| {
+            let call = caller.call(callee.get_info().address, b"inner").unwrap();
+            let request = callee.recv_timeout(TIMEOUT);
+            (
+                callee,
+                call,
+                request.expect("the nested call waits for the end of the drain"),
+            )
+        });
+        for (callee, call, request) in nested_calls
+            .into_iter()
+            .rev()
+            .chain([(&proxy, call, request)])
+        {
+            callee.reply(&request, b"reply").unwrap();
+            assert_eq!(call.wait().unwrap(), "reply");
+        }
+        wait_until("end of the drain", || !daemon.has_clients());
+    }
+}
+
+#[test]
+fn drained_client_attaches_to_a_successor_during_a_call_of_another() {
     let mut host = Host::start();
-    let (proxy, backend) = (host.bind_endpoint(), host.bind_endpoint());
-    let client = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
-    let _call = client.call(proxy.get_info().address, b"outer").unwrap();
-    let _request = proxy.recv_timeout(TIMEOUT).unwrap();
-    host.daemon.as_mut().unwrap().begin_drain(TIMEOUT);
+    let (server, idle) = (host.bind_endpoint(), host.bind_endpoint());
+    let incarnation = idle.get_info().incarnation;
+    let (_client, call, request) = start_call(&server);
+    let mut predecessor = host.daemon.take().unwrap();
+    predecessor.begin_drain(6 * TIMEOUT);
+    host.restart_daemon();
+    wait_until("reattachment", || {
+        idle.get_info().incarnation != incarnation
+    });
+    server.reply(&request, b"reply").unwrap();
+    assert_eq!(call.wait().unwrap(), "reply");
+}
+
+/// See journal/bug-long-call-stalls-daemon-restart.md.
+#[test]
+#[should_panic(expected = "the send waits for the call of another client")]
+fn long_call_of_one_client_fails_no_send_of_another_during_a_drain() {
+    let mut host = Host::start();
+    let (server, sender) = (host.bind_endpoint(), host.bind_endpoint());
+    let (peer, _call, _request) = start_call(&server);
+    let daemon = host.daemon.as_mut().unwrap();
+    daemon.prepare_drain(6 * TIMEOUT);
+    wait_until("answer of each peer", || daemon.is_drain_prepared());
+    daemon.begin_drain(6 * TIMEOUT);
     std::thread::sleep(Duration::from_secs(1));
-    let _nested_call = proxy.call(backend.get_info().address, b"inner").unwrap();
-    let nested_request = backend.recv_timeout(Duration::from_secs(1));
+    let _receipt = sender.send(peer.get_info().address, b"").unwrap();
+    let message = peer.recv_timeout(Duration::from_secs(1));
     host.daemon = None;
-    nested_request.expect("the nested call waits for the end of the drain");
+    message.expect("the send waits for the call of another client");
+}
+
+/// Returns an embedded caller, its call to `server`, and the dequeued request.
+fn start_call(server: &Endpoint) -> (Endpoint, tframe::Call, tframe::Received) {
+    let client = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
+    let client = client.with_timeout(6 * TIMEOUT);
+    let call = client.call(server.get_info().address, b"outer").unwrap();
+    (client, call, server.recv_timeout(TIMEOUT).unwrap())
+}
+
+fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "no {description} within {TIMEOUT:?}"
+        );
+        std::thread::sleep(Duration::from_millis(5));
+    }
 }

@@ -83,10 +83,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         true
     };
-    daemon.prepare_drain();
-    if wait_while(timeout.max(EXIT_GRACE), &|| {
-        daemon.count_stopped_clients() > 0
-    }) {
+    daemon.prepare_drain(timeout);
+    if wait_while(timeout.max(EXIT_GRACE), &|| !daemon.is_drain_prepared()) {
         daemon.begin_drain(timeout);
         wait_while(timeout + EXIT_GRACE, &|| daemon.has_clients());
     }

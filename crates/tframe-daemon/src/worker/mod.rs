@@ -7,7 +7,8 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{Arc, mpsc};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak, mpsc};
 use std::task::Wake;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -98,8 +99,10 @@ pub(crate) enum Task {
     ),
     /// Each client keeps a clone until it answers.
     Ping(Arc<()>),
-    /// With the deadline.
-    Drain(Nanos),
+    /// See [`HostedEndpoint::ping_peers`].
+    PingPeers(Arc<()>, Nanos),
+    /// See [`HostedEndpoint::request_drain`].
+    Drain(Nanos, Arc<PathBuf>),
     ReconnectAll,
     Stop,
 }
@@ -251,10 +254,17 @@ impl Worker {
                         client.endpoint.request_ping(token.clone());
                     }
                 }
-                Task::Drain(deadline) => {
+                Task::PingPeers(token, timeout_ns) => {
+                    for (_, client) in &mut self.clients {
+                        client.endpoint.ping_peers(token.clone(), timeout_ns);
+                    }
+                }
+                Task::Drain(deadline, token) => {
                     self.drain_deadline = Some(deadline);
                     for (_, client) in &mut self.clients {
-                        client.endpoint.request_drain(deadline);
+                        client
+                            .endpoint
+                            .request_drain(deadline, Arc::downgrade(&token));
                     }
                 }
                 Task::ReconnectAll => {
@@ -273,7 +283,7 @@ impl Worker {
         let client = &mut self.clients[index];
         client.log_change("client attached");
         if let Some(deadline) = self.drain_deadline {
-            client.endpoint.request_drain(deadline);
+            client.endpoint.request_drain(deadline, Weak::new());
         }
         let [control_key, streams_key] =
             [0, 1].map(|offset| EventData::new_u64(2 * index as u64 + offset));

@@ -181,6 +181,16 @@ impl Session {
             .any(|(_, message)| message.submission.is_fail_fast)
     }
 
+    /// Makes the messages that were accepted at `time` or later wait for their peer.
+    pub fn clear_fail_fast_since(&mut self, time: Nanos) {
+        for number in (self.outbox).select_numbers(|message| message.submission.accepted_at >= time)
+        {
+            if let Some(message) = self.outbox.get_mut(number) {
+                message.submission.is_fail_fast = false;
+            }
+        }
+    }
+
     /// Returns whether a long message that was accepted before `time` is partly sent.
     pub fn has_unfinished_message_before(&self, time: Nanos) -> bool {
         self.outbox.iter().any(|(_, message)| {

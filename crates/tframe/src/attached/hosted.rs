@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
 use rustix::net::{ipproto, sockopt};
 use tframe_io::queue::QueueMemory;
@@ -34,6 +35,8 @@ const PORT_CHECK_INTERVAL_NS: Nanos = 20_000_000;
 /// A drain that lasts this long takes the sends that its client keeps, and then does so at this interval.
 const RELEASE_DELAY_NS: Nanos = 100_000_000;
 const RELEASE_INTERVAL_NS: Nanos = 10_000_000;
+/// The interval between checks for silent peers before a drain.
+const PEER_CHECK_INTERVAL_NS: Nanos = 2_000_000;
 /// Control messages read per pass.
 const CONTROL_BATCH_LENGTH: usize = 8;
 
@@ -60,6 +63,15 @@ pub struct HostedEndpoint {
     drain_message: Option<DaemonMessage>,
     release_at: Nanos,
     ping_token: Option<Arc<()>>,
+    /// Kept until the client's peers have answered.
+    peer_token: Option<Arc<()>>,
+    /// The timeout of their answers, until the engine has requested them.
+    peer_timeout_ns: Option<Nanos>,
+    peer_check_at: Nanos,
+    /// Kept until the peers have drained. Before that, a handler may call another client of the daemon.
+    drain_token: Option<Arc<PathBuf>>,
+    /// The engine stays open while any client has this token.
+    shared_drain_token: Weak<PathBuf>,
     ping_sent_at: Option<Nanos>,
     is_suspended: bool,
     is_control_readable: bool,
@@ -119,6 +131,11 @@ impl HostedEndpoint {
             drain_message: None,
             release_at: Nanos::MAX,
             ping_token: None,
+            peer_token: None,
+            peer_timeout_ns: None,
+            peer_check_at: Nanos::MAX,
+            drain_token: None,
+            shared_drain_token: Weak::new(),
             ping_sent_at: None,
             is_suspended: false,
             is_control_readable: false,
@@ -234,6 +251,10 @@ impl HostedEndpoint {
         self.ping_token.take_if(|_| now - self.heard_at < PING_NS);
         if now >= self.release_at {
             self.release_at = now + RELEASE_INTERVAL_NS;
+            // The other clients reach this one through the next daemon, if that already listens.
+            if (self.shared_drain_token.upgrade()).is_some_and(|socket_path| socket_path.exists()) {
+                self.shared_drain_token = Weak::new();
+            }
             if self.drain_message.is_none() && self.poller.engine.admit_nested_sends(now) {
                 let deadline = self.drain_deadline;
                 self.drain_message = Some(DaemonMessage::ReleaseSends { deadline });
@@ -252,6 +273,14 @@ impl HostedEndpoint {
                 now + PING_NS
             };
             return Ok(false);
+        }
+        if now >= self.peer_check_at {
+            self.check_peers(now);
+        }
+        if self.drain_deadline != Nanos::MAX {
+            let engine = &mut self.poller.engine;
+            self.drain_token.take_if(|_| engine.has_drained_peers());
+            engine.set_kept_open(self.shared_drain_token.strong_count() > 0);
         }
         if self.queues.is_full() {
             // The engine keeps its events, within the receive limits.
@@ -286,8 +315,22 @@ impl HostedEndpoint {
                 .get_wake_time()
                 .min(renewal_deadline)
                 .min(self.release_at)
+                .min(self.peer_check_at)
         };
         Ok(is_busy)
+    }
+
+    #[cold]
+    fn check_peers(&mut self, now: Nanos) {
+        let engine = &mut self.poller.engine;
+        if let Some(timeout_ns) = self.peer_timeout_ns.take() {
+            engine.prepare_drain(now, now.saturating_add(timeout_ns));
+        }
+        if engine.poll_silent_peers(now) {
+            self.peer_check_at = now + PEER_CHECK_INTERVAL_NS;
+        } else {
+            (self.peer_token, self.peer_check_at) = (None, Nanos::MAX);
+        }
     }
 
     /// Returns whether there was a message other than a ping, after which the worker need not spin.
@@ -354,8 +397,18 @@ impl HostedEndpoint {
         (self.ping_token, self.wake_time) = (Some(token), 0);
     }
 
-    /// Asks the client to shut its engine down by `deadline`.
-    pub fn request_drain(&mut self, deadline: Nanos) {
+    /// Keeps `token` until each peer that a drain would wait for has answered. A drain does not wait for
+    /// those that stay silent for `timeout_ns`.
+    pub fn ping_peers(&mut self, token: Arc<()>, timeout_ns: Nanos) {
+        (self.peer_token, self.peer_timeout_ns) = (Some(token), Some(timeout_ns));
+        (self.peer_check_at, self.wake_time) = (0, 0);
+    }
+
+    /// Asks the client to shut its engine down by `deadline`. All clients of the drain share `token`,
+    /// which has the path of the next daemon's socket.
+    pub fn request_drain(&mut self, deadline: Nanos, token: Weak<PathBuf>) {
+        self.drain_token = token.upgrade().filter(|_| self.ping_token.is_none());
+        self.shared_drain_token = token;
         self.drain_message = Some(DaemonMessage::Drain { deadline });
         self.release_at = read_clock() + RELEASE_DELAY_NS;
         (self.drain_deadline, self.wake_time) = (deadline, 0);

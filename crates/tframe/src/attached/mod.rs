@@ -24,7 +24,7 @@ pub use self::handshake::{INTERFACE_VERSION, Request, Settings, read_request, re
 pub use self::hosted::{HostedDevice, HostedEndpoint};
 pub(crate) use self::poller::AttachedPoller;
 pub(crate) use self::status::fetch_client_status;
-pub use self::status::{ClientStatus, DaemonStatus, send_status};
+pub use self::status::{ClientStatus, DaemonStatus, get_draining_path, send_status};
 pub use crate::metrics::{MetricsServer, StatusSource};
 pub use crate::poller::signal::Signal;
 pub use tframe_proto::wire::VERSION as WIRE_VERSION;

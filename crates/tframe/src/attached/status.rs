@@ -1,7 +1,7 @@
 //! Snapshots of a daemon and its clients.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tframe_proto::Nanos;
@@ -51,18 +51,24 @@ impl DaemonStatus {
     }
 }
 
+/// Returns where a daemon listens that has left `socket_path` to a successor and still serves its clients.
+pub fn get_draining_path(socket_path: &Path) -> PathBuf {
+    let mut path = socket_path.as_os_str().to_owned();
+    path.push(".draining");
+    path.into()
+}
+
 pub(crate) fn fetch_client_status(
     path: &Path,
     incarnation: u64,
     deadline: Nanos,
 ) -> Option<EndpointStatus> {
-    Some(
-        fetch_status(path, Some(incarnation), deadline)
-            .ok()?
-            .clients
-            .pop()?
-            .endpoint,
-    )
+    [path, &get_draining_path(path)]
+        .into_iter()
+        .find_map(|path| {
+            let mut status = fetch_status(path, Some(incarnation), deadline).ok()?;
+            Some(status.clients.pop()?.endpoint)
+        })
 }
 
 fn fetch_status(

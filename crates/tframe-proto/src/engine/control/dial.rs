@@ -32,7 +32,8 @@ impl Engine {
         };
 
         let (id, has_path) = (subflow.id, subflow.session.get_path().is_some());
-        let is_running = self.control.shutdown_deadline.is_none();
+        let is_running =
+            self.control.shutdown_deadline.is_none() && !self.control.shared_drain.is_silent(id);
         let needs_path = subflow.needs_path(now, !is_running);
         let is_urgent = match subflow.session.get_path() {
             Some(path) => {

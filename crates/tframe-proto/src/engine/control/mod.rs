@@ -13,6 +13,7 @@ mod paths;
 mod peers;
 mod pings;
 mod reattachment;
+mod shared_drain;
 mod shutdown;
 mod stalls;
 mod table_check;
@@ -43,6 +44,7 @@ pub(super) struct ControlPlane {
     pub shutdown_deadline: Option<Nanos>,
     /// See `Engine::admit_nested_sends`.
     pub admits_nested_sends: bool,
+    pub shared_drain: shared_drain::SharedDrain,
     /// Once the drain is overdue, when it stops waiting for the device to take its last packets.
     pub closing_deadline: Option<Nanos>,
     pub ready_at: Nanos,
@@ -67,6 +69,7 @@ impl ControlPlane {
             is_forced_tcp: false,
             shutdown_deadline: None,
             admits_nested_sends: false,
+            shared_drain: Default::default(),
             closing_deadline: None,
             ready_at: now
                 + if has_no_predecessor {

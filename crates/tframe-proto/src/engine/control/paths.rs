@@ -156,6 +156,12 @@ impl Engine {
         self.end_connection(now, index, &path, loss);
         let subflow = self.data.subflows.get_mut(index)?;
         subflow.record_path_end(loss, is_peer_closing);
+        // A nested send is fail-fast only to bound its first dial, and the path may have carried it.
+        if let Some(time) = self.control.shared_drain.nested_sends_since
+            && loss != PathLoss::Finished
+        {
+            subflow.session.clear_fail_fast_since(time);
+        }
         if path.get_flow().is_some()
             && (loss == PathLoss::Stalled || subflow.dialer.stall_wait.get_start(now).is_some())
         {

@@ -9,6 +9,45 @@ use crate::wire::hello::Hello;
 use crate::{FailureReason, Nanos};
 
 impl Engine {
+    /// Requests an answer from each peer that a drain would wait for, and stays in service. A later
+    /// drain waits only until `deadline` for those that never answer. The endpoint must have one engine.
+    pub fn prepare_drain(&mut self, now: Nanos, deadline: Nanos) {
+        let drain = &mut self.control.shared_drain;
+        (drain.prepared_at, drain.silence_deadline) = (now, deadline);
+        for index in self.data.subflows.list_indices() {
+            if let Some(subflow) = self.data.subflows.mark_ready(index) {
+                if subflow.session.get_path().is_some() {
+                    subflow.session.request_echo(now);
+                }
+                subflow.begin_drain(now, deadline);
+                drain.silent_subflows.insert(subflow.id);
+            }
+        }
+    }
+
+    /// Returns whether a drain would wait for a peer that has not answered since
+    /// [`prepare_drain`](Self::prepare_drain).
+    pub fn poll_silent_peers(&mut self, now: Nanos) -> bool {
+        let drain = &mut self.control.shared_drain;
+        drain.silent_subflows.retain(|&id| {
+            (self.data.subflows.find(id)).is_some_and(|subflow| match subflow.session.get_path() {
+                Some(path) => path.get_receive_time() < drain.prepared_at,
+                None => subflow.needs_path(now, true),
+            })
+        });
+        !drain.silent_subflows.is_empty()
+    }
+
+    /// While `is_kept_open`, a drain ends only at its deadline, so that draining peers can still connect.
+    pub fn set_kept_open(&mut self, is_kept_open: bool) {
+        self.control.shared_drain.is_kept_open = is_kept_open;
+    }
+
+    /// Returns whether the drain has reached a time at which no peer had an open message.
+    pub fn has_drained_peers(&self) -> bool {
+        self.control.shared_drain.has_drained_peers
+    }
+
     /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
     /// to stop sending. What is unresolved at `deadline` fails. Call it on every engine.
     /// The earliest `deadline` of all calls applies.
@@ -41,7 +80,10 @@ impl Engine {
                     && !subflow.session.is_peer_drained()
                     && subflow.has_open_work(now)
             });
-        self.control.admits_nested_sends |= has_begun;
+        if has_begun {
+            self.control.admits_nested_sends = true;
+            (self.control.shared_drain.nested_sends_since).get_or_insert(now);
+        }
         has_begun
     }
 
@@ -92,7 +134,13 @@ impl Engine {
             .control
             .shutdown_deadline
             .is_some_and(|deadline| now >= deadline);
+        let is_silence_overdue =
+            self.poll_silent_peers(now) && now >= self.control.shared_drain.silence_deadline;
         for index in self.data.subflows.list_indices() {
+            let is_overdue = is_overdue
+                || (is_silence_overdue
+                    && (self.data.subflows.get(index))
+                        .is_some_and(|subflow| self.control.shared_drain.is_silent(subflow.id)));
             if is_overdue {
                 self.cancel_dial(now, index);
                 self.fail_all_messages(index, FailureReason::Closed);
@@ -128,10 +176,14 @@ impl Engine {
                 self.data.final_packets.clear();
             }
         }
-        let (mut has_sessions, mut incarnations) = (false, Vec::new());
+        let (mut has_sessions, mut has_senders, mut incarnations) = (false, false, Vec::new());
         for subflow in self.data.subflows.iter() {
             if subflow.session.get_path().is_some() || subflow.needs_path(now, true) {
                 has_sessions = true;
+                has_senders |= match subflow.session.get_path() {
+                    Some(_) => !subflow.session.is_peer_drained(),
+                    None => subflow.is_interrupted,
+                };
                 incarnations.extend(subflow.identity.as_ref().map(|peer| peer.incarnation));
             }
         }
@@ -139,10 +191,13 @@ impl Engine {
             .lock_directory()
             .draining_peers
             .insert(self.index, incarnations);
+        let drain = &mut self.control.shared_drain;
+        drain.has_drained_peers |= !has_senders;
+        let is_kept_open = drain.is_kept_open || self.control.admits_nested_sends;
         // A send that this engine accepted may depend on any other engine.
         self.group.set_drained(
             !has_sessions
-                && (is_overdue || !self.control.admits_nested_sends)
+                && (is_overdue || !is_kept_open)
                 && self.delivery.send_budget.get_usage() == Usage::default()
                 && !self.control.handshakes.has_unfinished()
                 && std::sync::Arc::strong_count(&self.control.binding_guard) == 1

@@ -201,3 +201,52 @@ fn check_drain_after_reset(is_stream: bool) {
     pair.run(SECOND);
     assert_eq!(pair.list_confirmed_tags(), [0, 1]);
 }
+
+#[test]
+fn prepared_drain_waits_for_a_silent_peer_only_once() {
+    for (is_stream, has_answered) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut pair = create_pair();
+        pair.engines[0].set_forced_tcp(pair.now, None, is_stream);
+        pair.run(SECOND);
+        pair.engines[0].prepare_drain(pair.now, pair.now + 5 * SECOND);
+        assert!(pair.engines[0].poll_silent_peers(pair.now));
+        if has_answered {
+            pair.run(MILLISECOND);
+        }
+        assert_eq!(pair.engines[0].poll_silent_peers(pair.now), !has_answered);
+        pair.connections.clear();
+        pair.run_disconnected(4 * SECOND);
+        pair.engines[0].shut_down(pair.now, pair.now + 5 * SECOND);
+        pair.run_disconnected(900 * MILLISECOND);
+        assert!(!pair.engines[0].is_closed());
+        pair.run_disconnected(300 * MILLISECOND);
+        assert_eq!(pair.engines[0].is_closed(), !has_answered);
+    }
+}
+
+#[test]
+fn nested_send_outlasts_an_outage_that_follows_its_dial() {
+    let mut pair = create_pair();
+    pair.engines[1]
+        .call(
+            pair.now,
+            crate::Destination::Name("side0"),
+            b"outer".into(),
+            OPTIONS,
+        )
+        .unwrap();
+    pair.run(10 * MILLISECOND);
+    let (engine, deadline) = (&mut pair.engines[0], pair.now + 20 * SECOND);
+    engine.shut_down(pair.now, deadline);
+    assert!(engine.admit_nested_sends(pair.now));
+    engine.revoke_flows(pair.now, |_, _| true);
+    engine.set_fail_fast(true);
+    engine
+        .call(pair.now, get_address(1).into(), b"inner".into(), OPTIONS)
+        .unwrap();
+    engine.shut_down(pair.now, deadline);
+    pair.run(500 * MILLISECOND);
+    assert!(pair.list_payloads(1).contains(&&b"inner"[..]));
+    pair.run_disconnected(3 * SECOND);
+    assert_eq!(list_failures(&pair.events[0]), []);
+}
