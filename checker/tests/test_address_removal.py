@@ -2,7 +2,7 @@
 
 import pytest
 
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
 from tframe_checker.network import HOST_INTERFACE
@@ -69,7 +69,6 @@ def test_framing_continues_after_the_interface_joins_a_bridge(lab: Lab) -> None:
     lab.cluster.check_promises()
 
 
-@expect_failure("bypass-drops-upper-interface-packets")
 def test_framing_continues_on_a_bridge_with_its_own_hardware_address(lab: Lab) -> None:
     network = lab.create_network()
     pair = lab.start_pair(network)

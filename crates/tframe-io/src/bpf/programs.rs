@@ -32,6 +32,7 @@ const HELPER_SOCKET_LOOKUP: i32 = 99;
 const CURRENT_NAMESPACE: i32 = -1;
 
 /// Field offsets of `__sk_buff`, `xdp_md` and `bpf_sock`.
+const BUFFER_PACKET_TYPE: usize = 4;
 const BUFFER_PROTOCOL: usize = 16;
 const BUFFER_DATA: usize = 76;
 const XDP_DATA: usize = 0;
@@ -98,6 +99,13 @@ pub(crate) fn load_stack_bypass(
 ) -> io::Result<Program> {
     let (mut code, mut other) = (Assembler::default(), Label::default());
     load_packet_bounds(&mut code, BUFFER_DATA);
+    // The device does not receive a frame for another MAC address, which a bridge or MACVLAN may have.
+    code.load(BPF_W, R0, CONTEXT, BUFFER_PACKET_TYPE).jump(
+        JUMP_IF_NOT_EQUAL,
+        R0,
+        libc::PACKET_HOST,
+        &mut other,
+    );
     let ethertype = IpLayout::for_address(selector.subnet.addr()).ethertype;
     code.load(BPF_W, R0, CONTEXT, BUFFER_PROTOCOL).jump(
         JUMP_IF_NOT_EQUAL,
