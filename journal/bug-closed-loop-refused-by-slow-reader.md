@@ -17,6 +17,6 @@ overload. Once refusals start, they continue while the loop offers more than 50 
 No rule can pass the test below and keep that promise. For 0.6 s, its sender submits exactly what an open loop at 4/3 of the capacity would. By then its queue has grown for over 0.4 s and holds over 130 ms of
 work, so the promise demands a refusal. The checker's test last failed 2 of its 4 cases on four cores, with 0.6 and 0.8% refused.
 
-An application that limits its own concurrency can use `send_when_ready`, `call_when_ready` or `create_client`, which are exempt.
+An application that limits its own concurrency can use `send_when_ready`, `call_when_ready` or `create_client`, which are exempt from this rule. They can [still be shed](bug-closed-loop-of-long-calls-is-shed.md).
 
 **Test.** `closed_loop_that_reaches_its_limit_slowly_is_not_refused` is the expected failure, in virtual time. At full size, the checker's test is one too, but only for its refusals.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tframe::{
     Bytes, Config, Delivery, Failure, FailureReason, Limits, MemoryNetwork, PeerEvent, Received,
     SendError, block_on,
@@ -313,8 +314,102 @@ fn cancellation_outlasts_many_later_ones() {
         (0..66).for_each(|_| drop(cancel_calls(1000)));
         assert!(server.is_cancelled(&first), "the cancellation is forgotten");
     }
-    assert_eq!(
-        futures_util::FutureExt::now_or_never(cancellation),
-        Some(())
+    assert_eq!(cancellation.now_or_never(), Some(()));
+}
+
+const MAX_MESSAGE_BYTES: usize = 8192;
+
+/// Returns one engine with the default send limits, scaled to `MAX_MESSAGE_BYTES`.
+fn create_scaled_config() -> Config {
+    let limits = Limits::default();
+    let divisor = limits.max_message_bytes / MAX_MESSAGE_BYTES;
+    Config {
+        max_engines: Some(1),
+        limits: Limits {
+            max_message_bytes: MAX_MESSAGE_BYTES,
+            long_bytes_per_peer: limits.long_bytes_per_peer / divisor,
+            long_bytes: limits.long_bytes / divisor,
+            ..limits
+        },
+        ..Config::default()
+    }
+}
+
+/// See `journal/bug-when-ready-starves-larger-message.md`.
+#[test]
+#[should_panic(expected = "the larger call still waits")]
+fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &create_scaled_config());
+    let [small_payload, large_payload] =
+        [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
+    let start_small_call = || {
+        let call = client
+            .call_when_ready(address, &small_payload)
+            .now_or_never()?;
+        Some((call.unwrap(), server.recv_timeout(TIMEOUT).unwrap()))
+    };
+    let mut open_calls = Vec::from_iter(std::iter::from_fn(start_small_call));
+    let mut large_call = std::pin::pin!(client.call_when_ready(address, &large_payload));
+    let is_submitted = (0..3 * open_calls.len()).any(|_| {
+        let (call, request) = open_calls.remove(0);
+        server.reply(&request, b"").unwrap();
+        call.wait().unwrap();
+        let result = large_call.as_mut().now_or_never();
+        open_calls.extend(start_small_call());
+        result.transpose().unwrap().is_some()
+    });
+    assert!(is_submitted, "the larger call still waits");
+}
+
+/// Answers the calls of each caller in the order of `indices`, as far as there is capacity. The callers read
+/// no reply, because each awaits its call 0, so the reply to that must be accepted afterwards.
+fn check_reply_to_first_calls(caller_count: usize, indices: impl ExactSizeIterator<Item = usize>) {
+    let (network, config) = (MemoryNetwork::new(), create_scaled_config());
+    let server = bind_in_memory(&network, "192.0.2.100:7000", &config);
+    let clients = Vec::from_iter(
+        (1..=caller_count)
+            .map(|host| bind_in_memory(&network, &format!("192.0.2.{host}:7000"), &config)),
     );
+    let calls = Vec::from_iter(clients.iter().map(|client| {
+        Vec::from_iter((0..=indices.len()).map(|_| {
+            let call = block_on(client.call_when_ready(server.get_info().address, b"")).unwrap();
+            (call, server.recv_timeout(TIMEOUT).unwrap())
+        }))
+    }));
+    let payload = create_payload(0, MAX_MESSAGE_BYTES);
+    let answer_calls = |index: usize| {
+        let results = calls
+            .iter()
+            .map(|calls| server.reply(&calls[index].1, &payload));
+        results.filter(Result::is_ok).count()
+    };
+    assert!(indices.map(answer_calls).sum::<usize>() >= 50 * caller_count);
+    assert_eq!(
+        answer_calls(0),
+        caller_count,
+        "the reply to a first call is refused"
+    );
+}
+
+#[test]
+fn first_calls_of_two_callers_are_answered_after_their_later_ones() {
+    check_reply_to_first_calls(2, 1..70);
+}
+
+/// See `journal/bug-several-ordered-callers-deadlock.md`.
+#[test]
+#[should_panic(expected = "the reply to a first call is refused")]
+fn first_calls_of_three_callers_are_answered_after_their_later_ones() {
+    check_reply_to_first_calls(3, 1..70);
+}
+
+/// See `journal/bug-several-ordered-callers-deadlock.md`.
+#[test]
+#[should_panic(expected = "the reply to a first call is refused")]
+fn first_call_is_answered_after_later_ones_in_descending_order() {
+    check_reply_to_first_calls(1, (1..200).rev());
 }

@@ -522,3 +522,43 @@ fn shorter_messages_do_not_keep_another_peer_from_receive_memory() {
     });
     assert!(is_delivered);
 }
+
+/// Keeps 2,048 long messages open for 8 s, from a sender that waits for capacity. The reader dequeues one
+/// per millisecond, or a quarter of that for the first `slow_duration_ms`. In order, each takes under 2.5 s.
+fn check_closed_loop_of_long_messages(slow_duration_ms: u64) {
+    let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; 8192]));
+    pair.engines[0].connect(pair.now, get_address(1)).unwrap();
+    pair.run(10 * MILLISECOND);
+    pair.engines[0].set_accepts_delay(true);
+    let mut free_count = 2048;
+    for time_ms in 0..8000 {
+        for _ in 0..free_count {
+            submit_message(&mut pair, get_address(1), &data, 5 * SECOND).unwrap();
+        }
+        if time_ms >= slow_duration_ms || time_ms % 4 == 0 {
+            pair.engines[1].set_delivery_paused(false);
+            pair.engines[1].poll_event(pair.now);
+        }
+        pair.engines[1].set_delivery_paused(true);
+        pair.run(MILLISECOND);
+        free_count = pair.list_confirmed_tags().len();
+        for event in pair.events[0].drain(..) {
+            if let crate::Event::Failed { reason, .. } = event {
+                panic!("a send failed as {reason:?}: time_ms = {time_ms}");
+            }
+        }
+    }
+    assert!(pair.engines[1].counters.messages_delivered > 7000);
+}
+
+#[test]
+fn closed_loop_of_long_messages_is_not_shed() {
+    check_closed_loop_of_long_messages(0);
+}
+
+/// See `journal/bug-closed-loop-of-long-calls-is-shed.md`.
+#[test]
+#[should_panic(expected = "a send failed as Backpressure")]
+fn closed_loop_of_long_messages_is_not_shed_after_a_slow_start() {
+    check_closed_loop_of_long_messages(500);
+}
