@@ -17,6 +17,6 @@ Fixed, unless the host drops the client's loopback packets and also rewrites hop
 
 **Cost.** One packet socket per device, whose filter rejects each incoming packet at its second instruction. Each unanswered dial takes a SYN and a RST on the loopback interface, or else to the first hop.
 
-**Open.** If such a host [sets the hop limit](bug-second-syn-leaves-half-open-entries.md), the daemon does not recognize the SYN to the peer. If it randomizes source ports, that SYN replaces the first one's mapping, and 10 dead peers left 20 half-open entries; so the daemon stops sending it. In both cases the RST has 0, which Linux accepts. The test's last case is an expected failure.
+**Open.** If such a host [sets the hop limit](bug-second-syn-leaves-half-open-entries.md), the daemon does not recognize the SYN to the peer. If it randomizes source ports, that SYN [replaces the first one's mapping](bug-masqueraded-second-syn-takes-entry.md), so the daemon stops sending it. In both cases the RST has 0, which Linux accepts. The test's last case is an expected failure.
 
 **Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

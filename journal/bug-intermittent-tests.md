@@ -28,3 +28,8 @@ These were found by reading, and not seen to fail:
 That a pause excuses late outcomes from its signal stays: SIGSTOP stops the engine at once, whatever delays `waitid`.
 
 Subtracting the measured scheduling delay from the hole's latencies was rejected: it does not cover the middlebox process, and would excuse real waiting.
+
+Two failures were not reproduced, and their tests are unchanged:
+
+- On an oversubscribed machine, a process printed no `ready` line within 10 s. Beside 16 busy loops on four cores, the slowest start took 0.47 s. [The RTNL lock](bug-rtnl-queue-stalls-restarts.md) is the probable cause.
+- At full size, `test_overload_is_refused_and_the_link_stays_full[framed]` failed once beside other tests, and its assertion was not recorded. Alone on four cores it passed 5 of 5 runs, with a utilization of 0.96 against its bound of 0.9. Quick runs on busy cores have had 0.82, so CPU time is the probable cause.

@@ -10,7 +10,7 @@ stronger statement unless that cannot be kept.
 | Capabilities are needed only to open the devices | They are needed in a VRF, on link-local addresses and for in-window RSTs | Linux checks the capability on each new socket, and each handshake needs a new socket. Only a privileged process could keep the stronger statement, which is the daemon |
 | DPDK 22.11 or later | 23.11 and later | 22.11 or later. CI tests with 22.11 and links with a current version |
 | `drop_capabilities` drops all capabilities | A DPDK thread keeps them | A port can be reopened after a reset only inside the process that uses it, and only with capabilities. Dropping them would break that promise, so the setting names the exception |
-| Load balancers cause no fallback | Proxy modes do | A proxy ends the TCP connection and builds new headers, so no header field of the sender reaches the receiver. No system can frame through one; the fallback promise covers it |
-| A stray RST costs at most a resend | It costs a new flow | No message fails, as `test_stray_resets_and_data_cost_at_most_a_resend` checks. A RST with the expected sequence number cannot be told from a firewall's, and ends the flow's entry in each firewall that it crosses, so the resend needs a new flow |
+| Load balancers cause no fallback | Proxy modes do | A proxy ends the TCP connection and builds new headers, so no header field of the sender reaches the receiver. It also forwards bytes only in order, so a hole in a long message holds every short one behind it. No system can frame through one, and so the promise names load balancers that forward packets. The fallback promise has always covered proxies, as `test_haproxy_as_the_destination` checks |
+| A stray RST costs at most a resend | It costs a new flow | At most a resend. The new flow is [an open bug](bug-stray-reset-replaces-flow.md) |
 | Flows outlive pauses of 10 s | Each engine resets one stalled flow per second | Where pings are filtered, a paused peer and a blocked flow look the same until a new flow is tried. Never trying one would break the fallback within one second. No message fails by the reset |
 | A send to a closed port fails at once | A dead DPDK endpoint gives timeouts | A DPDK process is its address's only network stack, so its death is that of a host, and nothing is left to send a RST. Applications that attach to a DPDK daemon do leave a closed port |

@@ -10,12 +10,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | A send that needs a dial during a [daemon's drain](bug-nested-call-stalls-daemon-restart.md) can end as `unknown` in an outage | Read in the code |
 | While a stopped client delays a daemon's drain, the other clients answer `/health` with 503 although they are served | 3 of 3 runs |
 | In a user namespace with `drop_capabilities`, [one congested route stops the device](bug-slow-route-stops-device-in-user-namespace.md) | The fix opens further sockets, which needs a capability |
-| `test_short_messages_pass_a_hole_behind_a_queueing_firewall` fails if the second flow opens over 37 ms after the hole | With 12 copies on six cores: 5 of 100 runs, and 9 of 100 at aa69945. In one capture the flow opened after 42 ms |
-| `tframe scenario overload` fills 0.87 to 0.88 of the links at 150% load, against its target of 0.9 | Simulated, as at aa69945; not traced |
-| `tframe scenario recovery` has a short p99 of 53 µs a second after `incast-restart-overload`, against its target of 50 | Simulated; 57 µs at aa69945; not traced |
-| Long messages with short timeouts [get almost no goodput](bug-link-overload-long.md) in an overload of a receiver whose CPU cannot fill its link | Simulated only |
-| At full size, `test_overload_is_refused_and_the_link_stays_full[framed]` failed once beside other tests | Its assertion was not recorded. Alone on four cores it passed 5 of 5 runs, with a utilization of 0.96 against its bound of 0.9. Quick runs on busy cores have had 0.82, so CPU time is the probable cause |
-| Recovery of 3,600 sessions took 1.17 to 2.12 s, and wall-clock overload by 200 senders had a goodput of 0 to 0.2 | Not measured since aa69945; [silent-connections.md](silent-connections.md), [overload.md](overload.md) |
+| Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 
 ## Speed and features
 

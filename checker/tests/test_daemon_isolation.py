@@ -134,6 +134,25 @@ def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, rule: str
     lab.cluster.wait_until(lambda: expected <= list_sequences("rst"), 20, "RST for each SYN")
 
 
+def test_daemon_stops_its_second_syns_on_a_host_that_translates_ports(lab: Lab) -> None:
+    """Each second SYN would get another source port, and so take another firewall entry."""
+    network = lab.create_network()
+    namespace = network.hosts[0].namespace
+    namespace.set_rules("host", "oifname lo drop", hook="output priority 0")
+    # No dial port is in this range, so the translation never keeps a port.
+    namespace.set_rules("nat", "ip protocol tcp masquerade to :2000-3000", hook="postrouting priority srcnat")
+    network.set_rules(
+        "second_syns", "tcp flags syn ip ttl 1 counter name hits", hook="prerouting priority -301"
+    )
+    network.set_rules(
+        "dials", "tcp flags syn ip ttl > 1 counter name hits", "drop", hook="prerouting priority -300"
+    )
+    client = Daemon(lab, network.hosts[0], "engines = 1").start_client("client")
+    lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
+    lab.cluster.wait_until(lambda: network.get_hit_count("dials") >= 6, 20, "sixth dial")
+    assert network.get_hit_count("second_syns") == 1
+
+
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:
     network = lab.create_network()
     host = network.hosts[0]

@@ -252,6 +252,34 @@ mod tests {
         assert!(figures.iter().all(Figure::is_met), "{figures:?}");
     }
 
+    #[test]
+    #[should_panic(expected = "journal/bug-cpu-bound-receiver-loses-long-goodput.md")]
+    fn long_messages_with_short_timeouts_keep_the_goodput_of_a_cpu_bound_receiver() {
+        let [long_timeout_goodput, goodput] = [500, 50].map(|timeout_ms| {
+            let slow_hosts = SimOptions {
+                device: Device::Packet,
+                cost_scale: 25.0,
+                stated_gbps: Some(0.0),
+                ..SimOptions::default()
+            };
+            let overload = Overload {
+                normal_load: 0.2,
+                sender_count: 8,
+                factor: 1,
+                timeout_ms,
+                ..MANY_LONG_SENDERS
+            };
+            let figures = run_overload_with(overload, slow_hosts);
+            assert!(figures[0].is_met() && figures[3].is_met(), "{figures:?}");
+            figures[1].value
+        });
+        assert!(long_timeout_goodput > 0.7, "{long_timeout_goodput}");
+        assert!(
+            goodput >= 0.9 * long_timeout_goodput,
+            "journal/bug-cpu-bound-receiver-loses-long-goodput.md: goodput is {goodput}"
+        );
+    }
+
     fn run_overload(overload: Overload) -> Vec<Figure> {
         run_overload_with(overload, SimOptions::default())
     }

@@ -246,3 +246,29 @@ fn probe_is_confirmed_and_not_delivered() {
     assert_eq!(pair.list_confirmed_tags(), [0]);
     assert!(pair.list_payloads(1).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "journal/bug-stray-reset-replaces-flow.md")]
+fn stray_reset_with_the_expected_sequence_number_costs_no_flow() {
+    let mut pair = super::deadlines::create_connected_pair([1 << 20; 2]);
+    let path_count = pair.engines[0].get_counters().paths_opened;
+    let mut is_reset_pending = true;
+    pair.send_to(1, 1, 100);
+    pair.run_with(SECOND, |packet| {
+        // The headers of the first segment, without options, as a RST with window 0.
+        let reset = std::mem::take(&mut is_reset_pending).then(|| {
+            let mut reset = packet[..40].to_vec();
+            reset[2..4].copy_from_slice(&40_u16.to_be_bytes());
+            reset[32..36].copy_from_slice(&[5 << 4, 0x04, 0, 0]);
+            reset
+        });
+        reset.into_iter().chain([packet]).collect()
+    });
+    assert!(!is_reset_pending);
+    assert_eq!(pair.list_confirmed_tags(), [1]);
+    assert_eq!(
+        pair.engines[0].get_counters().paths_opened,
+        path_count,
+        "journal/bug-stray-reset-replaces-flow.md"
+    );
+}
