@@ -6,6 +6,7 @@ import pytest
 from test_host_names import build_resolver_wrapper
 
 from tframe_checker.daemon import Daemon, ReattachingRecord
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import PORT
@@ -164,3 +165,26 @@ def test_released_client_stays_framed_after_the_daemon_restarts(lab: Lab, step: 
         lambda: cluster.send_and_wait(client, by_address(server)).detail == "framed", 20, "framed path"
     )
     cluster.check_promises(allow_failures=True)
+
+
+@expect_failure("default-named-client-fails-sends-by-name")
+def test_default_named_servers_send_by_name_waits_for_the_next_daemon(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    config = f'daemon = "{daemon.socket_path}"'
+    server = cluster.start_process("server", daemon.host, has_default_name=True, config=config)
+    client = cluster.start_process("client", network.hosts[1])
+    lab.check_delivery(client, by_address(server), server)
+    daemon.drain()
+    # The client redials only after the new engine has the message.
+    client.stop()
+    cluster.run_for(0.1)
+    index = cluster.send(server, by_name(client), 100, 20_000)
+    daemon.start()
+    wait_for_event(lab, server, "reattached")
+    cluster.run_for(0.5)
+    client.resume()
+    outcome = cluster.wait_for_outcome(index)
+    require_promise(outcome.detail != "unreachable", "the send has not waited for the client's redial")
+    assert outcome.event == "confirmed", outcome
