@@ -6,10 +6,6 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 | Remainder | Evidence |
 | --- | --- |
-| An attached client's [pause of under 30 ms](bug-route-churn-hides-client-pause.md) counts as running, so a payload can pass a route that changed in that time | Read in the code |
-| A send that needs a dial during a [daemon's drain](bug-nested-call-stalls-daemon-restart.md) can end as `unknown` in an outage | Read in the code |
-| While a stopped client delays a daemon's drain, the other clients answer `/health` with 503 although they are served | 3 of 3 runs |
-| In a user namespace with `drop_capabilities`, [one congested route stops the device](bug-slow-route-stops-device-in-user-namespace.md) | The fix opens further sockets, which needs a capability |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 
 ## Speed and features

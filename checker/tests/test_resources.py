@@ -7,11 +7,12 @@ import pytest
 
 from tframe_checker import deny_socket_option
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
-from tframe_checker.network import PORT
+from tframe_checker.network import PORT, Network
 from tframe_checker.payload import MAX_BYTES
+from tframe_checker.process import PipeProcess
 from tframe_checker.record import CONFIRMED_FRAMED
 
 SO_SNDBUFFORCE = 32
@@ -43,30 +44,56 @@ def test_idle_flows_above_the_budget_close(lab: Lab) -> None:
     cluster.check_promises()
 
 
+def create_network_with_second_route(lab: Lab) -> Network:
+    """Host 0 reaches host 2 through its interface "second"."""
+    network = lab.create_network(3)
+    _, gateway = network.add_second_interface(network.hosts[0])
+    network.hosts[0].namespace.run_ip(f"route add {network.hosts[2].address} via {gateway}")
+    return network
+
+
 @pytest.mark.parametrize("can_force_buffer", [True, False])
 def test_congested_route_of_one_client_fails_no_send_of_another(lab: Lab, can_force_buffer: bool) -> None:
     """In a user namespace, the kernel refuses SO_SNDBUFFORCE."""
-    network, cluster = lab.create_network(3), lab.cluster
-    host, sink_host = network.hosts[0], network.hosts[2]
-    _, gateway = network.add_second_interface(host)
-    host.namespace.run_ip(f"route add {sink_host.address} via {gateway}")
+    network = create_network_with_second_route(lab)
     wrapper = f"{sys.executable} -P {deny_socket_option.__file__} {SO_SNDBUFFORCE}"
-    daemon = Daemon(lab, host, wrapper="" if can_force_buffer else wrapper)
+    daemon = Daemon(lab, network.hosts[0], wrapper="" if can_force_buffer else wrapper)
     bulk_sender, client = daemon.start_client("bulk"), daemon.start_client("client", PORT + 1)
+    check_congested_route(lab, network, bulk_sender, client, [MAX_BYTES] * 48)
+
+
+def check_congested_route(
+    lab: Lab, network: Network, bulk_sender: PipeProcess, client: PipeProcess, lengths: list[int]
+) -> None:
+    cluster, host, sink_host = lab.cluster, network.hosts[0], network.hosts[2]
     server = cluster.start_process("server", network.hosts[1])
-    sinks = [cluster.spawn_process(f"sink{port}", sink_host, port=port) for port in range(7000, 7048)]
+    sinks = [
+        cluster.spawn_process(f"sink{port}", sink_host, port=port)
+        for port in range(7000, 7000 + len(lengths))
+    ]
     cluster.wait_for_ready(*sinks)
     for sink in sinks:
         assert cluster.send_and_wait(bulk_sender, by_address(sink), 1 << 20).event == "confirmed"
     assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
     host.namespace.run_command("tc qdisc add dev second root tbf rate 200kbit burst 100k limit 20m")
-    for sink in sinks:
-        cluster.send(bulk_sender, by_address(sink), MAX_BYTES, 30_000)
+    for sink, length in zip(sinks, lengths, strict=True):
+        cluster.send(bulk_sender, by_address(sink), length, 30_000)
     load = cluster.add_load(Load(client, [by_address(server)], 10, timeouts_ms=(1000,)))
     cluster.run_for(10)
     load.stop()
     outcomes = {cluster.wait_for_outcome(index) for index in load.indices}
     require_promise(outcomes == {CONFIRMED_FRAMED}, f"outcomes on the idle interface: {outcomes}")
+
+
+@expect_failure("slow-route-stops-device-in-user-namespace", is_race=True)
+def test_congested_route_fails_no_other_send_without_capabilities(lab: Lab) -> None:
+    """Whether the flows' windows fill the send buffer depends on their timing and on net.core.wmem_max."""
+    network = create_network_with_second_route(lab)
+    wrapper = [sys.executable, "-P", deny_socket_option.__file__, str(SO_SNDBUFFORCE)]
+    client = lab.cluster.start_process(
+        "client", network.hosts[0], config="drop_capabilities = true", wrapper=wrapper
+    )
+    check_congested_route(lab, network, client, client, [1 << 20] * 96)
 
 
 def test_health_checks_fail_while_a_daemons_successor_is_stopped(lab: Lab) -> None:

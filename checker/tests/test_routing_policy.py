@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
@@ -386,7 +386,18 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
     links.lab.check_undelivered([links.lab.cluster.send(pair.server, pair.to_client, 100, 500)])
 
 
-@pytest.mark.parametrize("mode", ["embedded", "attached", "attached_late_change", "attached_short_pause"])
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "embedded",
+        "attached",
+        "attached_late_change",
+        "attached_short_pause",
+        pytest.param(
+            "attached_undetected_pause", marks=expect_failure("running-sender-passes-new-route", is_race=True)
+        ),
+    ],
+)
 @pytest.mark.usefixtures("raise_priority")
 def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) -> None:
     """With so many marks, each flow takes a slice of its own."""
@@ -406,7 +417,7 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
     cluster.wait_for_ready(client, *servers)
     assert {cluster.send_and_wait(client, by_address(server)) for server in servers} == {CONFIRMED_FRAMED}
     cluster.run_for(0.1)
-    if mode == "attached_short_pause":
+    if mode in ("attached_short_pause", "attached_undetected_pause"):
         # With these flows, which are compared first, the comparison outlasts the pause.
         rule = f"ip daddr 10.99.0.0/24 dnat to {network.hosts[1].address}"
         network.set_rules("aliases", rule, hook=DESTINATION_NAT_HOOK)
@@ -419,7 +430,8 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
         cluster.run_for(0.2)
     namespace.run_ip("route add prohibit default table 7")
     indices = [cluster.send(client, by_address(server), 100, 1000) for server in servers]
-    cluster.run_for(0.05)
+    if mode != "attached_undetected_pause":
+        cluster.run_for(0.05)
     if mode == "attached":
         cluster.run_for(0.1)
         # A recent change must not hide the earlier one.
