@@ -14,5 +14,6 @@ aa69945 and 5b6ce7f ran alternately, three times each, on an otherwise idle 32-v
 | `rate` | Bytes of memory per peer, fixed costs included | 4,264 (4,254–4,280) | 5,048 (5,038–5,048) |
 
 Every run of `demo` and `bench` delivered every message. Only the memory per peer changed by more than the range.
-At 447afea, three more alternated runs of that `bench` delivered every message, with a short p99 of 107 µs (96–129) against 122 (121–131).
+At 6f07574, which has every fix, three more alternated runs of that `bench` each delivered all 6,405,845 messages once and intact, with a short p99 of 130 µs (122–138) against 228 (157–545) at aa69945.
+The `rate` figures were not recorded at that commit, so they lack the cost of [one allocation per request](bug-cancellation-is-forgotten.md).
 Each bug's file states what its fix costs in availability.

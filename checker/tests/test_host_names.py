@@ -120,7 +120,7 @@ def test_send_waits_for_whichever_address_answers_first_after_an_outage(lab: Lab
         server = cluster.start_process(f"server{port}", host, port=port)
         destination = by_address(server)._replace(to=f"server.example:{port}")
         network.set_rules("outage", f"tcp dport {port} counter name hits", "drop")
-        index = cluster.send(client, destination, 100, 20_000)
+        index = cluster.send(client, destination, 100, 20_000 if lab.is_full else 8000)
         cluster.wait_until(lambda: network.get_hit_count("outage"), 10, "end of the look-up")
         outcome = cluster.send_and_wait(client, destination, timeout_ms=700)
         assert outcome == Outcome("failed", "unreachable", "no")

@@ -5,7 +5,7 @@ import pytest
 from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
-from tframe_checker.load import Load, by_address
+from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import FRAMED, Network
 from tframe_checker.payload import MAX_BYTES
 
@@ -85,5 +85,25 @@ def test_attached_clients_stream_passes_an_mtu_black_hole(lab: Lab) -> None:
     server = cluster.start_process("server", network.hosts[1], config="tcp_only = true")
     assert cluster.send_and_wait(client, by_address(server)).event == "confirmed"
     outcome = cluster.send_and_wait(client, by_address(server), 3000, 10_000)
+    cluster.check_promises(allow_failures=True)
+    require_promise(outcome.event == "confirmed", f"3000 bytes: {outcome}")
+
+
+@expect_failure("reverse-traffic-defeats-mss-limit", is_race=True)
+def test_stream_with_reverse_traffic_passes_an_mtu_black_hole(lab: Lab) -> None:
+    """It passes if the server redials first."""
+    network, cluster = lab.create_network(), lab.cluster
+    for host in network.hosts:
+        host.set_offloads("tso off gso off gro off")
+        host.namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 1)
+    network.set_rules("mtu", "meta length > 1400 drop")
+    client = cluster.start_process("client", network.hosts[0], config="tcp_only = true")
+    server = cluster.start_process("server", network.hosts[1], config="tcp_only = true")
+    assert cluster.send_and_wait(client, by_address(server)).event == "confirmed"
+    index = cluster.send(client, by_address(server), 3000, 10_000)
+    for _ in range(200):
+        cluster.send(server, by_name(client), 100, 1000)
+        cluster.run_for(0.05)
+    outcome = cluster.wait_for_outcome(index)
     cluster.check_promises(allow_failures=True)
     require_promise(outcome.event == "confirmed", f"3000 bytes: {outcome}")
