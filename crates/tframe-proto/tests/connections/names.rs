@@ -398,6 +398,32 @@ fn superseded_sender_is_refused_once_a_silent_advertised_port_moves() {
     assert!(outcome.is_err(), "the replacement has delivered");
 }
 
+/// See `journal/bug-other-ingress-address-admits-replacement.md`.
+#[test]
+#[should_panic(expected = "the replacement has delivered")]
+fn silent_port_refuses_the_replacement_of_a_receiver_with_another_source_address() {
+    let mut network = Network::default();
+    let receiver = start_translated_process(&mut network, 1);
+    network.processes[receiver].source_address = get_address(PUBLIC_HOST + 2);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+    let name = tframe_proto::format_default_name(get_address(1), receiver as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    assert_eq!(outcome, Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.kill_process(receiver);
+    let replacement = network.start_process_with("", 9, |config| {
+        config.advertised_address = Some(get_address(PUBLIC_HOST + 1))
+    });
+    network.processes[replacement].source_address = get_address(PUBLIC_HOST + 1);
+    _ = network.send_to_host(replacement, 2);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), replacement));
+    let name = tframe_proto::format_default_name(get_address(9), replacement as u64 + 1);
+    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    assert!(outcome.is_err(), "the replacement has delivered");
+}
+
 /// Lets `choose` name a receiver that has dialled the sender, and then replaces it at another IP address.
 fn check_replacement_of_chosen_receiver(choose: impl Fn(&mut Network, usize, usize)) {
     for is_closed in [false, true] {
