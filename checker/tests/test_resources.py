@@ -86,6 +86,7 @@ def check_congested_route(
 
 
 @expect_failure("slow-route-stops-device-in-user-namespace", is_race=True)
+@pytest.mark.full
 def test_congested_route_fails_no_other_send_without_capabilities(lab: Lab) -> None:
     """Whether the flows' windows fill the send buffer depends on their timing and on net.core.wmem_max."""
     network = create_network_with_second_route(lab)
