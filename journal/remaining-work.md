@@ -7,7 +7,6 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Remainder | Evidence |
 | --- | --- |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
-| An attach to a daemon that is or was just traced can time out | `test_daemon_reads_no_sequence_number_in_repair_mode` and `test_slow_device_delays_only_its_own_clients` failed in the same run. Not traced; [the RTNL lock](bug-rtnl-queue-stalls-restarts.md) is a possible cause |
 | A peer that sends probes with scattered numbers can still delay a daemon's other clients | 1.36 s without a confirmation in 1 of 5 runs on a busy machine, and no failed send; not traced |
 | A server keeps its memory after very many cancellations | 127 MB after 2.4 million, with up to 72,300 requests held, against 27 MB at aa69945. Not traced; [their registrations](bug-cancellation-is-forgotten.md) are a possible cause |
 | Stalls, refusals and an ignored cancellation in the [history check](../docs/guarantees.md#results) | Six processes shared three cores; not traced |
