@@ -16,4 +16,4 @@ With more cores for the peers, an earlier development build took [at most 1.17 a
 
 - **Cause.** Not traced. A round without a fault already takes most of the second or more. Probably late answers then cause redials and fallbacks, which need more CPU time, as in a [cold start](bug-cold-start-fails-calls.md).
 - **Attempts.** Pings instead of redials ended the failures after a pause; see [silent-connections.md](silent-connections.md). Nothing further was tried.
-- **Test.** That test, in `checker/tests/test_recovery.py`, is an expected failure at full size. A wrong delivery, or a failure before the fault or after a pause, still fails it.
+- **Test.** That test, in `checker/tests/test_recovery.py`, is an expected failure in `checker/run full`. A wrong delivery, or a failure before the fault or after a pause, still fails it. `checker/run benchmark` enforces the target and allows no failed send.

@@ -174,7 +174,8 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab, request: pytest.Fixtur
 
     Both ends of every session send during the outage, and again when it ends.
     """
-    if lab.is_full:
+    is_failure_expected = lab.is_full and not lab.is_benchmark
+    if is_failure_expected:
         request.applymarker(expect_failure("many-sessions-recover-slowly", is_race=True))
     network, cluster, record = lab.create_network(37 if lab.is_full else 2), lab.cluster, lab.cluster.record
     # The two cores run the host's own network stack, but not the router's or the peers'.
@@ -227,7 +228,7 @@ def test_recovery_of_many_sessions_on_two_cores(lab: Lab, request: pytest.Fixtur
     recovery_s = measure_round(indices + send_messages(), start)
     lab.figures.update(first_exchange_s=measure_round(indices, start), messages=cluster.summarize())
     lab.figures["recovery_s"] = recovery_s
-    cluster.check_promises(allow_failures=lab.is_full and fault == "partition")
+    cluster.check_promises(allow_failures=is_failure_expected and fault == "partition")
     require_promise(all(each.event == "confirmed" for each in record.outcome_counts), cluster.summarize())
     require_promise(recovery_s < RECOVERY_LIMIT_S or not lab.is_full, f"recovery took {recovery_s:.2f} s")
 

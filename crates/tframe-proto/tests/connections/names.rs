@@ -1,6 +1,6 @@
 //! Which incarnation holds a name.
 
-use tframe_proto::{Destination, FailureReason};
+use tframe_proto::{Destination, FailureReason, Nanos};
 
 use crate::network::{BIND_FRAME, MICROSECOND, MILLISECOND, Network, SECOND, get_address};
 
@@ -605,8 +605,8 @@ fn closed_port_admits_an_earlier_peer_that_connects_much_later() {
     assert_eq!(network.send_to_host(earlier, 2), Ok(()));
 }
 
-#[test]
-fn unanswered_fence_check_refuses_only_later_default_names_until_an_answer() {
+/// Returns the outcome of a send `delay_ns` after an outage of the fenced address that has refused one.
+fn send_after_fence_outage(delay_ns: Nanos) -> Result<(), FailureReason> {
     let mut network = Network::default();
     network.start_process("", 5);
     let (receiver, predecessor) = start_fenced_pair(&mut network);
@@ -616,20 +616,45 @@ fn unanswered_fence_check_refuses_only_later_default_names_until_an_answer() {
     let outcomes = [5, 6, 7].map(|host| network.send_to_host(predecessor, host));
     assert_eq!(outcomes, [Ok(()), Ok(()), Err(FailureReason::Rejected)]);
     network.processes[receiver].is_partitioned = false;
-    network.run_for(SECOND);
-    assert_eq!(network.send_to_host(predecessor, 7), Ok(()));
+    network.run_for(delay_ns);
+    network.send_to_host(predecessor, 7)
+}
+
+#[test]
+fn unanswered_fence_check_refuses_only_later_default_names_until_an_answer() {
+    assert_eq!(send_after_fence_outage(400 * MILLISECOND), Ok(()));
+}
+
+/// See `journal/bug-fence-denial-outlasts-outage.md`.
+#[test]
+#[should_panic(expected = "the denial has outlasted the outage")]
+fn send_at_the_end_of_an_outage_of_the_fenced_address_succeeds() {
+    let outcome = send_after_fence_outage(0);
+    assert_eq!(outcome, Ok(()), "the denial has outlasted the outage");
+}
+
+/// Cuts off a receiver that has superseded the process at host 2. `is_dialled` tells whether that
+/// process had sent to the receiver's advertised address.
+fn start_fence_at_silent_advertised_address(is_dialled: bool) -> Network {
+    let mut network = Network::default();
+    let receiver = start_translated_process(&mut network, 1);
+    network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
+    let predecessor = network.start_process("shard", 2);
+    let (sender, host) = if is_dialled {
+        (predecessor, PUBLIC_HOST)
+    } else {
+        (receiver, 2)
+    };
+    assert_eq!(network.send_to_host(sender, host), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    network.processes[receiver].is_partitioned = true;
+    network
 }
 
 #[test]
 fn unanswered_advertised_address_locks_out_only_peers_at_its_ip_address() {
-    for (is_closed, timeout_ns) in [(false, SECOND), (true, 100 * MILLISECOND)] {
-        let mut network = Network::default();
-        let receiver = start_translated_process(&mut network, 1);
-        network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
-        let predecessor = network.start_process("shard", 2);
-        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
-        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
-        network.processes[receiver].is_partitioned = true;
+    for (is_closed, timeout_ns) in [(false, 600 * MILLISECOND), (true, 100 * MILLISECOND)] {
+        let mut network = start_fence_at_silent_advertised_address(false);
         network.forwarded_address.take_if(|_| is_closed);
         let [first, second, restarted] = [5, 6, 9].map(|host| network.start_process("", host));
         for unrelated in [first, second] {
@@ -639,6 +664,29 @@ fn unanswered_advertised_address_locks_out_only_peers_at_its_ip_address() {
         network.processes[restarted].source_address = get_address(PUBLIC_HOST);
         assert!(network.send_to_host(restarted, 2).is_err());
     }
+}
+
+fn check_delay_by_silent_advertised_address(is_dialled: bool) {
+    let mut network = start_fence_at_silent_advertised_address(is_dialled);
+    let [unrelated, restarted] = [5, 9].map(|host| network.start_process("", host));
+    network.processes[restarted].source_address = get_address(PUBLIC_HOST);
+    let outcome = network.send_message(unrelated, get_address(2).into(), 10 * MILLISECOND);
+    assert!(network.send_to_host(restarted, 2).is_err());
+    assert_eq!(outcome, Ok(()), "the fence check has delayed the send");
+}
+
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
+#[test]
+#[should_panic(expected = "the fence check has delayed the send")]
+fn silent_advertised_address_delays_only_peers_at_its_ip_address() {
+    check_delay_by_silent_advertised_address(true);
+}
+
+/// See `journal/bug-fence-check-fails-unrelated-sends.md`.
+#[test]
+#[should_panic(expected = "the fence check has delayed the send")]
+fn silent_advertised_address_that_was_never_dialled_delays_no_peer_elsewhere() {
+    check_delay_by_silent_advertised_address(false);
 }
 
 #[test]

@@ -399,32 +399,30 @@ fn falls_back_after(loss: PathLoss, active_ns: Nanos, delivered_bytes: &[u64]) -
 
 #[test]
 fn two_restarts_of_a_long_message_are_a_block_only_if_the_second_flow_delivers_as_much() {
-    let active_ns = 100 * MILLISECOND;
-    assert!(falls_back_after(
-        PathLoss::Stalled,
-        active_ns,
-        &[400_000, 1_000_000]
-    ));
-    assert!(falls_back_after(
-        PathLoss::Stalled,
-        active_ns,
-        &[1_000_000, 950_000]
-    ));
-    assert!(!falls_back_after(
-        PathLoss::Stalled,
-        active_ns,
-        &[1_000_000, 800_000]
-    ));
-    assert!(!falls_back_after(
-        PathLoss::Forgotten,
-        active_ns,
-        &[1_000_000; 2]
-    ));
-    assert!(falls_back_after(
-        PathLoss::Forgotten,
-        active_ns,
-        &[1_000_000; 3]
-    ));
+    let (loss, bytes) = (PathLoss::Stalled, [400_000, 1_000_000]);
+    assert!(falls_back_after(loss, 100 * MILLISECOND, &bytes));
+    for active_ns in [100 * MILLISECOND, SECOND] {
+        for (loss, bytes, is_fallback_expected) in [
+            (PathLoss::Stalled, &[1_000_000, 950_000][..], true),
+            (PathLoss::Stalled, &[1_000_000, 800_000], false),
+            (PathLoss::Forgotten, &[1_000_000; 2], false),
+            (PathLoss::Forgotten, &[1_000_000; 3], true),
+        ] {
+            assert_eq!(
+                falls_back_after(loss, active_ns, bytes),
+                is_fallback_expected,
+                "loss = {loss:?}, active_ns = {active_ns}, bytes = {bytes:?}"
+            );
+        }
+    }
+}
+
+/// See `journal/bug-slow-link-packet-limit-delays-fallback.md`.
+#[test]
+#[should_panic(expected = "the fallback needs a third flow")]
+fn packet_limit_on_a_slow_link_causes_a_fallback_at_the_second_stall() {
+    let has_fallen_back = falls_back_after(PathLoss::Stalled, SECOND, &[400_000, 1_000_000]);
+    assert!(has_fallen_back, "the fallback needs a third flow");
 }
 
 #[test]
