@@ -10,6 +10,7 @@ Found by CI, and by model-run repetitions of the suites under CPU load. In each 
 | `test_short_messages_pass_a_hole_behind_a_queueing_firewall` | The second flow opened 37 to 74 ms after the hole, in five traced failures | Short messages accumulated behind the 5.6 MB input line, and left as one burst just before the hole. They queued for up to 15 ms in the middlebox process, which raised the round-trip estimate and so the probe timeout | Until the hole starts, the load skips its sends while ten are open. The measured interval has the same load and limit. With eight to ten copies on four cores, 15 of 72 runs failed before, and 1 of 148 after. That one was not traced; a middlebox that gets no core for 10 ms still raises the estimate |
 | `test_responders_long_message_by_address_falls_back_within_a_second` | The message took 1.31 to 1.55 s against a limit of 1.3 | In eight captured failures, the pair fell back after two flows, as designed. The rest was the time in which the checker and both processes encoded, parsed and copied 4 MiB | Niceness -20, with the same limit and load. Beside 16 busy loops on four cores, 2 of 8 runs failed before (four copies), and none of 20 after (two copies). Six copies on four cores still fail 9 of 48 runs, one of them because a first message used kernel TCP, which was not traced |
 | `test_one_flow_carries_mixed_messages_without_invalid_packets` | Two SYNs, in 1 of 64 cases with four copies on four cores | [A receiver that waits for a core](bug-pause-causes-second-syn.md). The capture has a second dial, which its sender reset after 10 ms | Niceness -20, with the same assertions and load |
+| `test_restart_is_detected_behind_an_output_chain_that_drops_stray_resets` | The rule had dropped no RST, in a CI run | A segment of the client that arrived between the kill and the restart got the kernel's RST, which the rule passes. With 20 ms to 1.2 s added between the two, that happened in 14 of 15 runs | The client is stopped during the restart, with the same assertions. In 56 of 56 runs with up to 4 s added, the rule dropped RSTs, and the limit of 1 s now always covers the whole stall of 0.4 s |
 | `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
 | Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
 

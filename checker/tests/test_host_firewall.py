@@ -70,8 +70,11 @@ def test_restart_is_detected_behind_an_output_chain_that_drops_stray_resets(lab:
     pair = lab.start_pair(network)
     lab.connect_pair(pair)
     set_firewall_rule("output", "ct state invalid counter name hits drop", host, True)
+    # While the port is closed, a segment would get the kernel's RST, which the rule passes.
+    pair.client.stop()
     pair.server.kill()
     pair.server = cluster.start_process(pair.server.name, host)
+    pair.client.resume()
     assert lab.wait_for_confirmation(pair.client, pair.to_server) < 1
     assert host.namespace.get_hit_count("host") > 0
     lab.wait_for_path(pair, CONFIRMED_FRAMED, 5)
