@@ -7,12 +7,12 @@ Every send to another user's client failed.
 only at the adoption and before some closes.
 
 **Fix.** `sk_stream_wait_close` returns when a signal is pending. While it closes a client's sockets, a thread has a timer that sends it `SIGURG`
-every 200 µs. A stream's type does this in its drop, so no path misses it.
+every 200 µs, [or less often if signals are slow](bug-traced-daemon-hangs.md). A stream's type does this in its drop, so no path misses it.
 
 **Alternatives.** Clearing the option or disconnecting the socket races with the client. A closing thread can be blocked too, and descriptors then
 accumulate behind it without a bound. Neither was built.
 
-**Cost.** Two system calls per closed stream in the daemon, and an empty handler for `SIGURG` in its process.
+**Cost.** Two system calls per closed stream in the daemon, and a handler for `SIGURG` in its process.
 
 **Test.** `test_lingering_stream_delays_no_other_client` in `checker/tests/test_daemon_isolation.py`.
 

@@ -1,10 +1,8 @@
 """A client keeps control of the sockets that it passes and of its namespace, and harms no other client."""
 
-import contextlib
 import re
 import socket
 import struct
-from collections.abc import Iterator
 from contextlib import suppress
 
 import pytest
@@ -82,17 +80,6 @@ def test_port_that_a_silent_client_has_released_goes_to_its_next_owner(lab: Lab)
     wait_for_disconnection(client.control)
 
 
-@contextlib.contextmanager
-def require_timely_attach() -> Iterator[None]:
-    """Reports an attach timeout as a broken promise. Every other failure stays as it is."""
-    try:
-        yield
-    except AssertionError as error:
-        require_promise(not re.search("cannot attach to the daemon at .*: timed out", str(error)), str(error))
-        raise
-
-
-@expect_failure("attach-times-out-on-busy-host", is_race=True)
 def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     """The client holds the socket too, and could use the mode to take another's port."""
     network = lab.create_network()
@@ -102,8 +89,7 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
     lab.start_program(daemon.host.namespace, command.split(), "strace.log")
     read_trace = (lab.output_directory / "strace.log").read_text
     lab.cluster.wait_until(lambda: "attached" in read_trace(), 10, "tracer")
-    with require_timely_attach():
-        client = daemon.start_client("client")
+    client = daemon.start_client("client")
     lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
     lab.cluster.wait_until(lambda: network.get_hit_count("resets"), 20, "RST")
     # The socket is closed with this option before the RST is sent.
@@ -277,7 +263,6 @@ def test_changes_of_an_ipsec_exemption_fail_no_send_of_another_client(lab: Lab) 
     assert cluster.record.outcomes[index] == CONFIRMED_FRAMED
 
 
-@expect_failure("attach-times-out-on-busy-host", is_race=True)
 def test_slow_device_delays_only_its_own_clients(lab: Lab) -> None:
     cluster, network = lab.cluster, lab.create_network(1)
     host = network.hosts[0]
@@ -295,5 +280,20 @@ def test_slow_device_delays_only_its_own_clients(lab: Lab) -> None:
     assert len(daemon.get_status()["clients"]) == 2
     cluster.wait_until(lambda: not pod.namespace.run_command("ss -Htl"), 10, "released ports")
     tracer.kill()
-    with require_timely_attach():
-        daemon.start_client("pod", host=pod)
+    daemon.start_client("pod", host=pod)
+
+
+@pytest.mark.parametrize("delay", ["300us", "2ms"])
+def test_traced_daemon_serves_its_clients(lab: Lab, delay: str) -> None:
+    """Each signal of the timer that interrupts a lingering close takes longer than that timer's timeout."""
+    network = lab.create_network()
+    daemon, pair = start_attached_pair(lab, network)
+    calls = "timer_settime,rt_sigreturn"
+    command = f"strace -f -p {daemon.child.pid} -e trace={calls} -e inject={calls}:delay_exit={delay}"
+    lab.start_program(daemon.host.namespace, command.split(), "strace.log")
+    read_trace = (lab.output_directory / "strace.log").read_text
+    lab.cluster.wait_until(lambda: "attached" in read_trace(), 10, "tracer")
+    daemon.start_client("second", PORT + 1).kill()
+    lab.cluster.wait_until(lambda: len(daemon.get_status()["clients"]) == 1, 10, "detach")
+    assert lab.cluster.send_and_wait(pair.client, pair.to_server).event == "confirmed"
+    assert "SIGURG" in read_trace()

@@ -5,39 +5,67 @@
 //! can set the option again at any time, so clearing it does not help. A pending signal ends the wait.
 
 use std::borrow::Borrow;
-use std::cell::Cell;
 use std::net::TcpStream;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Once;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicPtr, AtomicU64};
 use std::{mem, ptr};
 
-/// Its default action is to ignore it, so an empty handler changes nothing else.
-const SIGNAL: libc::c_int = libc::SIGURG;
-const SIGNAL_INTERVAL_NS: libc::c_long = 200_000;
+use crate::get_time;
 
-/// A timer that sends [`SIGNAL`] to the thread that created it.
-struct ThreadTimer {
-    id: libc::timer_t,
-    interval_ns: Cell<libc::c_long>,
+/// Its default action is to ignore it, so a handler changes nothing else.
+const SIGNAL: libc::c_int = libc::SIGURG;
+const MIN_TIMEOUT_NS: u64 = 200_000;
+const MAX_TIMEOUT_NS: u64 = 100_000_000;
+/// A tracer stops the thread once to deliver a signal, and three more times after the handler has set
+/// the timer. If the timer always expired during those stops, the thread would run only its handler.
+const STOPS_AFTER_DELIVERY: u64 = 3;
+
+/// Owns a one-shot timer that sends [`SIGNAL`] to the thread that created it.
+struct ThreadTimer(libc::timer_t);
+
+/// What the handler needs to set its thread's timer again.
+struct TimerState {
+    id: AtomicPtr<libc::c_void>,
+    /// 0 while the timer is stopped.
+    expiry_time: AtomicU64,
 }
 
 thread_local! {
     /// `None` if the process is at its limit of pending signals.
     static TIMER: Option<ThreadTimer> = ThreadTimer::create();
+    /// Has neither lazy initialization nor a destructor, so that a signal handler can use it.
+    static STATE: TimerState = const {
+        TimerState {
+            id: AtomicPtr::new(ptr::null_mut()),
+            expiry_time: AtomicU64::new(0),
+        }
+    };
 }
 
-extern "C" fn ignore_signal(_: libc::c_int) {}
+extern "C" fn restart_timer(_: libc::c_int) {
+    STATE.with(|state| {
+        let expiry_time = state.expiry_time.load(SeqCst);
+        if expiry_time != 0 {
+            let delay_ns = get_time().saturating_sub(expiry_time);
+            state.set_timeout(
+                (MIN_TIMEOUT_NS + STOPS_AFTER_DELIVERY * delay_ns).min(MAX_TIMEOUT_NS),
+            );
+        }
+    });
+}
 
 impl ThreadTimer {
     fn create() -> Option<Self> {
         static HANDLER: Once = Once::new();
         // SAFETY: Zero is a valid value of each structure, every pointer refers to a local, and the
-        // handler does nothing.
+        // handler makes only async-signal-safe calls, which succeed and so keep `errno`.
         unsafe {
             HANDLER.call_once(|| {
                 let mut action: libc::sigaction = mem::zeroed();
-                action.sa_sigaction = ignore_signal as *const () as libc::sighandler_t;
+                action.sa_sigaction = restart_timer as *const () as libc::sighandler_t;
                 libc::sigaction(SIGNAL, &action, ptr::null_mut());
             });
             let mut signals = mem::zeroed();
@@ -49,45 +77,52 @@ impl ThreadTimer {
             event.sigev_signo = SIGNAL;
             event.sigev_notify_thread_id = libc::gettid();
             let mut id = mem::zeroed();
-            (libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut id) == 0).then(|| Self {
-                id,
-                interval_ns: Cell::new(0),
+            (libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut id) == 0).then(|| {
+                STATE.with(|state| state.id.store(id, SeqCst));
+                Self(id)
             })
         }
     }
+}
 
-    /// Returns the previous interval. 0 stops the timer.
-    fn replace_interval(&self, interval_ns: libc::c_long) -> libc::c_long {
-        let interval = libc::timespec {
+impl TimerState {
+    /// Returns whether the timer was running. `timeout_ns` is less than a second, and 0 stops the timer.
+    fn set_timeout(&self, timeout_ns: u64) -> bool {
+        let expiry_time = match timeout_ns {
+            0 => 0,
+            _ => get_time() + timeout_ns,
+        };
+        let was_running = self.expiry_time.swap(expiry_time, SeqCst) != 0;
+        let [it_interval, it_value] = [0, timeout_ns].map(|duration_ns| libc::timespec {
             tv_sec: 0,
-            tv_nsec: interval_ns,
-        };
+            tv_nsec: duration_ns as libc::c_long,
+        });
         let setting = libc::itimerspec {
-            it_interval: interval,
-            it_value: interval,
+            it_interval,
+            it_value,
         };
-        // SAFETY: The timer exists until `self` is dropped.
-        unsafe { libc::timer_settime(self.id, 0, &setting, ptr::null_mut()) };
-        self.interval_ns.replace(interval_ns)
+        // SAFETY: The timer runs only within `run_without_linger`, while its `ThreadTimer` exists.
+        unsafe { libc::timer_settime(self.id.load(SeqCst), 0, &setting, ptr::null_mut()) };
+        was_running
     }
 }
 
 impl Drop for ThreadTimer {
     fn drop(&mut self) {
         // SAFETY: The timer exists, and is not used again.
-        unsafe { libc::timer_delete(self.id) };
+        unsafe { libc::timer_delete(self.0) };
     }
 }
 
-/// Runs `close_sockets`, in which no `close` or `connect` waits for more than 200 µs. It must not panic.
-/// The first call installs an empty handler for `SIGURG`.
+/// Runs `close_sockets`, in which no `close` or `connect` waits for more than 200 µs, plus three times
+/// the delay of the previous signal. It must not panic. The first call installs a handler for `SIGURG`.
 pub fn run_without_linger<T>(close_sockets: impl FnOnce() -> T) -> T {
-    let replace_interval = |interval_ns| {
-        TIMER.with(|timer| (timer.as_ref()).map_or(0, |timer| timer.replace_interval(interval_ns)))
+    let set_timeout = |timeout_ns| {
+        TIMER.with(Option::is_some) && STATE.with(|state| state.set_timeout(timeout_ns))
     };
-    let previous_interval_ns = replace_interval(SIGNAL_INTERVAL_NS);
+    let is_nested = set_timeout(MIN_TIMEOUT_NS);
     let result = close_sockets();
-    replace_interval(previous_interval_ns);
+    set_timeout(if is_nested { MIN_TIMEOUT_NS } else { 0 });
     result
 }
 
