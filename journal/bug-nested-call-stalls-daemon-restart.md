@@ -12,4 +12,4 @@
 
 **A send that needed a dial** stayed fail-fast after its transmission, so an outage could end it as `unknown`. It now stops being fail-fast when its path ends, unless the peer has shut down.
 
-**Test.** `handler_makes_a_call_during_the_daemons_drain` in `crates/tframe-daemon/tests/attached.rs`. Its unreachable receiver was a client of the same daemon, which is now reachable, so it is a client of an absent one. Also `handler_calls_a_client_of_the_same_daemon_during_its_drain`, `drained_client_attaches_to_a_successor_during_a_call_of_another` and `nested_send_outlasts_an_outage_that_follows_its_dial`.
+**Test.** `handler_makes_a_call_during_the_daemons_drain` in `crates/tframe-daemon/tests/attached.rs`. Its unreachable receiver was a client of the same daemon, which is now reachable, so it is a client of an absent one. It also sends to a client of the same daemon that reads at once; [one that does not](bug-slow-reader-stalls-daemon-drain.md) holds the drain. Also `handler_calls_a_client_of_the_same_daemon_during_its_drain`, `drained_client_attaches_to_a_successor_during_a_call_of_another` and `nested_send_outlasts_an_outage_that_follows_its_dial`.

@@ -269,6 +269,7 @@ fn handles_wait_at_the_limits_of_each_daemon() {
 fn handler_makes_a_call_during_the_daemons_drain() {
     let (mut host, mut other_host) = (Host::start(), Host::start());
     let (proxy, neighbour) = (host.bind_endpoint(), other_host.bind_endpoint());
+    let local_receiver = host.bind_endpoint();
     other_host.daemon = None;
     let [client, backend] = [(); 2].map(|()| {
         let endpoint = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
@@ -282,11 +283,14 @@ fn handler_makes_a_call_during_the_daemons_drain() {
 
     // The draining daemon cannot deliver this one.
     let receipt = proxy.send(neighbour.get_info().address, b"later").unwrap();
+    let local_receipt = (proxy.send(local_receiver.get_info().address, b"local")).unwrap();
     let nested_call = proxy
         .call(backend.get_info().address, &[7; 100_000])
         .unwrap();
     let nested_request = backend.recv_timeout(TIMEOUT).unwrap();
     backend.reply(&nested_request, b"reply").unwrap();
+    assert_eq!(local_receiver.recv_timeout(TIMEOUT).unwrap().data, "local");
+    local_receipt.wait().unwrap();
     proxy.reply(&request, &nested_call.wait().unwrap()).unwrap();
     assert_eq!(call.wait().unwrap(), b"reply"[..]);
     let deadline = Instant::now() + TIMEOUT;
@@ -368,6 +372,30 @@ fn long_call_of_one_client_fails_no_send_of_another_during_a_drain() {
     let message = peer.recv_timeout(Duration::from_secs(1));
     host.daemon = None;
     message.expect("the send waits for the call of another client");
+}
+
+/// See journal/bug-slow-reader-stalls-daemon-drain.md.
+#[test]
+#[should_panic(expected = "no end of the drain")]
+fn handlers_send_to_a_late_reader_of_the_same_daemon_waits_for_the_next_daemon() {
+    let mut host = Host::start();
+    let proxy = host.bind_endpoint().with_timeout(6 * TIMEOUT);
+    let (neighbour, observer) = (host.bind_endpoint(), host.bind_endpoint());
+    let (_client, call, request) = start_call(&proxy);
+    let daemon = host.daemon.as_mut().unwrap();
+    daemon.begin_drain(6 * TIMEOUT);
+    std::thread::sleep(Duration::from_millis(500));
+    let receipt = proxy.send(neighbour.get_info().address, b"later").unwrap();
+    // The outcome of a later send shows that the drain has taken the first.
+    let later_receipt = proxy.send(observer.get_info().address, b"").unwrap();
+    observer.recv_timeout(TIMEOUT).unwrap();
+    later_receipt.wait().unwrap();
+    proxy.reply(&request, b"reply").unwrap();
+    assert_eq!(call.wait().unwrap(), "reply");
+    wait_until("end of the drain", || !daemon.has_clients());
+    host.restart_daemon();
+    assert_eq!(neighbour.recv_timeout(TIMEOUT).unwrap().data, "later");
+    receipt.wait().unwrap();
 }
 
 /// Returns an embedded caller, its call to `server`, and the dequeued request.

@@ -192,7 +192,8 @@ struct Worker {
     clients: Slab<Box<Client>>,
     /// `None` never sleeps.
     spin_policy: Option<SpinPolicy>,
-    drain_deadline: Option<Nanos>,
+    /// The deadline and token of a [`Task::Drain`], for the clients that are added after it.
+    drain: Option<(Nanos, Weak<PathBuf>)>,
     round_time: Nanos,
     socket_poll_at: Nanos,
     /// Clients that had work in the last round.
@@ -210,7 +211,7 @@ impl Worker {
             devices: Vec::new(),
             clients: Slab::new(),
             spin_policy: SpinPolicy::from_config(config),
-            drain_deadline: None,
+            drain: None,
             round_time: read_clock(),
             socket_poll_at: 0,
             busy_client_count: 0,
@@ -260,7 +261,7 @@ impl Worker {
                     }
                 }
                 Task::Drain(deadline, token) => {
-                    self.drain_deadline = Some(deadline);
+                    self.drain = Some((deadline, Arc::downgrade(&token)));
                     for (_, client) in &mut self.clients {
                         client
                             .endpoint
@@ -282,8 +283,8 @@ impl Worker {
         let index = self.clients.insert(client);
         let client = &mut self.clients[index];
         client.log_change("client attached");
-        if let Some(deadline) = self.drain_deadline {
-            client.endpoint.request_drain(deadline, Weak::new());
+        if let Some((deadline, token)) = self.drain.clone() {
+            client.endpoint.request_drain(deadline, token);
         }
         let [control_key, streams_key] =
             [0, 1].map(|offset| EventData::new_u64(2 * index as u64 + offset));

@@ -294,3 +294,32 @@ fn reply_that_expires_in_the_command_queue_fails_its_call() {
         [(1, FailureReason::ReplyFailed), (2, FailureReason::Timeout)]
     );
 }
+
+/// A bind returns before its client reaches the worker, so a drain can get there first.
+#[test]
+fn client_that_is_added_during_a_drain_stays_open_for_the_others() {
+    let (config, (sender, tasks)) = (Config::default(), mpsc::channel());
+    let mut worker = Worker::new(0, tasks, &config).unwrap();
+    // This clone stands for another client whose peers have not drained.
+    let token = Arc::new(PathBuf::new());
+    (sender.send(Task::Drain(Nanos::MAX - 1, token.clone()))).unwrap();
+    worker.run_tasks();
+    let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
+    let mut poller = attach_client(&mut worker, &config, packets, None);
+    let mut detaches_within = |timeout: Duration| {
+        let start = std::time::Instant::now();
+        while !worker.clients.is_empty() && start.elapsed() < timeout {
+            poller.poll();
+            poller.flush();
+            worker.run_round();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        worker.clients.is_empty()
+    };
+    assert!(
+        !detaches_within(Duration::from_millis(300)),
+        "the client has detached before the peers of the others have drained"
+    );
+    drop(token);
+    assert!(detaches_within(TIMEOUT), "the drain has not ended");
+}
