@@ -358,10 +358,16 @@ impl std::hash::Hash for MessageId {
     }
 }
 
+/// The fields of a [`MessageId`] that identify its message. A cancellation does not repeat the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[doc(hidden)]
+pub struct MessageKey(SubflowId, u32, u64);
+
 impl MessageId {
-    /// Returns the fields that identify the message. A cancellation does not repeat the others.
-    fn get_key(&self) -> (SubflowId, u32, u64) {
-        (self.subflow, self.session, self.number)
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn get_key(&self) -> MessageKey {
+        MessageKey(self.subflow, self.session, self.number)
     }
 
     /// Returns the message's position among those that its sender has submitted on the subflow.

@@ -39,8 +39,8 @@ pub use driver::{
 };
 pub use engine::{DialledPeer, Engine, Handler, MessageView, Replier};
 pub use event::{
-    Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKind, PathKind,
-    Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
+    Delivery, Destination, Event, FailureReason, Message, MessageId, MessageKey, MessageKind,
+    PathKind, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
 };
 pub use limits::{Limits, SHORT_MESSAGE_BYTES};
 pub use session::SendUsage;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
@@ -10,44 +10,54 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use slab::Slab;
-use tframe_proto::{MessageId, Nanos};
+use tframe_proto::{MessageId, MessageKey, Nanos};
 
 use super::Received;
 use super::channel::Channel;
 use crate::read_clock;
 
-/// At this many recent cancellations the older half is evicted, except those of registered requests.
+/// At this many recent cancellations the older half is evicted. Registered requests keep theirs.
 const REMEMBERED_COUNT: usize = 65_536;
 /// A list of registrations is pruned after at least this many new entries.
 const MIN_PRUNE_INTERVAL: usize = 64;
 /// Deadlines are rounded up to this, which bounds the rate of scans.
 const RESOLUTION_NS: Nanos = 1_000_000;
 
-/// Keeps a request's cancellation from being evicted. A one-way message has none.
-pub(super) type Registration = Option<Arc<MessageId>>;
+/// Stores a request's cancellation after its eviction. A one-way message has none.
+pub(super) type Registration = Option<Arc<RegisteredRequest>>;
 
-type RegistrationList = CachePadded<Mutex<Vec<Weak<MessageId>>>>;
+pub(super) struct RegisteredRequest {
+    key: MessageKey,
+    /// As of the last eviction. Accessed under the lock of the `State`.
+    is_cancelled: AtomicBool,
+}
+
+type RegistrationList = CachePadded<Mutex<Vec<Weak<RegisteredRequest>>>>;
 
 struct Watcher {
-    request: MessageId,
+    request: Registration,
     deadline: Nanos,
     waker: Option<Waker>,
 }
 
 #[derive(Default)]
 struct State {
-    cancelled: FxHashSet<MessageId>,
-    /// The recent entries of `cancelled`. Their requests may still be on their way to a channel.
-    order: VecDeque<MessageId>,
-    /// The older entries, whose requests were registered at the last eviction.
-    retained: Vec<MessageId>,
+    /// The recent cancellations. Their requests may still be on their way to a channel.
+    cancelled: FxHashSet<MessageKey>,
+    order: VecDeque<MessageKey>,
     watchers: Slab<Watcher>,
     is_closed: bool,
 }
 
 impl State {
-    fn has_ended(&self, now: Nanos, request: MessageId, deadline: Nanos) -> bool {
-        self.is_closed || now >= deadline || self.cancelled.contains(&request)
+    fn is_cancelled(&self, request: &RegisteredRequest) -> bool {
+        request.is_cancelled.load(Ordering::Relaxed) || self.cancelled.contains(&request.key)
+    }
+
+    fn has_ended(&self, now: Nanos, request: &Registration, deadline: Nanos) -> bool {
+        self.is_closed
+            || now >= deadline
+            || (request.as_ref()).is_some_and(|request| self.is_cancelled(request))
     }
 }
 
@@ -73,8 +83,11 @@ impl Cancellations {
         &self,
         engine_index: usize,
         request: MessageId,
-    ) -> Arc<MessageId> {
-        let registration = Arc::new(request);
+    ) -> Arc<RegisteredRequest> {
+        let registration = Arc::new(RegisteredRequest {
+            key: request.get_key(),
+            is_cancelled: AtomicBool::new(false),
+        });
         let mut entries = self.registrations[engine_index].lock();
         if entries.len() == entries.capacity() {
             prune_registrations(&mut entries);
@@ -89,15 +102,13 @@ impl Cancellations {
 
     #[cold]
     fn evict_cancellations(&self, state: &mut State) {
-        let mut evicted = FxHashSet::from_iter(state.order.drain(..REMEMBERED_COUNT / 2));
-        evicted.extend(state.retained.drain(..));
         for entries in &self.registrations {
             for request in entries.lock().iter().filter_map(Weak::upgrade) {
-                state.retained.extend(evicted.take(&request));
+                (request.is_cancelled).store(state.is_cancelled(&request), Ordering::Relaxed);
             }
         }
-        for request in &evicted {
-            state.cancelled.remove(request);
+        for key in state.order.drain(..REMEMBERED_COUNT / 2) {
+            state.cancelled.remove(&key);
         }
     }
 
@@ -105,7 +116,7 @@ impl Cancellations {
         self.next_deadline.load(Ordering::Acquire)
     }
 
-    pub(super) fn has_ended(&self, request: MessageId, deadline: Nanos) -> bool {
+    pub(super) fn has_ended(&self, request: &Registration, deadline: Nanos) -> bool {
         self.state.lock().has_ended(read_clock(), request, deadline)
     }
 
@@ -121,15 +132,15 @@ impl Cancellations {
             if state.order.len() == REMEMBERED_COUNT {
                 self.evict_cancellations(&mut state);
             }
-            state.cancelled.insert(request);
-            state.order.push_back(request);
+            state.cancelled.insert(request.get_key());
+            state.order.push_back(request.get_key());
         }
         let now = read_clock();
         let mut watchers = std::mem::take(&mut state.watchers);
         let mut wakers = Vec::new();
         let mut next_deadline = Nanos::MAX;
         for (_, watcher) in &mut watchers {
-            if state.has_ended(now, watcher.request, watcher.deadline) {
+            if state.has_ended(now, &watcher.request, watcher.deadline) {
                 wakers.extend(watcher.waker.take());
             } else {
                 next_deadline = next_deadline.min(round_deadline(watcher.deadline));
@@ -151,8 +162,7 @@ impl Cancellations {
         Watch {
             cancellations: self,
             timer_channel,
-            request: request.header.id,
-            _registration: request.registration.clone(),
+            request: request.registration.clone(),
             deadline,
             index: None,
         }
@@ -160,7 +170,7 @@ impl Cancellations {
 }
 
 /// Removes the entries of dropped requests, and sets the capacity at which that is due again.
-fn prune_registrations(entries: &mut Vec<Weak<MessageId>>) {
+fn prune_registrations(entries: &mut Vec<Weak<RegisteredRequest>>) {
     entries.retain(|entry| entry.strong_count() > 0);
     let spare_count = entries.len().max(MIN_PRUNE_INTERVAL);
     entries.shrink_to(4 * spare_count);
@@ -176,11 +186,9 @@ fn round_deadline(deadline: Nanos) -> Nanos {
 pub(super) struct Watch<'a> {
     cancellations: &'a Cancellations,
     timer_channel: &'a Channel,
-    request: MessageId,
+    request: Registration,
     deadline: Nanos,
     index: Option<usize>,
-    /// The future can outlive its [`Received`].
-    _registration: Registration,
 }
 
 impl Future for Watch<'_> {
@@ -189,17 +197,18 @@ impl Future for Watch<'_> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         let Self {
             cancellations,
-            request,
+            ref request,
             deadline,
+            ref mut index,
             ..
         } = *self;
         let mut state = cancellations.state.lock();
         if state.has_ended(read_clock(), request, deadline) {
             return Poll::Ready(());
         }
-        let index = *self.index.get_or_insert_with(|| {
+        let index = *index.get_or_insert_with(|| {
             state.watchers.insert(Watcher {
-                request,
+                request: request.clone(),
                 deadline,
                 waker: None,
             })
@@ -224,5 +233,34 @@ impl Drop for Watch<'_> {
             // The waker is dropped after the lock has been released.
             let _watcher = self.cancellations.state.lock().watchers.remove(index);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a request on the first session of the first peer.
+    fn create_request(number: u64) -> MessageId {
+        let bytes = borsh::to_vec(&([0u32; 5], number, [0u64; 2], 0u8)).unwrap();
+        borsh::from_slice(&bytes).unwrap()
+    }
+
+    #[test]
+    fn cancellations_of_held_requests_take_little_memory() {
+        const HELD_COUNT: usize = 72_000;
+        let cancellations = Cancellations::new(1);
+        let mut held = VecDeque::with_capacity(HELD_COUNT + 1);
+        let usage = allocation_counter::measure(|| {
+            for request in (0..1_000_000).map(create_request) {
+                held.push_back(cancellations.register_request(0, request));
+                held.drain(..held.len().saturating_sub(HELD_COUNT));
+                cancellations.update(&mut vec![request]);
+            }
+            held.clear();
+            cancellations.release_idle_memory(0);
+        });
+        assert!(usage.bytes_max < 24 << 20, "{usage:?}");
+        assert!(usage.bytes_current < 10 << 20, "{usage:?}");
     }
 }

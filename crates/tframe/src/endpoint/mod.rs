@@ -459,7 +459,7 @@ impl Endpoint {
         self.get_shared()
             .notifications
             .cancellations
-            .has_ended(request.header.id, deadline)
+            .has_ended(&request.registration, deadline)
     }
 
     /// Completes when [`is_cancelled`](Self::is_cancelled) becomes true.
