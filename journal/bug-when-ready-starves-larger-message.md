@@ -1,7 +1,9 @@
-# Smaller messages starve a larger one that waits for capacity (open)
+# Smaller messages starved a larger one that waited for capacity
 
 - **Found by** a model-run test of the library, on real processes.
 - **Symptom.** One thread ran a closed loop of 64 KiB `call_when_ready` calls. Another thread's 4 MiB call to the same peer waited 8 s, until that loop ended. No timeout covers the wait. aa69945 and the tower client did the same, in one run each.
-- **Cause.** The futures that wait for capacity have no order and reserve nothing, so a smaller message takes each freed part of `long_bytes_per_peer`.
-- **Attempts.** None, for lack of time. A reservation must not let a future that is no longer polled block all others.
-- **Test.** `smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity` is the expected failure.
+- **Cause.** The futures that waited for capacity had no order and reserved nothing, so a smaller message took each freed part of `long_bytes_per_peer`.
+- **Fix.** The long message that has waited longest for a destination reserves its capacity, and later ones may take only the rest. The reservation ends with its future, or 100 ms after the message fits, so a future that is no longer polled blocks no others.
+- **Rejected, by reasoning.** Reserving for the longest message would starve the smaller ones. A reservation across destinations would make the messages to a live peer wait behind those to dead ones. So while messages to a hundred or more other peers leave less of `long_bytes` than a message's length, it still waits.
+- **Cost.** A long `send` or `call` is refused up to one message earlier. Each long message of a `_when_ready` method takes the channel's lock once more.
+- **Tests.** `smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity`, `smaller_calls_do_not_starve_a_larger_one_of_the_tower_client`, `waiting_call_that_is_dropped_or_not_polled_blocks_no_other` and `larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one`.

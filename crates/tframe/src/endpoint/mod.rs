@@ -21,7 +21,7 @@ use std::time::Duration;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tframe_proto::{Destination, Nanos, Payload, SendError, SendOptions};
 
-use self::channel::Channel;
+use self::channel::{CapacityWaiter, Channel};
 pub use self::inbox::Received;
 use self::outcome::Ticket;
 pub use self::outcome::{Call, Failure, Receipt};
@@ -35,6 +35,7 @@ use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
 use crate::poller::{RENEWAL_TIMEOUT_NS, signal};
+use crate::sends::Charge;
 use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
 
 /// How often `try_recv` checks whether the message that it waits for is still expected.
@@ -276,6 +277,7 @@ impl Endpoint {
             Operation::Reply(request.header.id),
             target,
             payload.into(),
+            None,
         )
         .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
         .map(Receipt)
@@ -334,6 +336,7 @@ impl Endpoint {
             operation,
             target,
             payload,
+            None,
         )
     }
 
@@ -343,6 +346,7 @@ impl Endpoint {
         operation: Operation,
         target: Target,
         payload: Payload<'_>,
+        waiter: Option<&CapacityWaiter>,
     ) -> Result<Ticket, SendError> {
         let result = channel.submit(
             operation,
@@ -350,6 +354,7 @@ impl Endpoint {
             payload,
             self.timeout_ns,
             self.is_fail_fast,
+            waiter.map(|waiter| waiter.number),
         );
         if let (Err(SendError::TooLarge { .. }), Operation::Reply(request)) = (result, operation) {
             channel.push(Command::ReportOversizedReply(request));
@@ -364,8 +369,10 @@ impl Endpoint {
         target: Target,
         payload: Payload<'_>,
     ) -> Result<Ticket, SendError> {
+        let charge = Charge::new(operation, payload.as_slice().len());
+        let waiter = CapacityWaiter::new(channel, &target, charge);
         retry_on_event(&channel.capacity, || {
-            match self.submit_to(channel, operation, target.clone(), payload) {
+            match self.submit_to(channel, operation, target.clone(), payload, waiter.as_ref()) {
                 Err(SendError::Backpressure) => {
                     channel.begin_wait(false);
                     None

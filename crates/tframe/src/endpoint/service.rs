@@ -13,9 +13,10 @@ use parking_lot::Mutex;
 use tframe_proto::{Destination, Payload, SendError};
 use tower_service::Service;
 
-use super::channel::Channel;
+use super::channel::{CapacityWaiter, Channel};
 use super::{Call, Endpoint, Failure, Received, retry_on_event};
 use crate::interface::{Operation, Target};
+use crate::sends::Charge;
 
 /// How many replies may wait for capacity in `serve`, as a multiple of its concurrency.
 const WAITING_REPLY_RATIO: usize = 16;
@@ -42,7 +43,7 @@ struct WaitingCall {
 }
 
 enum CallState {
-    Unsent(Bytes),
+    Unsent(Bytes, Option<CapacityWaiter>),
     /// `None` once the future has taken the result.
     Submitted(Option<Result<Call, SendError>>),
 }
@@ -51,13 +52,14 @@ impl WaitingCall {
     /// Returns false while the request does not fit.
     fn try_submit(&self) -> bool {
         let mut state = self.state.lock();
-        if let CallState::Unsent(request) = &*state {
+        if let CallState::Unsent(request, waiter) = &*state {
             let (target, payload) = (self.target.clone(), Payload::Shared(request));
             match (self.endpoint).submit_to(
                 &self.channel,
                 Operation::CallWhenReady,
                 target,
                 payload,
+                waiter.as_ref(),
             ) {
                 Err(SendError::Backpressure) => return false,
                 result => *state = CallState::Submitted(Some(result.map(Call))),
@@ -80,7 +82,7 @@ impl WaitingCall {
 
     fn take_result(&self) -> Option<Result<Call, SendError>> {
         match &mut *self.state.lock() {
-            CallState::Unsent(_) => None,
+            CallState::Unsent(..) => None,
             CallState::Submitted(result) => result.take(),
         }
     }
@@ -106,7 +108,7 @@ impl Service<Bytes> for Client {
         loop {
             let result = match &waiting_call {
                 Some(call) if !call.try_submit() => Err(SendError::Backpressure),
-                _ => channel.check(Operation::Call, &self.target, 0),
+                _ => channel.check(Operation::Call, &self.target, 0, None),
             };
             match (result, &mut self.listener) {
                 (Err(SendError::Backpressure), None) => {
@@ -132,11 +134,14 @@ impl Service<Bytes> for Client {
         ) {
             Ok(ticket) => Either::Left(Call(ticket)),
             Err(SendError::Backpressure) => {
+                let channel = self.endpoint.get_shared().get_channel(&self.target);
+                let charge = Charge::new(Operation::CallWhenReady, request.len());
+                let waiter = CapacityWaiter::new(channel, &self.target, charge);
                 let call = Arc::new(WaitingCall {
                     endpoint: self.endpoint.clone(),
-                    channel: self.endpoint.get_shared().get_channel(&self.target).clone(),
+                    channel: channel.clone(),
                     target: self.target.clone(),
-                    state: Mutex::new(CallState::Unsent(request)),
+                    state: Mutex::new(CallState::Unsent(request, waiter)),
                 });
                 self.waiting_call = Arc::downgrade(&call);
                 Either::Right(call.wait_for_reply().boxed())

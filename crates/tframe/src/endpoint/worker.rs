@@ -213,6 +213,7 @@ impl Worker {
         let deadline = self
             .ready_at
             .min(self.get_memory_release_time())
+            .min(self.channel.get_reservation_deadline())
             .min(self.get_renewal_time());
         match self.index {
             0 => deadline.min(self.shared.notifications.cancellations.get_next_deadline()),
@@ -231,6 +232,9 @@ impl Worker {
                 .channel
                 .renew_leases(now)
                 .clamp(now + MIN_RENEWAL_INTERVAL_NS, now + MAX_RENEWAL_INTERVAL_NS);
+        }
+        if now >= self.channel.get_reservation_deadline() {
+            self.channel.remove_expired_reservations(now);
         }
         if now >= self.get_memory_release_time() {
             self.command_time = None;

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Limits, RequestOrder, SendError, SendUsage};
+use tframe_proto::{Limits, RequestOrder, SHORT_MESSAGE_BYTES, SendError, SendUsage};
 
 use crate::interface::{Operation, Target};
 
@@ -32,6 +32,12 @@ impl Charge {
             sender_index,
             request_order,
         }
+    }
+
+    /// Returns whether this is a long one-way message or request.
+    #[inline(always)]
+    pub(crate) fn is_long_send(self) -> bool {
+        self.length > SHORT_MESSAGE_BYTES && !self.is_reply
     }
 
     /// Returns whether this is a reply to the request of `reply`, or to an earlier one of its subflow.
@@ -87,6 +93,24 @@ impl Budget {
         (self.has_capacity(usage, charge) || is_earliest_reply())
             .then_some(())
             .ok_or(SendError::Backpressure)
+    }
+
+    /// Returns whether a long send to `target` with `charge` would delay one with `reserved`. It does not if
+    /// only the messages to other targets keep that one out.
+    pub(super) fn would_delay<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+        &mut self,
+        target: &Target,
+        charge: Charge,
+        reserved: Charge,
+        list_charges: impl FnOnce() -> Charges,
+    ) -> bool {
+        let (mut usage, mut total) = (self.get_usage(target, list_charges), self.total);
+        if usage.get_amount(true, false) == 0 && !self.has_capacity(usage, reserved) {
+            return false;
+        }
+        usage.add_message(charge.length, false);
+        total.add_message(charge.length, false);
+        !usage.has_room(&total, &self.limits, reserved.length, false)
     }
 
     /// Returns whether `target` has so many unconfirmed replies that another could be refused.

@@ -74,6 +74,17 @@ impl<State> SendTable<State> {
             .check_capacity(target, charge, || list_charges(&self.entries))
     }
 
+    /// See [`Budget::would_delay`].
+    pub(crate) fn would_delay(
+        &mut self,
+        target: &Target,
+        charge: Charge,
+        reserved: Charge,
+    ) -> bool {
+        self.budget
+            .would_delay(target, charge, reserved, || list_charges(&self.entries))
+    }
+
     /// Returns whether a reply of any length to `request` would be accepted.
     ///
     /// `earlier_tag` caches the open reply that has last been found to precede it, which saves a search.

@@ -1,12 +1,14 @@
 //! Deadlines, cancellation, peer events and the tower adapters.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use tframe::{
-    Bytes, Config, Delivery, Failure, FailureReason, Limits, MemoryNetwork, PeerEvent, Received,
-    SendError, block_on,
+    Bytes, Config, Delivery, Endpoint, Failure, FailureReason, Limits, MemoryNetwork, PeerEvent,
+    Received, SendError, block_on,
 };
 use tower::{Service, ServiceExt};
 
@@ -335,15 +337,17 @@ fn create_scaled_config() -> Config {
     }
 }
 
-/// See `journal/bug-when-ready-starves-larger-message.md`.
-#[test]
-#[should_panic(expected = "the larger call still waits")]
-fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
+/// Runs a closed loop of smaller calls that fills the peer's limit, until the future of `start_large_call`
+/// has submitted its request.
+fn check_large_call_beside_smaller_ones(
+    config: &Config,
+    start_large_call: impl AsyncFnOnce(&Endpoint, SocketAddr, Bytes),
+) {
     let Pair {
         client,
         server,
         address,
-    } = connect_in_memory(&MemoryNetwork::new(), &create_scaled_config());
+    } = connect_in_memory(&MemoryNetwork::new(), config);
     let [small_payload, large_payload] =
         [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
     let start_small_call = || {
@@ -353,16 +357,100 @@ fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
         Some((call.unwrap(), server.recv_timeout(TIMEOUT).unwrap()))
     };
     let mut open_calls = Vec::from_iter(std::iter::from_fn(start_small_call));
-    let mut large_call = std::pin::pin!(client.call_when_ready(address, &large_payload));
-    let is_submitted = (0..3 * open_calls.len()).any(|_| {
-        let (call, request) = open_calls.remove(0);
-        server.reply(&request, b"").unwrap();
-        call.wait().unwrap();
-        let result = large_call.as_mut().now_or_never();
+    let mut large_call = pin!(start_large_call(&client, address, large_payload));
+    assert_eq!(large_call.as_mut().now_or_never(), None);
+    let is_submitted = (0..3 * open_calls.len() + 16).any(|_| {
+        if !open_calls.is_empty() {
+            let (call, request) = open_calls.remove(0);
+            server.reply(&request, b"").unwrap();
+            call.wait().unwrap();
+        }
         open_calls.extend(start_small_call());
-        result.transpose().unwrap().is_some()
+        large_call.as_mut().now_or_never().is_some()
     });
     assert!(is_submitted, "the larger call still waits");
+}
+
+/// Returns limits under which a message of `MAX_MESSAGE_BYTES` fits only into an empty queue.
+fn create_config_for_one_message() -> Config {
+    let mut config = create_scaled_config();
+    config.limits.long_bytes_per_peer = MAX_MESSAGE_BYTES;
+    config
+}
+
+#[test]
+fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
+    let mut small_total = create_config_for_one_message();
+    small_total.limits.long_bytes = MAX_MESSAGE_BYTES;
+    for config in [
+        create_scaled_config(),
+        create_config_for_one_message(),
+        small_total,
+    ] {
+        check_large_call_beside_smaller_ones(&config, async |client, address, payload| {
+            drop(client.call_when_ready(address, &payload).await.unwrap());
+        });
+    }
+}
+
+#[test]
+fn smaller_calls_do_not_starve_a_larger_one_of_the_tower_client() {
+    check_large_call_beside_smaller_ones(
+        &create_scaled_config(),
+        async |client, address, payload| {
+            let mut service = client.create_client(address);
+            let _call = service.ready().await.unwrap().call(payload);
+            service.ready().await.unwrap();
+        },
+    );
+}
+
+#[test]
+fn waiting_call_that_is_dropped_or_not_polled_blocks_no_other() {
+    let Pair {
+        client,
+        server,
+        address,
+    } = connect_in_memory(&MemoryNetwork::new(), &create_config_for_one_message());
+    let [small_payload, large_payload] =
+        [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
+    let first_call = client.call(address, &small_payload).unwrap();
+    let start_large_call = || {
+        let mut call = Box::pin(client.call_when_ready(address, &large_payload));
+        assert!(call.as_mut().now_or_never().is_none());
+        call
+    };
+    let large_call = start_large_call();
+    let refusal = client.call(address, &small_payload).unwrap_err();
+    assert_eq!(refusal, SendError::Backpressure);
+    let short_call = client.call(address, b"").unwrap();
+    drop(large_call);
+    let second_call = client.call(address, &small_payload).unwrap();
+
+    let large_call = start_large_call();
+    spawn_echo_server(&server);
+    for call in [first_call, short_call, second_call] {
+        call.wait().unwrap();
+    }
+    // This waits until the reservation of `large_call` has expired.
+    check_echoes(&client, address, [2048; 4]);
+    assert!(block_on(large_call).unwrap().wait().unwrap() == large_payload);
+}
+
+#[test]
+fn larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one() {
+    let mut config = create_config_for_one_message();
+    config.limits.long_bytes = MAX_MESSAGE_BYTES;
+    let Pair {
+        client, address, ..
+    } = &connect_in_memory(&MemoryNetwork::new(), &config);
+    let [small_payload, large_payload] =
+        [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
+    let absent_address = SocketAddr::from(([192, 0, 2, 3], 7000));
+    let _absent_call = client.call(absent_address, &small_payload).unwrap();
+    let mut large_call = pin!(client.call_when_ready(*address, &large_payload));
+    assert!(large_call.as_mut().now_or_never().is_none());
+    assert!(client.call(*address, &small_payload).is_ok());
 }
 
 /// Answers the calls of each caller in the order of `indices`, as far as there is capacity. The callers read

@@ -7,6 +7,7 @@
 
 mod lending;
 mod renewal;
+mod reservation;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use tframe_proto::{
     PeerIdentity, SHORT_MESSAGE_BYTES, SendError,
 };
 
+pub(super) use self::reservation::CapacityWaiter;
+use self::reservation::Reservations;
 use super::direct::{Borrower, DriverTasks, Loan, Work};
 use super::inbox::{Inbox, Received};
 use super::outcome::Failure;
@@ -69,6 +72,7 @@ struct State {
     is_waiter_receiving: bool,
     driver_tasks: DriverTasks,
     slots: Slots,
+    reservations: Reservations,
     inbox: Inbox,
     /// By sender index.
     senders: Vec<Option<Arc<PeerIdentity>>>,
@@ -91,8 +95,12 @@ pub(crate) struct Channel {
     reported_count: CachePadded<AtomicU64>,
     /// How many of them have left the inbox. Written under the lock.
     removed_count: CachePadded<AtomicU64>,
-    /// Notified when the budget has been released or the phase has changed.
+    /// Notified when the budget or a reservation has been released, or the phase has changed.
     pub(super) capacity: event_listener::Event,
+    /// How many `CapacityWaiter`s have been created.
+    waiter_count: CachePadded<AtomicU64>,
+    /// No reservation expires earlier. Written under the lock.
+    reservation_deadline: AtomicU64,
     notifications: Arc<Notifications>,
     engine_index: usize,
     engine_waker: Waker,
@@ -117,6 +125,7 @@ impl Channel {
             is_waiter_receiving: false,
             driver_tasks: DriverTasks::default(),
             slots: Slots::new(limits),
+            reservations: Reservations::default(),
             inbox: Inbox::default(),
             senders: Vec::new(),
             arena: Arena::default(),
@@ -127,6 +136,8 @@ impl Channel {
             reported_count: CachePadded::default(),
             removed_count: CachePadded::default(),
             capacity: event_listener::Event::new(),
+            waiter_count: CachePadded::default(),
+            reservation_deadline: AtomicU64::new(Nanos::MAX),
             notifications,
             engine_index,
             engine_waker,
@@ -223,6 +234,7 @@ impl Channel {
             let mut deferred = Deferred::default();
             let has_more = (0..limit.min(BATCH_LENGTH))
                 .all(|_| self.read_completion(&mut state, &mut deferred));
+            let must_wake_worker = self.start_reservation_timeouts(&mut state);
             let State {
                 completions,
                 commands,
@@ -235,6 +247,9 @@ impl Channel {
                 self.flush_and_unlock(state, Urgency::Immediate);
             } else {
                 drop(state);
+            }
+            if must_wake_worker {
+                self.wake_worker();
             }
             woken_count += deferred.wakers.len();
             deferred.wakers.drain(..).for_each(Waker::wake);
@@ -393,13 +408,14 @@ impl Channel {
         operation: Operation,
         target: &Target,
         length: usize,
+        waiter_number: Option<u64>,
     ) -> Result<(), SendError> {
         self.lock_updated()
-            .check_submission(operation, target, length)
+            .check_submission(operation, target, length, waiter_number)
             .map(drop)
     }
 
-    /// Accepts a message and returns its tag.
+    /// Accepts a message and returns its tag. `waiter_number` is that of its [`CapacityWaiter`].
     #[inline]
     pub(super) fn submit(
         &self,
@@ -408,16 +424,17 @@ impl Channel {
         payload: Payload<'_>,
         timeout_ns: Nanos,
         is_fail_fast: bool,
+        waiter_number: Option<u64>,
     ) -> Result<u64, SendError> {
         let length = payload.as_slice().len();
         let mut copy = None;
         if length > SHORT_MESSAGE_BYTES && matches!(payload, Payload::Slice(_)) {
             // The copy is made outside the lock, and not for a message that is refused.
-            self.check(operation, &target, length)?;
+            self.check(operation, &target, length, waiter_number)?;
             copy = Some(payload.to_bytes());
         }
         let mut state = self.lock_updated();
-        let charge = state.check_submission(operation, &target, length)?;
+        let charge = state.check_submission(operation, &target, length, waiter_number)?;
         let tag = state
             .slots
             .insert(target.clone(), charge, Progress::Pending(None));
@@ -605,6 +622,7 @@ impl Channel {
     pub(super) fn release_idle_memory(&self) {
         let mut state = self.state.lock();
         state.slots.shrink_to_fit();
+        state.reservations.shrink_to_fit();
         state.inbox.shrink_to_fit();
         state.direct_completions.shrink_to_fit();
         state.arena = Arena::default();
@@ -631,6 +649,7 @@ impl State {
         operation: Operation,
         target: &Target,
         length: usize,
+        waiter_number: Option<u64>,
     ) -> Result<Charge, SendError> {
         let charge = Charge::new(operation, length);
         match self.phase {
@@ -638,6 +657,11 @@ impl State {
             Phase::Draining { .. } if charge.is_reply => {}
             _ => return Err(SendError::Closed),
         }
-        self.slots.check_capacity(target, charge).map(|()| charge)
+        if charge.is_long_send() {
+            (self.reservations).check_capacity(&mut self.slots, target, charge, waiter_number)?;
+        } else {
+            self.slots.check_capacity(target, charge)?;
+        }
+        Ok(charge)
     }
 }
