@@ -359,8 +359,11 @@ fn check_large_call_beside_smaller_ones(
     let mut open_calls = Vec::from_iter(std::iter::from_fn(start_small_call));
     let mut large_call = pin!(start_large_call(&client, address, large_payload));
     assert_eq!(large_call.as_mut().now_or_never(), None);
-    let is_submitted = (0..3 * open_calls.len() + 16).any(|_| {
+    let mut remaining_rounds = 0..3 * open_calls.len() + 16;
+    // The wake-up of `large_call` can follow the last outcome.
+    wait_until("the larger call is submitted", || {
         if !open_calls.is_empty() {
+            (remaining_rounds.next()).expect("the larger call still waits");
             let (call, request) = open_calls.remove(0);
             server.reply(&request, b"").unwrap();
             call.wait().unwrap();
@@ -368,7 +371,6 @@ fn check_large_call_beside_smaller_ones(
         open_calls.extend(start_small_call());
         large_call.as_mut().now_or_never().is_some()
     });
-    assert!(is_submitted, "the larger call still waits");
 }
 
 /// Returns limits under which a message of `MAX_MESSAGE_BYTES` fits only into an empty queue.
@@ -441,13 +443,14 @@ fn waiting_call_that_is_dropped_or_not_polled_blocks_no_other() {
 fn larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one() {
     let mut config = create_config_for_one_message();
     config.limits.long_bytes = MAX_MESSAGE_BYTES;
+    let network = MemoryNetwork::new();
     let Pair {
         client, address, ..
-    } = &connect_in_memory(&MemoryNetwork::new(), &config);
+    } = &connect_in_memory(&network, &config);
     let [small_payload, large_payload] =
         [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
-    let absent_address = SocketAddr::from(([192, 0, 2, 3], 7000));
-    let _absent_call = client.call(absent_address, &small_payload).unwrap();
+    let other_server = bind_in_memory(&network, "192.0.2.3:7000", &config);
+    let _unanswered_call = (client.call(other_server.get_info().address, &small_payload)).unwrap();
     let mut large_call = pin!(client.call_when_ready(*address, &large_payload));
     assert!(large_call.as_mut().now_or_never().is_none());
     assert!(client.call(*address, &small_payload).is_ok());
