@@ -221,6 +221,26 @@ def test_upper_interface(lab: Lab, kernel: Path, kind: str) -> None:
 
 
 @pytest.mark.full
+def test_loopback_address_behind_a_vlan(lab: Lab, kernel: Path) -> None:
+    """The tcx bypass of the lower interface sees each packet first, with its VLAN tag."""
+    guests, hosts = create_guest_pair(lab, kernel)
+    for guest, host, remote in zip(guests, hosts, reversed(hosts), strict=True):
+        guest.run_command(UPPER_INTERFACES["vlan"])
+        guest.run_ip(
+            "link set upper up",
+            f"address add 10.90.0.{host.index}/24 dev upper",
+            f"address add {host.address}/32 dev lo",
+            f"route add {remote.address} via 10.90.0.{remote.index} src {host.address}",
+        )
+    guests[0].wait_for_reply(hosts[1].address)
+    pair = create_pair(
+        *(guest.start_process(f"node{host.index}", host) for guest, host in zip(guests, hosts, strict=True))
+    )
+    exchange_mixed_sizes(lab, pair, CONFIRMED_FRAMED)
+    lab.cluster.check_promises(allow_failures=True)
+
+
+@pytest.mark.full
 @pytest.mark.parametrize("mode", ["masquerading", "gatewaying"])
 def test_ipvs_balancer(lab: Lab, kernel: Path, mode: str) -> None:
     """The balancer has a link to each side. With direct routing, replies take a third link."""

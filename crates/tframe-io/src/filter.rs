@@ -327,7 +327,7 @@ fn build_packet_tests(ip_offset: usize, selector: &Selector) -> Vec<SockFilter> 
         .load_metadata(libc::SKF_AD_VLAN_TAG_PRESENT)
         .jump(BPF_JEQ, 0_u8, Skip(2), NEXT)
         .load_metadata(libc::SKF_AD_VLAN_TAG)
-        .jump(BPF_JSET, 0xfff_u16, Reject, NEXT)
+        .jump(BPF_JSET, headers::VLAN_ID_MASK, Reject, NEXT)
         .jump_on_kernel_timestamps(tcp_offset, NEXT, Accept)
         .load_header_length(tcp_offset)
         .emit(BPF_MISC | BPF_TAX, 0)

@@ -6,6 +6,8 @@ use internet_checksum::Checksum;
 
 use crate::PacketHead;
 
+/// The bits of a VLAN tag that hold its ID.
+pub(crate) const VLAN_ID_MASK: u16 = 0xfff;
 /// Length of an Ethernet header without a VLAN tag.
 pub const ETHERNET_HEADER_BYTES: usize = 14;
 pub(crate) const VIRTIO_HEADER_BYTES: usize = 10;

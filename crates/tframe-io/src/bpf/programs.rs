@@ -34,6 +34,8 @@ const CURRENT_NAMESPACE: i32 = -1;
 /// Field offsets of `__sk_buff`, `xdp_md` and `bpf_sock`.
 const BUFFER_PACKET_TYPE: usize = 4;
 const BUFFER_PROTOCOL: usize = 16;
+const BUFFER_HAS_VLAN_TAG: usize = 20;
+const BUFFER_VLAN_TAG: usize = 24;
 const BUFFER_DATA: usize = 76;
 const XDP_DATA: usize = 0;
 const XDP_QUEUE_INDEX: usize = 16;
@@ -106,6 +108,13 @@ pub(crate) fn load_stack_bypass(
         libc::PACKET_HOST,
         &mut other,
     );
+    // Nor does it receive one with a VLAN ID, until the VLAN's interface has removed the tag.
+    let mut untagged = Label::default();
+    code.load(BPF_W, R0, CONTEXT, BUFFER_HAS_VLAN_TAG)
+        .jump(BPF_JEQ, R0, 0_u8, &mut untagged)
+        .load(BPF_W, R0, CONTEXT, BUFFER_VLAN_TAG)
+        .jump(BPF_JSET, R0, headers::VLAN_ID_MASK, &mut other)
+        .define_label(untagged);
     let ethertype = IpLayout::for_address(selector.subnet.addr()).ethertype;
     code.load(BPF_W, R0, CONTEXT, BUFFER_PROTOCOL).jump(
         JUMP_IF_NOT_EQUAL,
