@@ -277,8 +277,17 @@ impl ReceiveBudget {
 
     /// Returns whether over half of the limit is used, or the largest message would not fit.
     pub fn is_long_memory_scarce(&self) -> bool {
+        self.lacks_long_memory_for(self.max_message_bytes)
+    }
+
+    /// Returns whether over half of the limit is used, or the message of a waiting peer does not fit.
+    pub fn is_long_memory_needed(&self) -> bool {
+        self.lacks_long_memory_for(self.starved_peer.map_or(0, |peer| peer.length))
+    }
+
+    fn lacks_long_memory_for(&self, length: usize) -> bool {
         let limit = self.limit.long_bytes;
-        self.usage.long_bytes > (limit / 2).min(limit.saturating_sub(self.max_message_bytes))
+        self.usage.long_bytes > (limit / 2).min(limit.saturating_sub(length))
     }
 
     pub fn is_short_memory_scarce(&self) -> bool {

@@ -90,7 +90,7 @@ impl Reassembly {
     /// Ends the path of a peer that holds memory without sending, if that memory is scarce.
     pub fn check_progress(&mut self, now: Nanos, budget: &ReceiveBudget) -> Result<(), PathLoss> {
         if now >= self.get_deadline() {
-            if budget.is_long_memory_scarce()
+            if budget.is_long_memory_needed()
                 || (self.short_count > 0 && budget.is_short_memory_scarce())
             {
                 return Err(PathLoss::Stalled);

@@ -6,3 +6,4 @@ mod handshakes;
 mod names;
 mod network;
 mod redials;
+mod reservations;
