@@ -96,17 +96,21 @@ struct EngineGroup {
 }
 
 impl EngineGroup {
-    /// Returns a group whose engine 2 owns the peer, and whose engine 0 has posted a call to it.
-    fn with_posted_call() -> Self {
+    fn new() -> Self {
         let pair = Pair::new();
         let config = Config {
             engine_count: 3,
             ..(*pair.engines[0].config).clone()
         };
-        let mut group = Self {
+        Self {
             pair,
             engines: Engine::create_group(config, 0),
-        };
+        }
+    }
+
+    /// Returns a group whose engine 2 owns the peer, and whose engine 0 has posted a call to it.
+    fn with_posted_call() -> Self {
+        let mut group = Self::new();
         group.engines[0]
             .connect(group.pair.now, get_address(1))
             .unwrap();
@@ -232,4 +236,27 @@ fn copies_of_a_cancellation_do_not_multiply_with_each_move() {
         );
         engine.move_all_peers(random.usize(..3));
     }
+}
+
+/// See `journal/bug-cancellation-misses-rerouted-send.md`.
+#[test]
+#[should_panic(expected = "the call is open")]
+fn cancellation_reaches_an_unsent_call_whose_peer_connects_first() {
+    let mut group = EngineGroup::new();
+    group.run_as_side(0, |pair| start_calls(pair, 0..1, 10));
+    for step in 0..6 {
+        group.run_as_side(step % 3, |pair| pair.run_disconnected(MILLISECOND));
+    }
+    let find_holder = |group: &mut EngineGroup| group.engines[0].group.find_address(get_address(1));
+    let first_holder = find_holder(&mut group);
+    let now = group.pair.now;
+    group.pair.engines[1].connect(now, get_address(0)).unwrap();
+    // Engine 1 accepts the connection, and gets the address while engine 0 still has the call.
+    let has_moved = (0..20_000).any(|step| {
+        group.run_as_side((step / 10 + 1) % 3, |pair| pair.run(MILLISECOND / 10));
+        find_holder(&mut group) != first_holder
+    });
+    assert!(has_moved);
+    group.cancel_call();
+    group.check_call_is_cancelled();
 }

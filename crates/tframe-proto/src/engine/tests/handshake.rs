@@ -347,3 +347,21 @@ fn check_release(forced: Destination<'_>, released: Destination<'_>) {
         assert_eq!(pair.engines[0].list_peers()[0].path, Some(PathKind::Framed));
     }
 }
+
+/// See `journal/bug-reconnects-starve-first-fallback.md`.
+#[test]
+#[should_panic(expected = "no delivery with a reconnect every 100 ms")]
+fn reconnects_of_every_blocked_handshake_cause_a_fallback() {
+    for interval_ms in [250, 100] {
+        let mut pair = Pair::new();
+        for tag in 0..50 {
+            pair.send_to(1, tag, 10);
+            pair.run_with(interval_ms * MILLISECOND, |_| Vec::new());
+            pair.engines[0].reconnect_all(pair.now);
+        }
+        assert!(
+            !pair.list_payloads(1).is_empty(),
+            "no delivery with a reconnect every {interval_ms} ms"
+        );
+    }
+}
