@@ -1,7 +1,9 @@
 """`doctor`, `ping` and `fleet run` give the right verdict, and accept a service's settings."""
 
 import json
+import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -90,6 +92,53 @@ def run_fleet_machine(lab: Lab, network: Network, start_s: int, options: str) ->
 def test_fleet_accepts_a_services_settings(lab: Lab, config: str) -> None:
     options = f"--endpoints 2 --rounds 2 --no-baseline --config {write_config(lab, config)}"
     run_fleet_machine(lab, lab.create_network(), int(time.time()) + 1, options)
+
+
+def start_fleet_machine(lab: Lab, network: Network, host: Host, options: str) -> subprocess.Popen[bytes]:
+    hosts = ",".join(each.address for each in network.hosts)
+    arguments = f"fleet run --hosts {hosts} --rate 100 --long-share 0 --output {lab.output_directory}/records"
+    command = [str(lab.cluster.binary), *f"{arguments} {options}".split()]
+    return lab.start_program(host.namespace, command, f"machine{host.index}.log")
+
+
+@pytest.mark.parametrize("mode", ["", "--emulator"], ids=["direct", "emulator"])
+def test_fleet_serves_metrics_on_the_host_in_every_framed_phase(lab: Lab, mode: str) -> None:
+    network, incarnations = lab.create_network(), set()
+    path = write_config(lab, 'metrics_address = "127.0.0.1:9400"')
+    options = f"{mode} --start {int(time.time()) + 2} --duration-s 1 --timeout-ms 500 --config {path}"
+    machine = start_fleet_machine(lab, network, network.hosts[0], f"{options} --rounds 20 --no-baseline")
+
+    def has_served_two_phases() -> bool:
+        assert machine.poll() is None
+        # The port is closed between phases, which also truncates a response.
+        with suppress(ConnectionError, ValueError):
+            page = network.hosts[0].namespace.fetch_page(9400, "/status")
+            incarnations.add(json.loads(page.partition("\r\n\r\n")[2])["incarnation"])
+        return len(incarnations) == 2
+
+    lab.cluster.wait_until(has_served_two_phases, 30, "status of two framed phases")
+
+
+def test_fleet_applies_allowed_subnets_to_real_addresses_behind_the_emulator(lab: Lab) -> None:
+    """The first machine allows only the second, so the third connects to the second alone."""
+    network = lab.create_network(3)
+    options = f"--emulator --no-baseline --start {int(time.time()) + 2} --duration-s 60"
+    for host in network.hosts:
+        subnets = [f"{network.hosts[1].address}/32"] if host.index == 0 else []
+        path = lab.output_directory / f"machine{host.index}.toml"
+        path.write_text(f'metrics_address = "127.0.0.1:9400"\nallowed_subnets = {json.dumps(subnets)}')
+        start_fleet_machine(lab, network, host, f"{options} --config {path}")
+
+    def list_peer_names(host: Host) -> set[str]:
+        with suppress(ConnectionRefusedError):
+            page = host.namespace.fetch_page(9400, "/status")
+            return {peer["name"] for peer in json.loads(page.partition("\r\n\r\n")[2])["peers"]}
+        return set()
+
+    expected = {"fleet-0", "fleet-2"}
+    lab.cluster.wait_until(lambda: expected <= list_peer_names(network.hosts[1]), 30, "allowed sessions")
+    lab.cluster.run_for(0.5)
+    assert "fleet-2" not in list_peer_names(network.hosts[0])
 
 
 def test_fleet_skips_a_phase_that_ends_while_its_endpoint_starts(lab: Lab) -> None:

@@ -16,7 +16,7 @@ use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt;
-use tframe::{Bytes, Nanos, read_clock};
+use tframe::{Bytes, IpNet, Nanos, read_clock};
 use tframe_fabric::{
     Checksum, Delivery, DropReason, FORWARDED_PORT_COUNT, Layout, NAT_ADDRESS, Network,
     NetworkConfig, Outbox, Packet, Partition, SERVICE_PORT, Stats,
@@ -116,6 +116,15 @@ impl Gateway {
             local: (self.network.get_host_address(host), port).into(),
             public: (self.get_machine_address(machine), forwarded.port()).into(),
         }
+    }
+
+    /// Adds the emulated address of each machine whose real address is in `subnets`.
+    pub fn extend_allowed_subnets(&self, subnets: &mut Vec<IpNet>) {
+        let emulated: Vec<_> = (self.tunnel_addresses.iter().enumerate())
+            .filter(|(_, real)| subnets.iter().any(|subnet| subnet.contains(&real.ip())))
+            .map(|(machine, _)| IpNet::V4(self.get_machine_address(machine).into()))
+            .collect();
+        subnets.extend(emulated);
     }
 
     fn get_machine_address(&self, machine: usize) -> Ipv4Addr {

@@ -3,6 +3,7 @@
 mod gateway;
 mod hosts;
 mod merge;
+mod metrics;
 mod phase;
 mod record;
 mod recorder;
@@ -23,6 +24,7 @@ use tframe::Config;
 use self::gateway::Gateway;
 pub use self::hosts::{expand_hosts, read_host_file};
 pub use self::merge::{MergeOptions, merge_records};
+use self::metrics::MetricsSocket;
 use self::phase::{Binding, Plan};
 use self::recorder::RunClock;
 pub use self::report::{Calls, Latency, Report, Sessions, Violation};
@@ -99,6 +101,7 @@ pub fn run_machine(
     )
     .context("cannot raise the limit on open files")?;
 
+    let metrics_socket = (config.metrics_address.take().map(MetricsSocket::bind)).transpose()?;
     // The gateway may create a user namespace, which requires a process with one thread.
     let endpoint_count = options.workload.endpoints;
     let gateway = (config.link_gbps.filter(|_| options.emulator))
@@ -112,6 +115,9 @@ pub fn run_machine(
             )
         })
         .transpose()?;
+    if let Some(gateway) = &gateway {
+        gateway.extend_allowed_subnets(&mut config.allowed_subnets);
+    }
     let run_id =
         serde_json::to_string(&(&machines, options.start, options.port, &options.workload))?;
     let get_binding = |machine: usize, port_index: u16| match &gateway {
@@ -135,6 +141,7 @@ pub fn run_machine(
         traffic,
         machine_index,
         config,
+        metrics_socket,
         output_directory: options.output,
         start_unix_ms: u64::from(options.start) * 1000,
         clock,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tframe::attached::MetricsServer;
 use tframe::{
     Config, Delivery, Event, Message, MessageKind, Nanos, PathKind, PeerEvent, Poller, SendOptions,
 };
@@ -27,6 +28,7 @@ struct SessionPath {
 
 /// The tframe endpoint.
 pub(super) struct FramedPhase {
+    _metrics_server: Option<MetricsServer>,
     poller: Poller,
     /// By the peer's incarnation.
     sessions: FxHashMap<u64, SessionPath>,
@@ -95,18 +97,18 @@ impl FramedPhase {
             advertised_address: binding.get_advertised_address(),
             // Each framed phase binds again on this thread.
             drop_capabilities: false,
-            // Only one of a machine's endpoints can hold the port.
-            metrics_address: plan
-                .config
-                .metrics_address
-                .filter(|_| endpoint.is_multiple_of(plan.workload.endpoints.into())),
             ..plan.config.clone()
         };
         let mut poller = Poller::bind(binding.local, &config)?.remove(0);
+        let metrics_server = (plan.metrics_socket.as_ref())
+            .filter(|_| endpoint.is_multiple_of(plan.workload.endpoints.into()))
+            .map(|socket| socket.start_server(poller.get_monitor()))
+            .transpose()?;
         while !poller.is_ready() {
             poller.wait(Some(Duration::from_millis(2)));
         }
         Ok(Self {
+            _metrics_server: metrics_server,
             poller,
             sessions: FxHashMap::default(),
         })

@@ -16,6 +16,7 @@ use tframe::Config;
 
 use self::baseline::BaselinePhase;
 use self::framed::FramedPhase;
+use super::metrics::MetricsSocket;
 use super::record::{FORMAT, Header, Record};
 use super::recorder::{MAX_SLEEP, MILLISECOND, Recorder, RunClock};
 use super::workload::{PhasePlan, WorkloadOptions};
@@ -54,6 +55,8 @@ pub struct Plan {
     pub machine_index: usize,
     /// Settings of the framed endpoints.
     pub config: Config,
+    /// Serves the metrics of the machine's first endpoint.
+    pub metrics_socket: Option<MetricsSocket>,
     /// Where record files go.
     pub output_directory: PathBuf,
     /// The start of the run.
