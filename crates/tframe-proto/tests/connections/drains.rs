@@ -1,6 +1,6 @@
-//! Messages that a drain has for a peer that has shut down.
+//! Messages for a peer that is draining or has shut down.
 
-use tframe_proto::{Destination, FailureReason};
+use tframe_proto::{Delivery, Destination, Event, FailureReason, SendOptions};
 
 use crate::network::{MILLISECOND, Network, SECOND, get_address};
 
@@ -118,4 +118,105 @@ fn drain_waits_for_a_paused_client_whose_name_another_process_states() {
     assert!(outcome.is_err());
     network.processes[client].is_running = true;
     assert_eq!(network.wait_for_outcome(server, tag), Ok(()));
+}
+
+/// Starts a server on host 1 and a connected, idle client. The server drains, and an unanswered call of
+/// the returned third process keeps the drain open for over 2 s.
+fn begin_blocked_drain(network: &mut Network) -> [usize; 3] {
+    let processes = [("server", 1), ("client", 2), ("caller", 3)]
+        .map(|(name, host)| network.start_process(name, host));
+    let [server, client, caller] = processes;
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    let options = SendOptions {
+        tag: u64::MAX,
+        timeout_ns: 10 * SECOND,
+    };
+    (network.processes[caller].engine)
+        .call(
+            network.now,
+            get_address(1).into(),
+            b"request"[..].into(),
+            options,
+        )
+        .unwrap();
+    network.run_for(SECOND);
+    let now = network.now;
+    network.processes[server]
+        .engine
+        .shut_down(now, now + 3 * SECOND);
+    network.run_for(20 * MILLISECOND);
+    processes
+}
+
+fn find_failure(
+    network: &Network,
+    sender: usize,
+    expected_tag: u64,
+) -> Option<(FailureReason, Delivery)> {
+    network.processes[sender]
+        .events
+        .iter()
+        .find_map(|event| match *event {
+            Event::Failed {
+                tag,
+                reason,
+                delivery,
+            } if tag == expected_tag => Some((reason, delivery)),
+            _ => None,
+        })
+}
+
+#[test]
+fn send_to_a_draining_peer_fails_at_once_while_the_pair_has_messages_in_flight() {
+    let mut network = Network::default();
+    let [_, _, caller] = begin_blocked_drain(&mut network);
+    let result = network.start_send(caller, get_address(1).into(), 5 * SECOND);
+    assert_eq!(result, Err(FailureReason::Unreachable));
+}
+
+#[test]
+fn send_to_an_idle_draining_peer_waits_for_the_successor_or_the_closed_port() {
+    for is_connected in [true, false] {
+        for has_successor in [true, false] {
+            let case = format!("is_connected {is_connected}, has_successor {has_successor}");
+            let mut network = Network::default();
+            let [server, client, _] = begin_blocked_drain(&mut network);
+            let sender = match is_connected {
+                true => client,
+                false => network.start_process("new", 4),
+            };
+            let tag = (network.start_send(sender, get_address(1).into(), 10 * SECOND)).unwrap();
+            while !network.processes[server].engine.is_closed() {
+                assert_eq!(find_failure(&network, sender, tag), None, "{case}");
+                network.run_for(MILLISECOND);
+            }
+            network.kill_process(server);
+            if has_successor {
+                let successor = network.start_process("server", 1);
+                assert_eq!(network.wait_for_outcome(sender, tag), Ok(()), "{case}");
+                let mut events = network.processes[successor].events.iter();
+                assert!(
+                    events.any(|event| matches!(event, Event::Message(_))),
+                    "{case}"
+                );
+            } else {
+                network.run_for(SECOND);
+                let expected = Some((FailureReason::Unreachable, Delivery::No));
+                assert_eq!(find_failure(&network, sender, tag), expected, "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn fail_fast_send_to_an_idle_draining_peer_does_not_wait() {
+    let mut network = Network::default();
+    let [_, client, _] = begin_blocked_drain(&mut network);
+    network.processes[client].engine.set_fail_fast(true);
+    let start = network.now;
+    assert_eq!(
+        network.send_to_host(client, 1),
+        Err(FailureReason::Unreachable)
+    );
+    assert!(network.now <= start + 10 * MILLISECOND);
 }
