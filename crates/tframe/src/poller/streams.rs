@@ -58,12 +58,14 @@ impl TransferQueue {
 
 struct Socket {
     stream: KernelStream,
-    /// The events that have not been served. The socket is in the ready queue if there are any.
+    /// The events that have not been served. The socket is in `ready` or `deferred` if there are any.
     events: EventFlags,
     /// The address of a connection attempt that has not completed.
     connecting_to: Option<SocketAddr>,
     /// Whether the last write was partial.
     is_blocked: bool,
+    /// The time of the last pass that read the socket, and the bytes that it read.
+    pass_usage: (Nanos, usize),
 }
 
 pub(crate) struct Streams {
@@ -74,6 +76,10 @@ pub(crate) struct Streams {
     sockets: FxHashMap<StreamId, Socket>,
     /// The epoll keys that have events. Streams are edge-triggered, so they stay until drained.
     ready: VecDeque<u64>,
+    /// In the daemon, the streams from which the pass at `pass_time` has read `READ_BUDGET_BYTES`. A late
+    /// pass reads for as long as it is late, and each client's pass makes the others late.
+    deferred: Vec<u64>,
+    pass_time: Nanos,
     /// Bytes read since the last `find_ready`.
     read_bytes: usize,
     buffer: Box<[u8]>,
@@ -118,6 +124,8 @@ impl Streams {
             epoll,
             sockets: FxHashMap::default(),
             ready: VecDeque::with_capacity(2 * READY_BATCH_LENGTH),
+            deferred: Vec::new(),
+            pass_time: 0,
             read_bytes: 0,
             buffer: vec![0; READ_BUFFER_BYTES].into(),
             next_listener_poll: 0,
@@ -129,7 +137,7 @@ impl Streams {
     }
 
     pub(super) fn get_next_deadline(&self) -> Nanos {
-        if self.ready.is_empty() {
+        if self.ready.is_empty() && self.deferred.is_empty() {
             (self.accept_resume_time).min(self.policy.slice_at.unwrap_or(Nanos::MAX))
         } else {
             0
@@ -145,9 +153,12 @@ impl Streams {
         self.next_listener_poll = 0;
     }
 
-    /// Finds the sockets that are ready and returns how many there are.
+    /// Finds the sockets that are ready and returns how many there are. `now` is the time of the pass.
     pub(super) fn find_ready(&mut self, now: Nanos) -> usize {
         self.read_bytes = 0;
+        if std::mem::replace(&mut self.pass_time, now) != now && !self.deferred.is_empty() {
+            self.ready.extend(self.deferred.drain(..));
+        }
         if self.policy.slice_at.is_some_and(|time| now >= time) && !self.ready.contains(&ROUTES_KEY)
         {
             self.ready.push_back(ROUTES_KEY);
@@ -207,6 +218,11 @@ impl Streams {
         let Some(socket) = self.sockets.get_mut(&id) else {
             return;
         };
+        if socket.pass_usage.0 != now {
+            socket.pass_usage = (now, 0);
+        } else if socket.pass_usage.1 >= READ_BUDGET_BYTES && self.delegated.is_some() {
+            return self.deferred.push(key);
+        }
         let events = std::mem::replace(&mut socket.events, EventFlags::empty());
         if let Some(remote) = socket
             .connecting_to
@@ -242,6 +258,7 @@ impl Streams {
             Ok(0) => false,
             Ok(length) => {
                 self.read_bytes += length;
+                socket.pass_usage.1 += length;
                 return engine.handle_stream_data(now, id, &self.buffer[..length]);
             }
             Err(error)
@@ -297,6 +314,7 @@ impl Streams {
             events: EventFlags::empty(),
             connecting_to,
             is_blocked: false,
+            pass_usage: (0, 0),
         };
         self.sockets.insert(id, socket);
     }
