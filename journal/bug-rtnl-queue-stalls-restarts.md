@@ -8,4 +8,4 @@
 
 In stack samples every 150 ms of a whole checker run, no daemon worker or TAP thread waited for the lock, and an engine's own thread did only while it closed its device.
 
-**Test.** None forces the stall, because holding the lock would stop every other test on the machine.
+**Tests.** The two in `checker/tests/test_cluster.py` fail without the limits on starts and on kills. None forces the stall, because holding the lock would stop every other test on the machine.
