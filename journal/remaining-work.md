@@ -7,10 +7,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Remainder | Evidence |
 | --- | --- |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
-| A peer that sends probes with scattered numbers can still delay a daemon's other clients | 1.36 s without a confirmation in 1 of 5 runs on a busy machine, and no failed send; not traced |
 | A server keeps its memory after very many cancellations | 127 MB after 2.4 million, with up to 72,300 requests held, against 27 MB at aa69945. Not traced; [their registrations](bug-cancellation-is-forgotten.md) are a possible cause |
-| With 3% loss and a `reconnect` every 15 ms, more sends of 100 KB fail than at aa69945 | 194 of 768 against 33 of 769, one run each |
-| With `fleet --emulator`, `metrics_address` is unreachable from the host, and `allowed_subnets` with the real subnet fails every call without naming the cause | One run each, also at aa69945 |
 
 ## Tests that cover less than they did
 
