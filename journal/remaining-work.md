@@ -9,17 +9,6 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | A server keeps its memory after very many cancellations | 127 MB after 2.4 million, with up to 72,300 requests held, against 27 MB at aa69945. Not traced; [their registrations](bug-cancellation-is-forgotten.md) are a possible cause |
 
-## Tests that cover less than they did
-
-| Test | What it no longer checks |
-| --- | --- |
-| `test_head_of_line.py` | A burst of short messages just before the hole |
-| `test_recovery_of_many_sessions_on_two_cores` | At full size it is an expected failure, in `checker/run benchmark` too |
-| `two_restarts_of_a_long_message_…` | The cases of 1 s; it uses 100 ms |
-| `silent_advertised_address_…` | An unrelated peer's delay of under 1 s, and the opposite direction |
-| `unanswered_fence_check_refuses_only_later_default_names_until_an_answer` | Rejections in the first second after the outage |
-| `handler_makes_a_call_during_the_daemons_drain` | A one-way send to a client of the same daemon |
-
 ## Speed and features
 
 | Part | Remaining | Details |

@@ -438,8 +438,12 @@ def test_paused_sender_applies_a_new_rule_to_all_its_flows(lab: Lab, mode: str) 
         namespace.run_ip("route add blackhole 192.0.2.1")
     client.resume()
     events = [cluster.wait_for_outcome(index).event for index in indices]
-    require_promise("confirmed" not in events, f"outcomes on a prohibited route: {events}")
-    lab.check_undelivered(indices)
+    cluster.check_promises(allow_failures=True)
+    # A message can be delivered and then fail.
+    delivered = [index for index in indices if cluster.record.receivers[index]]
+    require_promise(
+        not delivered and "confirmed" not in events, f"on a prohibited route: {delivered=}, {events=}"
+    )
 
 
 @pytest.mark.usefixtures("raise_priority")
