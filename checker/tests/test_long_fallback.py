@@ -89,9 +89,7 @@ def test_attached_clients_stream_passes_an_mtu_black_hole(lab: Lab) -> None:
     require_promise(outcome.event == "confirmed", f"3000 bytes: {outcome}")
 
 
-@expect_failure("reverse-traffic-defeats-mss-limit", is_race=True)
 def test_stream_with_reverse_traffic_passes_an_mtu_black_hole(lab: Lab) -> None:
-    """It passes if the server redials first."""
     network, cluster = lab.create_network(), lab.cluster
     for host in network.hosts:
         host.set_offloads("tso off gso off gro off")
@@ -106,4 +104,4 @@ def test_stream_with_reverse_traffic_passes_an_mtu_black_hole(lab: Lab) -> None:
         cluster.run_for(0.05)
     outcome = cluster.wait_for_outcome(index)
     cluster.check_promises(allow_failures=True)
-    require_promise(outcome.event == "confirmed", f"3000 bytes: {outcome}")
+    assert outcome.event == "confirmed", outcome

@@ -519,10 +519,13 @@ impl Dialer {
                 self.fallback.handle_unusable_flow();
             }
         }
-        // Either side may notice the stall first.
         let is_stalled_stream = path.kind == PathKind::Tcp
-            && matches!(loss, PathLoss::Stalled | PathLoss::ResetByPeer)
-            && now >= path.received_at + STALL_NS;
+            && match loss {
+                PathLoss::Stalled => now >= path.received_at + STALL_NS,
+                // The peer may notice the stall first, and its own bytes may still arrive.
+                PathLoss::ResetByPeer => now >= path.opened_at + STALL_NS,
+                _ => false,
+            };
         (self.fallback).count_stream_stall(is_stalled_stream, now < path.opened_at + EARLY_LOSS_NS);
         if path.is_initiator && (!is_orderly || loss == PathLoss::Rejected(Rejection::Retry)) {
             // The peer may have messages for this side and no way to dial it.

@@ -691,6 +691,24 @@ fn redial_after_a_reset_waits_for_the_queued_packets_of_the_flow() {
 }
 
 #[test]
+fn mss_is_limited_after_the_peer_has_reset_two_streams_on_which_it_was_sending() {
+    for (lifetime_ms, is_limit_expected) in [(100, false), (700, true), (5000, false)] {
+        let mut fixture = Fixture::new();
+        for _ in 0..2 {
+            let (mut path, loss) = (
+                fixture.open_path(PathKind::Tcp, true),
+                PathLoss::ResetByPeer,
+            );
+            fixture.now += lifetime_ms * MILLISECOND;
+            path.received_at = fixture.now;
+            (fixture.dialer).handle_path_lost(fixture.now, path, loss, &mut fixture.random);
+        }
+        let has_limit = fixture.plan_dial().mss_limit.is_some();
+        assert_eq!(has_limit, is_limit_expected, "lifetime_ms = {lifetime_ms}");
+    }
+}
+
+#[test]
 fn mss_is_limited_only_after_a_replacement_stream_has_stalled_at_once() {
     let mut fixture = Fixture::new();
     for (index, (lifetime_ms, has_outage, is_limit_expected)) in [
