@@ -6,7 +6,6 @@ import pytest
 from test_host_names import build_resolver_wrapper
 
 from tframe_checker.daemon import Daemon, ReattachingRecord
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import PORT
@@ -52,13 +51,16 @@ def wait_for_event(lab: Lab, process: PipeProcess, value: str, count: int = 1) -
     )
 
 
-def test_chosen_address_of_a_receiver_is_fenced_after_the_daemon_restarts(lab: Lab) -> None:
+@pytest.mark.parametrize("is_by_name", [False, True], ids=["by_address", "by_name_with_other_ingress"])
+def test_chosen_address_of_a_receiver_is_fenced_after_the_daemon_restarts(lab: Lab, is_by_name: bool) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     cluster.record = ReattachingRecord()
     sender_host, inside_host, other_host = network.hosts
-    forwarded_address = f"{sender_host.gateway}:{PORT + 1}"
+    # The sender sees the receiver's connections come from `sender_host.gateway`.
+    ingress_ip = inside_host.gateway if is_by_name else sender_host.gateway
+    forwarded_address = f"{ingress_ip}:{PORT + 1}"
     network.enable_masquerading(inside_host)
-    rule = f"ip daddr {sender_host.gateway} tcp dport {PORT + 1} dnat to {inside_host.address}:{PORT}"
+    rule = f"ip daddr {ingress_ip} tcp dport {PORT + 1} dnat to {inside_host.address}:{PORT}"
     network.set_rules("forwarding", rule, hook="prerouting priority dstnat")
     daemon = Daemon(lab, sender_host)
     predecessor = daemon.start_client("client")
@@ -66,7 +68,10 @@ def test_chosen_address_of_a_receiver_is_fenced_after_the_daemon_restarts(lab: L
         "receiver", inside_host, has_default_name=True, config=f'advertised_address = "{forwarded_address}"'
     )
     lab.check_delivery(receiver, by_address(predecessor), predecessor)
-    lab.check_delivery(predecessor, by_address(receiver)._replace(to=forwarded_address), receiver)
+    wait_for_event(lab, predecessor, "connected")
+    name = next(event["name"] for event in predecessor.events if "connected" in event.values())
+    destination = by_address(receiver)._replace(to=name if is_by_name else forwarded_address)
+    lab.check_delivery(predecessor, destination, receiver)
     for restart_count in (1, 2):
         daemon.kill()
         daemon.start()
@@ -167,7 +172,6 @@ def test_released_client_stays_framed_after_the_daemon_restarts(lab: Lab, step: 
     cluster.check_promises(allow_failures=True)
 
 
-@expect_failure("default-named-client-fails-sends-by-name")
 def test_default_named_servers_send_by_name_waits_for_the_next_daemon(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     cluster.record = ReattachingRecord()
@@ -186,5 +190,24 @@ def test_default_named_servers_send_by_name_waits_for_the_next_daemon(lab: Lab) 
     cluster.run_for(0.5)
     client.resume()
     outcome = cluster.wait_for_outcome(index)
-    require_promise(outcome.detail != "unreachable", "the send has not waited for the client's redial")
     assert outcome.event == "confirmed", outcome
+
+
+@pytest.mark.parametrize("is_first_initiator", [True, False], ids=["first_path", "later_path"])
+def test_default_named_client_redials_after_the_daemon_restarts(lab: Lab, is_first_initiator: bool) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    config = f'daemon = "{daemon.socket_path}"'
+    client = cluster.start_process("client", daemon.host, has_default_name=True, config=config)
+    server = cluster.start_process("server", network.hosts[1])
+    sender, receiver = (client, server) if is_first_initiator else (server, client)
+    lab.check_delivery(sender, by_address(receiver), receiver)
+    network.set_rules("one_way", f"ip saddr {server.host.address} tcp flags & (syn | ack) == syn drop")
+    if not is_first_initiator:
+        cluster.run_pipe_command(client, command="reconnect")
+    lab.check_delivery(client, by_name(server), server)
+    daemon.drain()
+    daemon.start()
+    wait_for_event(lab, client, "reattached")
+    lab.check_delivery(client, by_name(server), server)

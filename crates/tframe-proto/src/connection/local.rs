@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashlink::{LinkedHashMap, LinkedHashSet};
+use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 use super::fence_checks::{FenceDial, MAX_FENCE_DIALS};
@@ -229,7 +229,12 @@ pub enum FenceRecord {
     /// A peer that has reported a successor of this process.
     Peer(FencedPeer),
     /// An address that the application has chosen, directly or by a peer's name.
-    Destination(SocketAddr),
+    Destination {
+        /// The chosen address, or the one that the chosen peer advertises.
+        address: SocketAddr,
+        /// Whether the choice has led to a default-named peer that advertises `address`.
+        is_advertised: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -248,10 +253,11 @@ pub struct LocalIdentity {
     fences: LinkedHashMap<Fence, FenceTimes, FxBuildHasher>,
     /// Those that `take_new_fence` has not returned.
     new_fences: VecDeque<FencedPeer>,
-    /// The addresses that the application has chosen, oldest first.
-    destinations: LinkedHashSet<SocketAddr, FxBuildHasher>,
+    /// The addresses that the application has chosen, oldest first, each with the
+    /// `is_advertised` of [`FenceRecord::Destination`].
+    destinations: LinkedHashMap<SocketAddr, bool, FxBuildHasher>,
     /// Those that `take_new_fence` has not returned.
-    new_destinations: VecDeque<SocketAddr>,
+    new_destinations: VecDeque<(SocketAddr, bool)>,
 }
 
 impl LocalIdentity {
@@ -267,7 +273,7 @@ impl LocalIdentity {
             epoch: 0,
             fences: LinkedHashMap::default(),
             new_fences: VecDeque::new(),
-            destinations: LinkedHashSet::default(),
+            destinations: LinkedHashMap::default(),
             new_destinations: VecDeque::new(),
         }
     }
@@ -332,22 +338,38 @@ impl LocalIdentity {
         self.epoch
     }
 
-    pub fn record_destination(&mut self, address: SocketAddr) {
-        if !is_default_name(&self.name, self.incarnation) && self.insert_destination(address) {
+    /// Adds a [`FenceRecord::Destination`].
+    pub fn record_destination(&mut self, address: SocketAddr, is_advertised: bool) {
+        if !is_default_name(&self.name, self.incarnation)
+            && self.insert_destination(address, is_advertised)
+        {
             if self.new_destinations.len() == MAX_DESTINATIONS {
                 self.new_destinations.pop_front();
             }
-            self.new_destinations.push_back(address);
+            self.new_destinations.push_back((address, is_advertised));
         }
     }
 
-    /// Returns whether `address` is new.
-    fn insert_destination(&mut self, address: SocketAddr) -> bool {
-        let is_new = self.destinations.insert(address);
+    /// Records whether a destination's dial has reached a default-named peer that advertises it.
+    pub fn record_answer(&mut self, hellos: &HelloPair) {
+        if let Some(address) = hellos.get_remote_location().get_advertised_address()
+            && hellos.was_dialled(address)
+            && is_default_name(&hellos.remote.name, hellos.remote.incarnation)
+            && self.destinations.contains_key(&address)
+        {
+            self.record_destination(address, true);
+        }
+    }
+
+    /// Returns whether `address` is new, or `is_advertised` for the first time.
+    fn insert_destination(&mut self, address: SocketAddr, is_advertised: bool) -> bool {
+        let previous = self.destinations.get(&address).copied();
+        let is_advertised = is_advertised || previous == Some(true);
+        self.destinations.insert(address, is_advertised);
         if self.destinations.len() > MAX_DESTINATIONS {
             self.destinations.pop_front();
         }
-        is_new
+        previous != Some(is_advertised)
     }
 
     /// Records that the peer, which has answered at `dialled_addresses`, knows a successor of this
@@ -397,17 +419,21 @@ impl LocalIdentity {
     }
 
     pub fn take_new_fence(&mut self) -> Option<FenceRecord> {
-        (self
-            .new_destinations
-            .pop_front()
-            .map(FenceRecord::Destination))
-        .or_else(|| self.new_fences.pop_front().map(FenceRecord::Peer))
+        (self.new_destinations.pop_front())
+            .map(|(address, is_advertised)| FenceRecord::Destination {
+                address,
+                is_advertised,
+            })
+            .or_else(|| self.new_fences.pop_front().map(FenceRecord::Peer))
     }
 
     pub fn restore_fence(&mut self, record: FenceRecord) {
         match record {
             FenceRecord::Peer(peer) => self.insert_fence(peer),
-            FenceRecord::Destination(address) => _ = self.insert_destination(address),
+            FenceRecord::Destination {
+                address,
+                is_advertised,
+            } => _ = self.insert_destination(address, is_advertised),
         }
     }
 
@@ -460,26 +486,28 @@ impl LocalIdentity {
         if !is_default_name(name, peer.id) {
             return Vec::new();
         }
-        let addresses = self
-            .fences
-            .iter()
-            .rev()
-            .filter_map(|(fence, times)| match *fence {
-                Fence::Translated(address)
-                    if times.covers_start(peer.start, CLOCK_RATE_DIVISOR) =>
+        let dials = self.fences.iter().rev().filter_map(|(fence, times)| {
+            let address = match *fence {
+                Fence::Translated(address) => address,
+                // Any peer can advertise any host, so a dial there needs the application's choice.
+                Fence::Advertised(address)
+                    if self.destinations.get(&address) == Some(&true)
+                        && !self.fences.contains_key(&Fence::Translated(address)) =>
                 {
-                    Some(FenceDial {
-                        address,
-                        // A stranger's silent address must not lock out the peers at other IP addresses.
-                        // The lease's allowance for drift would soon lock out earlier peers too.
-                        requires_answer: (self.destinations.contains(&address)
-                            || address.ip() == peer.location.observed_ip)
-                            && times.covers_start(peer.start, AGE_DRIFT_DIVISOR),
-                    })
+                    address
                 }
-                _ => None,
-            });
-        addresses.take(MAX_FENCE_DIALS).collect()
+                _ => return None,
+            };
+            (times.covers_start(peer.start, CLOCK_RATE_DIVISOR)).then(|| FenceDial {
+                address,
+                // A stranger's silent address must not lock out the peers at other IP addresses.
+                // The lease's allowance for drift would soon lock out earlier peers too.
+                requires_answer: (self.destinations.contains_key(&address)
+                    || address.ip() == peer.location.observed_ip)
+                    && times.covers_start(peer.start, AGE_DRIFT_DIVISOR),
+            })
+        });
+        dials.take(MAX_FENCE_DIALS).collect()
     }
 }
 

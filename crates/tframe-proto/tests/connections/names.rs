@@ -2,7 +2,7 @@
 
 use tframe_proto::{Destination, FailureReason, Nanos};
 
-use crate::network::{BIND_FRAME, MICROSECOND, MILLISECOND, Network, SECOND, get_address};
+use crate::network::{BIND_FRAME, MICROSECOND, MILLISECOND, Network, Outcome, SECOND, get_address};
 
 const PUBLIC_HOST: u8 = 100;
 
@@ -398,30 +398,146 @@ fn superseded_sender_is_refused_once_a_silent_advertised_port_moves() {
     assert!(outcome.is_err(), "the replacement has delivered");
 }
 
-/// See `journal/bug-other-ingress-address-admits-replacement.md`.
-#[test]
-#[should_panic(expected = "the replacement has delivered")]
-fn silent_port_refuses_the_replacement_of_a_receiver_with_another_source_address() {
-    let mut network = Network::default();
-    let receiver = start_translated_process(&mut network, 1);
-    network.processes[receiver].source_address = get_address(PUBLIC_HOST + 2);
+/// Starts a default-named receiver that advertises `PUBLIC_HOST`, and dials from `source_host`.
+fn start_receiver_with_source(network: &mut Network, source_host: u8) -> usize {
+    let receiver = start_translated_process(network, 1);
+    network.processes[receiver].source_address = get_address(source_host);
     network.forwarded_address = Some((get_address(PUBLIC_HOST), receiver));
-    let predecessor = network.start_process("shard", 2);
-    assert_eq!(network.send_to_host(receiver, 2), Ok(()));
-    let name = tframe_proto::format_default_name(get_address(1), receiver as u64 + 1);
-    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
-    assert_eq!(outcome, Ok(()));
-    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    receiver
+}
+
+/// Sends to the default name of the process with index `receiver`, which runs on `host`.
+fn send_to_default_name(
+    network: &mut Network,
+    sender: usize,
+    receiver: usize,
+    host: u8,
+) -> Outcome {
+    let name = tframe_proto::format_default_name(get_address(host), receiver as u64 + 1);
+    network.send_message(sender, Destination::Name(&name), SECOND)
+}
+
+/// Replaces `receiver` with a process at other addresses, which connects to `predecessor` while
+/// `PUBLIC_HOST` is in `port_state`. Returns the outcome of a send to it once it has that port.
+fn send_to_replacement(
+    network: &mut Network,
+    predecessor: usize,
+    receiver: usize,
+    port_state: &str,
+) -> Outcome {
     network.kill_process(receiver);
     let replacement = network.start_process_with("", 9, |config| {
         config.advertised_address = Some(get_address(PUBLIC_HOST + 1))
     });
     network.processes[replacement].source_address = get_address(PUBLIC_HOST + 1);
+    let moved_address = Some((get_address(PUBLIC_HOST), replacement));
+    match port_state {
+        "silent" => network.processes[receiver].is_partitioned = true,
+        "closed" => network.forwarded_address = None,
+        _ => network.forwarded_address = moved_address,
+    }
     _ = network.send_to_host(replacement, 2);
-    network.forwarded_address = Some((get_address(PUBLIC_HOST), replacement));
-    let name = tframe_proto::format_default_name(get_address(9), replacement as u64 + 1);
-    let outcome = network.send_message(predecessor, Destination::Name(&name), SECOND);
+    network.forwarded_address = moved_address;
+    send_to_default_name(network, predecessor, replacement, 9)
+}
+
+/// See `journal/bug-other-ingress-address-admits-replacement.md`.
+#[test]
+fn silent_port_refuses_the_replacement_of_a_receiver_with_another_source_address() {
+    for source_host in [PUBLIC_HOST + 2, 1] {
+        for port_state in ["silent", "closed", "moved"] {
+            let mut network = Network::default();
+            let receiver = start_receiver_with_source(&mut network, source_host);
+            let predecessor = network.start_process("shard", 2);
+            assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+            assert_eq!(
+                send_to_default_name(&mut network, predecessor, receiver, 1),
+                Ok(())
+            );
+            supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+            let unrelated = network.start_process("", 5);
+            assert_eq!(network.send_to_host(unrelated, 2), Ok(()));
+            assert!(
+                send_to_replacement(&mut network, predecessor, receiver, port_state).is_err(),
+                "the replacement has delivered: source_host is {source_host}, the port is {port_state}"
+            );
+        }
+    }
+}
+
+#[test]
+fn next_engine_refuses_the_replacement_of_a_receiver_with_another_source_address() {
+    for is_by_name in [false, true] {
+        let mut network = Network::default();
+        let receiver = start_receiver_with_source(&mut network, PUBLIC_HOST + 2);
+        let previous = network.start_process("shard", 2);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        let outcome = match is_by_name {
+            true => send_to_default_name(&mut network, previous, receiver, 1),
+            false => network.send_to_host(previous, PUBLIC_HOST),
+        };
+        assert_eq!(outcome, Ok(()));
+        network.kill_process(previous);
+        let predecessor = network.start_process("shard", 2);
+        while let Some(record) = network.processes[previous].engine.take_new_fence() {
+            network.processes[predecessor].engine.restore_fence(record);
+        }
+        network.run_for(SECOND);
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        assert!(
+            send_to_replacement(&mut network, predecessor, receiver, "silent").is_err(),
+            "the replacement has delivered: is_by_name is {is_by_name}"
+        );
+    }
+}
+
+/// See `journal/bug-other-ingress-address-admits-replacement.md`.
+#[test]
+#[should_panic(expected = "the replacement has delivered")]
+fn moved_port_refuses_the_replacement_of_an_unchosen_receiver_with_another_source_address() {
+    let mut network = Network::default();
+    let receiver = start_receiver_with_source(&mut network, PUBLIC_HOST + 2);
+    let predecessor = network.start_process("shard", 2);
+    assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+    supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+    let outcome = send_to_replacement(&mut network, predecessor, receiver, "moved");
     assert!(outcome.is_err(), "the replacement has delivered");
+}
+
+#[test]
+fn advertised_address_is_dialled_only_if_it_is_chosen_and_allowed() {
+    for (is_chosen, is_allowed) in [(true, true), (true, false), (false, true)] {
+        let mut network = Network::default();
+        let receiver = start_receiver_with_source(&mut network, 20);
+        let predecessor = network.start_process_with("shard", 2, |config| {
+            let subnet = if is_allowed {
+                "192.0.2.0/24"
+            } else {
+                "192.0.2.0/26"
+            };
+            config.allowed_subnets = vec![subnet.parse().unwrap()];
+        });
+        assert_eq!(network.send_to_host(receiver, 2), Ok(()));
+        if is_chosen {
+            assert_eq!(
+                send_to_default_name(&mut network, predecessor, receiver, 1),
+                Ok(())
+            );
+        }
+        supersede_shard(&mut network, predecessor, PUBLIC_HOST);
+        let unrelated = network.start_process("", 5);
+        let outcome = network.send_to_host(unrelated, 2);
+        let syn_count = network.processes[predecessor]
+            .engine
+            .get_counters()
+            .syns_sent;
+        assert_eq!(
+            (syn_count > 0, outcome.is_ok()),
+            (is_chosen && is_allowed, is_allowed),
+            "is_chosen is {is_chosen}, is_allowed is {is_allowed}"
+        );
+    }
 }
 
 /// Lets `choose` name a receiver that has dialled the sender, and then replaces it at another IP address.

@@ -33,8 +33,8 @@ use crate::poller::{RARE_POLL_NS, RENEWAL_TIMEOUT_NS};
 
 /// The default of `max_peers`.
 const MAX_DIALLED_PEERS: usize = 1 << 15;
-/// As many chosen addresses as an engine remembers.
-const MAX_DESTINATIONS: usize = 1 << 16;
+/// Two records for each chosen address that an engine remembers.
+const MAX_DESTINATIONS: usize = 1 << 17;
 
 /// How often a thread that does not sleep makes the system call for the listener and the control socket.
 const SOCKET_INTERVAL_NS: Nanos = 100_000;
@@ -84,8 +84,8 @@ pub(super) struct Connection {
     arena: Arena,
     /// Those that this engine has learned.
     pub(super) fences: Vec<FencedPeer>,
-    /// The addresses that the application has chosen on any engine, oldest first.
-    pub(super) destinations: VecDeque<SocketAddr>,
+    /// The fields of each [`FenceRecord::Destination`] of any engine, oldest first.
+    pub(super) destinations: VecDeque<(SocketAddr, bool)>,
     /// The addresses that the next engine must redial, each with whether this endpoint is behind NAT.
     pub(super) dialled_peers: BTreeMap<SocketAddr, bool>,
     pub(super) forced_peers: ForcedPeers,
@@ -312,11 +312,14 @@ impl Connection {
             Notice::Backlog(has_backlog) => self.has_backlog = has_backlog,
             Notice::Fence(record) => match *record {
                 FenceRecord::Peer(peer) => self.fences.push(peer),
-                FenceRecord::Destination(address) => {
+                FenceRecord::Destination {
+                    address,
+                    is_advertised,
+                } => {
                     if self.destinations.len() == MAX_DESTINATIONS {
                         self.destinations.pop_front();
                     }
-                    self.destinations.push_back(address);
+                    self.destinations.push_back((address, is_advertised));
                 }
             },
             Notice::Dialled {

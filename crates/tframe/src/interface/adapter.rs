@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tframe_proto::{
     Delivery, DialledPeer, Engine, Event, FailureReason, Handler, Message, MessageId, MessageKind,
-    MessageView, Nanos, Payload, PeerEvent, PeerId, PeerIdentity, SendError, SendOptions,
+    MessageView, Nanos, Payload, PeerIdentity, SendError, SendOptions,
 };
 
 use super::renewals::Renewals;
@@ -58,8 +58,6 @@ pub(crate) struct Reporter {
     has_backlog: bool,
     /// Whether the current batch of commands has taken messages from the window.
     has_dequeues: bool,
-    /// The peers that have connected since `report_dialled_peers`, or `None` if that is never called.
-    connected_peers: Option<Vec<PeerId>>,
 }
 
 impl Adapter {
@@ -78,7 +76,6 @@ impl Adapter {
             new_count: 0,
             has_backlog: false,
             has_dequeues: false,
-            connected_peers: None,
         };
         Self { commands, reporter }
     }
@@ -171,16 +168,14 @@ impl Reporter {
         }
     }
 
-    /// Reports those peers of the `Connected` events since the last call that a later engine must redial.
+    /// Reports the peers that the engine has dialled since the last call, which a later engine must redial.
     #[inline]
     pub(crate) fn report_dialled_peers(&mut self, engine: &mut Engine) {
-        while let Some(peer) = self.connected_peers.get_or_insert_default().pop() {
-            if let Some(peer) = engine.find_dialled_peer(peer) {
-                self.report_notice(Notice::Dialled {
-                    address: peer.address,
-                    is_behind_nat: peer.is_behind_nat,
-                });
-            }
+        while let Some(peer) = engine.take_dialled_peer() {
+            self.report_notice(Notice::Dialled {
+                address: peer.address,
+                is_behind_nat: peer.is_behind_nat,
+            });
         }
     }
 
@@ -556,12 +551,7 @@ impl Handler for Reporter {
                 peer,
                 identity,
                 event,
-            } => {
-                if let (PeerEvent::Connected(_), Some(peers)) = (event, &mut self.connected_peers) {
-                    peers.push(peer);
-                }
-                Completion::Notice(Notice::Peer(peer, identity, event))
-            }
+            } => Completion::Notice(Notice::Peer(peer, identity, event)),
             event => unreachable!("no completion stands for {event:?}"),
         });
     }

@@ -111,6 +111,8 @@ pub struct Dialer {
     pub alternate_address: Option<SocketAddr>,
     pub is_behind_nat: bool,
     pub is_forced_tcp: bool,
+    /// Whether the peer has been queued for `Engine::take_dialled_peer`.
+    pub is_reported: bool,
     pub fallback: FallbackPolicy,
     pub stall_wait: StallWait,
     pub redial: RedialPolicy,
@@ -155,6 +157,7 @@ impl Dialer {
             alternate_address: None,
             is_behind_nat: false,
             is_forced_tcp: false,
+            is_reported: false,
             fallback: FallbackPolicy::default(),
             stall_wait: StallWait::default(),
             redial: RedialPolicy::default(),

@@ -17,7 +17,7 @@ impl Registry {
 
     /// Like `find_address`, for an address that the application has chosen.
     pub fn resolve_destination_address(&mut self, address: SocketAddr) -> Option<SubflowId> {
-        (self.find_address(address)).inspect(|_| self.local.record_destination(address))
+        (self.find_address(address)).inspect(|_| self.local.record_destination(address, false))
     }
 
     /// Like `find_name`, for a name that the application has chosen. A default name stands for the
@@ -27,10 +27,10 @@ impl Registry {
         if let Some(incumbent) =
             (self.peers.get(peer)).and_then(|peer| peer.succession.get_incumbent())
             && let Some(address) = incumbent.location.get_advertised_address()
-            && incumbent.location.get_dial_address() == Some(address)
+            && address.port() != 0
             && is_default_name(name, incumbent.id)
         {
-            self.local.record_destination(address);
+            self.local.record_destination(address, true);
         }
         Some(peer)
     }
@@ -43,7 +43,7 @@ impl Registry {
     pub fn add_address(&mut self, address: SocketAddr, engine: usize) -> Option<SubflowId> {
         let id = self.add_unaddressed_subflow(engine)?;
         self.bind_address(id, address, &mut Notices::new());
-        self.local.record_destination(address);
+        self.local.record_destination(address, false);
         Some(id)
     }
 

@@ -122,6 +122,7 @@ impl Registry {
         };
         self.fence_checks
             .record_answer(sent.recipient_address, answer.incarnation);
+        self.local.record_answer(&hellos);
         self.check_hellos(&hellos)?;
         self.assign_subflow(hellos, Some(dialer), engine)
     }

@@ -328,6 +328,12 @@ impl Engine {
         dialer.is_behind_nat = self.config.advertised_address.is_none()
             && hellos.remote.recipient_address.ip() != self.config.address.ip();
         dialer.handle_path_opened(now, &path, &mut self.random);
+        if let Some(peers) = &mut self.control.dialled_peers
+            && path.is_initiator()
+            && !std::mem::replace(&mut dialer.is_reported, true)
+        {
+            peers.push(admission.peer);
+        }
         let keepalive_ns = match (path.is_initiator(), dialer.is_behind_nat) {
             (true, true) => NAT_KEEPALIVE_NS,
             (true, false) => KEEPALIVE_NS,

@@ -327,8 +327,12 @@ impl Engine {
         }
     }
 
-    /// Dials `address` without a message, so that the registry learns who answers there.
+    /// Dials `address` without a message, so that the registry learns who answers there. An address
+    /// that is not allowed gets no dial, and so never answers.
     pub(super) fn verify_address(&mut self, now: Nanos, address: SocketAddr) -> Option<()> {
+        if !self.is_ip_allowed(address.ip()) {
+            return None;
+        }
         let verifier = self
             .group
             .with_registry(|registry| registry.add_unaddressed_subflow(self.index))?;

@@ -29,7 +29,7 @@ use crate::connection::{SecretGenerator, StallCanary, is_default_name};
 use crate::event::SubflowId;
 use crate::path::Path;
 use crate::timeouts::START_DELAY_NS;
-use crate::{Action, Config, Nanos, PeerStatus};
+use crate::{Action, Config, Nanos, PeerId, PeerStatus};
 
 /// An engine's handshakes, claim probes, socket operations and shutdown. The registry that they
 /// consult belongs to the group.
@@ -54,6 +54,8 @@ pub(super) struct ControlPlane {
     pub binding_guard: Arc<()>,
     pub drain_check_at: Nanos,
     pub budget_check_at: Nanos,
+    /// The peers that `take_dialled_peer` has not returned, or `None` if that is never called.
+    pub dialled_peers: Option<Vec<PeerId>>,
 }
 
 impl ControlPlane {
@@ -81,6 +83,7 @@ impl ControlPlane {
             binding_guard: Arc::default(),
             drain_check_at: Nanos::MAX,
             budget_check_at: Nanos::MAX,
+            dialled_peers: None,
         }
     }
 

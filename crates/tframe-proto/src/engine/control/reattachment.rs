@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use crate::connection::is_default_name;
 use crate::engine::Engine;
 use crate::engine::group::Target;
 use crate::{Nanos, PeerId};
@@ -18,13 +17,22 @@ pub struct DialledPeer {
 }
 
 impl Engine {
-    /// Returns how to redial `peer`, if this engine has dialled it and the endpoint has an explicit name.
-    /// A default name ends with its engine, so no peer waits for it.
-    pub fn find_dialled_peer(&mut self, peer: PeerId) -> Option<DialledPeer> {
+    /// Returns the next peer to which this engine has opened a path since the first call.
+    #[inline]
+    pub fn take_dialled_peer(&mut self) -> Option<DialledPeer> {
+        loop {
+            let peer = self.control.dialled_peers.get_or_insert_default().pop()?;
+            if let Some(peer) = self.find_dialled_peer(peer) {
+                return Some(peer);
+            }
+        }
+    }
+
+    /// Returns how to redial `peer`, if this engine has opened the last path of its preferred subflow.
+    fn find_dialled_peer(&mut self, peer: PeerId) -> Option<DialledPeer> {
         let id = self.group.find_peer_subflow(peer)?;
         let dialer = &self.data.subflows.find(id)?.dialer;
-        let is_named = !is_default_name(&self.config.name, self.config.incarnation);
-        (is_named && dialer.was_initiator()).then_some(DialledPeer {
+        dialer.was_initiator().then_some(DialledPeer {
             address: dialer.address?,
             is_behind_nat: dialer.is_behind_nat,
         })

@@ -56,7 +56,7 @@ pub(crate) struct AttachedPoller {
     /// Those that the previous engines have learned.
     fences: VecDeque<FencedPeer>,
     /// The `destinations` of the last connection, until there is another.
-    destinations: VecDeque<SocketAddr>,
+    destinations: VecDeque<(SocketAddr, bool)>,
     /// The `dialled_peers` of the last connection, until there is another.
     dialled_peers: BTreeMap<SocketAddr, bool>,
     sends: OpenSends,
@@ -327,11 +327,8 @@ impl AttachedPoller {
                 == Ok(true)
             {}
             self.history.attach_count += 1;
-            // An endpoint with a default name does not redial its peers.
-            if self.config.name.is_some() {
-                self.sends
-                    .await_names(read_clock(), connection.list_peer_names());
-            }
+            self.sends
+                .await_names(read_clock(), connection.list_peer_names());
             self.dialled_peers = connection.dialled_peers;
             self.forced_peers = connection.forced_peers;
             self.destinations = connection.destinations;
@@ -369,7 +366,12 @@ impl AttachedPoller {
             .forced_peers
             .configure_engine(&mut connection.commands);
         connection.destinations = std::mem::take(&mut self.destinations);
-        let destinations = (connection.destinations.iter().copied()).map(FenceRecord::Destination);
+        let destinations = (connection.destinations.iter()).map(|&(address, is_advertised)| {
+            FenceRecord::Destination {
+                address,
+                is_advertised,
+            }
+        });
         for record in (self.fences.iter().cloned().map(FenceRecord::Peer)).chain(destinations) {
             (connection.commands).push(Command::RestoreFence(record.into()));
         }
