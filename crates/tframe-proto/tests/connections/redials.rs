@@ -446,3 +446,23 @@ fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
     );
     assert_eq!(outcome, Ok(()));
 }
+
+/// See `journal/bug-nat-client-stops-redialling-backend.md`.
+#[test]
+#[should_panic(expected = "no redial after a partition of 3 s")]
+fn undialable_client_redials_its_backend_after_a_partition() {
+    for partition_s in [0, 3] {
+        let mut network = Network::default();
+        let [_, backend, _] = start_balanced_client(&mut network);
+        network.processes[backend].is_partitioned = true;
+        network.run_for(partition_s * SECOND);
+        network.processes[backend].is_partitioned = false;
+        network.run_for(SECOND);
+        let outcome = network.send_message(backend, Destination::Name("client"), 10 * SECOND);
+        assert_eq!(
+            outcome,
+            Ok(()),
+            "no redial after a partition of {partition_s} s"
+        );
+    }
+}
