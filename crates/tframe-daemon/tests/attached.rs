@@ -5,12 +5,17 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tframe::{
-    Config, Endpoint, Event, FailureReason, Limits, Message, Poller, SendError, SendOptions,
+    Config, Endpoint, Event, FailureReason, Limits, Message, PeerChanges, PeerEvent, Poller,
+    SendError, SendOptions,
 };
 use tframe_daemon::Daemon;
 
 const ADDRESS: &str = "127.0.0.1:0";
 const TIMEOUT: Duration = Duration::from_secs(10);
+const LONG_OPTIONS: SendOptions = SendOptions {
+    tag: 0,
+    timeout_ns: 6 * TIMEOUT.as_nanos() as u64,
+};
 
 fn create_embedded_config() -> Config {
     Config {
@@ -398,15 +403,180 @@ fn handlers_send_to_a_late_reader_of_the_same_daemon_waits_for_the_next_daemon()
     receipt.wait().unwrap();
 }
 
+#[test]
+fn kept_send_is_not_delivered_if_its_sender_shuts_down_during_a_drain() {
+    let mut host = Host::start();
+    let mut server = host.bind_poller();
+    let [client, receiver] = [(); 2].map(|()| bind_embedded_endpoint());
+    let mut changes = client.subscribe_to_peers();
+    let call = client.call(server.get_info().address, b"").unwrap();
+    let request = wait_for_message(&mut server);
+    host.daemon.as_mut().unwrap().begin_drain(6 * TIMEOUT);
+    wait_until("start of the drain", || {
+        server.poll();
+        has_closing_event(&mut changes)
+    });
+    // The daemon asks for the kept sends, and the server reads that only after its engine has closed.
+    delay_poll(&mut server, Duration::from_millis(300));
+    (server.send(receiver.get_info().address, b"kept", LONG_OPTIONS)).unwrap();
+    server.reply(request.id, b"reply", LONG_OPTIONS).unwrap();
+    let caller = std::thread::spawn(move || call.wait());
+    delay_poll(&mut server, Duration::from_millis(200));
+    server.shut_down(6 * TIMEOUT);
+    delay_poll(&mut server, Duration::from_millis(300));
+    let mut failures = Vec::new();
+    wait_until("end of the shutdown", || {
+        server.poll();
+        while let Some(event) = server.poll_event() {
+            if let Event::Failed {
+                reason, delivery, ..
+            } = event
+            {
+                failures.push((reason, delivery));
+            }
+        }
+        server.is_closed()
+    });
+    assert_eq!(caller.join().unwrap().unwrap(), "reply");
+    assert_eq!(failures, [(FailureReason::Closed, tframe::Delivery::No)]);
+    assert!(receiver.try_recv().is_none());
+}
+
+#[test]
+fn send_that_precedes_a_drain_reaches_a_client_of_the_same_daemon() {
+    let mut host = Host::start();
+    let (mut sender, receiver) = (host.bind_poller(), host.bind_endpoint());
+    // A message shows that a worker has the sender.
+    let client = bind_embedded_endpoint();
+    let _receipt = client.send(sender.get_info().address, b"").unwrap();
+    wait_for_message(&mut sender);
+    let daemon = host.daemon.as_mut().unwrap();
+    daemon.begin_drain(6 * TIMEOUT);
+    delay_poll(&mut sender, Duration::from_millis(100));
+    (sender.send(receiver.get_info().address, b"local", LONG_OPTIONS)).unwrap();
+    // This poll starts the sender's drain, and the dial needs further ones.
+    sender.poll();
+    delay_poll(&mut sender, Duration::from_millis(300));
+    wait_until("delivery of the send", || {
+        sender.poll();
+        (receiver.try_recv()).is_some_and(|message| message.data == "local")
+    });
+    let event = wait_for_event(&mut sender);
+    assert!(matches!(event, Event::Confirmed { .. }), "{event:?}");
+    wait_until("end of the drain", || {
+        sender.poll();
+        !daemon.has_clients()
+    });
+}
+
+/// See journal/bug-nested-call-waits-one-second.md.
+#[test]
+#[should_panic(expected = "the nested call waits for the end of its peer's unavailability")]
+fn nested_call_follows_the_previous_one_promptly_during_a_drain() {
+    let mut host = Host::start();
+    let [proxy, backend] = [(); 2].map(|()| host.bind_endpoint().with_timeout(6 * TIMEOUT));
+    let (_client, _call, _request) = start_call(&proxy);
+    let first_call = proxy.call(backend.get_info().address, b"first").unwrap();
+    let first_request = backend.recv_timeout(TIMEOUT).unwrap();
+    begin_drain_of_peers(&mut host, [&proxy, &backend]);
+    let _second_call = proxy.call(backend.get_info().address, b"second").unwrap();
+    let start = Instant::now();
+    backend.reply(&first_request, b"").unwrap();
+    first_call.wait().unwrap();
+    assert_eq!(backend.recv_timeout(TIMEOUT).unwrap().data, "second");
+    let delay = start.elapsed();
+    host.daemon = None;
+    assert!(
+        delay < Duration::from_millis(900),
+        "the nested call waits for the end of its peer's unavailability: {delay:?}"
+    );
+}
+
+/// See journal/bug-nested-call-deadlocks-drain.md.
+#[test]
+#[should_panic(expected = "the callback waits for the call that depends on it")]
+fn handler_calls_its_caller_back_during_the_daemons_drain() {
+    let mut host = Host::start();
+    let [caller, server] = [(); 2].map(|()| host.bind_endpoint().with_timeout(6 * TIMEOUT));
+    let _call = caller.call(server.get_info().address, b"outer").unwrap();
+    let _request = server.recv_timeout(TIMEOUT).unwrap();
+    begin_drain_of_peers(&mut host, [&caller, &server]);
+    let callback = server.call(caller.get_info().address, b"inner").unwrap();
+    // A prompt failure would let the handler answer too.
+    let mut callback = std::pin::pin!(callback);
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    std::thread::sleep(Duration::from_secs(2));
+    let has_progress =
+        caller.try_recv().is_some() || callback.as_mut().poll(&mut context).is_ready();
+    host.daemon = None;
+    assert!(
+        has_progress,
+        "the callback waits for the call that depends on it"
+    );
+}
+
+/// See journal/bug-nested-call-deadlocks-drain.md.
+#[test]
+#[should_panic(expected = "the remote handler's call waits for the end of the drain")]
+fn remote_handler_calls_another_client_of_its_callers_daemon_during_the_drain() {
+    let mut host = Host::start();
+    let [proxy, store] = [(); 2].map(|()| host.bind_endpoint().with_timeout(6 * TIMEOUT));
+    let backend = bind_embedded_endpoint();
+    let (_client, _call, _request) = start_call(&proxy);
+    let _backend_call = proxy.call(backend.get_info().address, b"").unwrap();
+    let _backend_request = backend.recv_timeout(TIMEOUT).unwrap();
+    // Only this peer shows that the store drains.
+    let (observer, call, request) = start_call(&store);
+    store.reply(&request, b"").unwrap();
+    call.wait().unwrap();
+    let mut changes = observer.subscribe_to_peers();
+    host.daemon.as_mut().unwrap().begin_drain(6 * TIMEOUT);
+    wait_until("start of the drain", || has_closing_event(&mut changes));
+    let _store_call = backend.call(store.get_info().address, b"").unwrap();
+    let request = store.recv_timeout(Duration::from_secs(2));
+    host.daemon = None;
+    request.expect("the remote handler's call waits for the end of the drain");
+}
+
+fn bind_embedded_endpoint() -> Endpoint {
+    let endpoint = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
+    endpoint.with_timeout(6 * TIMEOUT)
+}
+
+/// Keeps the engine of `poller` running for `duration`, and reads none of the daemon's messages.
+fn delay_poll(poller: &mut Poller, duration: Duration) {
+    let deadline = Instant::now() + duration;
+    loop {
+        poller.set_forced_tcp(None, false);
+        poller.flush();
+        if Instant::now() >= deadline {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn has_closing_event(changes: &mut PeerChanges) -> bool {
+    std::iter::from_fn(|| changes.try_recv().ok()).any(|change| change.event == PeerEvent::Closing)
+}
+
+/// Returns when each of the two connected `clients` knows that the other drains.
+fn begin_drain_of_peers(host: &mut Host, clients: [&Endpoint; 2]) {
+    let subscriptions = clients.map(Endpoint::subscribe_to_peers);
+    host.daemon.as_mut().unwrap().begin_drain(6 * TIMEOUT);
+    for mut changes in subscriptions {
+        wait_until("start of the drain", || has_closing_event(&mut changes));
+    }
+}
+
 /// Returns an embedded caller, its call to `server`, and the dequeued request.
 fn start_call(server: &Endpoint) -> (Endpoint, tframe::Call, tframe::Received) {
-    let client = Endpoint::bind(ADDRESS, &create_embedded_config()).unwrap();
-    let client = client.with_timeout(6 * TIMEOUT);
+    let client = bind_embedded_endpoint();
     let call = client.call(server.get_info().address, b"outer").unwrap();
     (client, call, server.recv_timeout(TIMEOUT).unwrap())
 }
 
-fn wait_until(description: &str, condition: impl Fn() -> bool) {
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(

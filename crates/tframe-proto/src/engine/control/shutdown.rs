@@ -43,7 +43,8 @@ impl Engine {
         self.control.shared_drain.is_kept_open = is_kept_open;
     }
 
-    /// Returns whether the drain has reached a time at which no peer had an open message.
+    /// Returns whether the drain has reached a time at which no peer had an open message, and no message
+    /// waited for a path.
     pub fn has_drained_peers(&self) -> bool {
         self.control.shared_drain.has_drained_peers
     }
@@ -182,7 +183,8 @@ impl Engine {
                 has_sessions = true;
                 has_senders |= match subflow.session.get_path() {
                     Some(_) => !subflow.session.is_peer_drained(),
-                    None => subflow.is_interrupted,
+                    // The dial may be for an engine that is kept open only until `has_drained_peers`.
+                    None => subflow.is_interrupted || subflow.session.has_unresolved_messages(),
                 };
                 incarnations.extend(subflow.identity.as_ref().map(|peer| peer.incarnation));
             }

@@ -395,6 +395,8 @@ impl AttachedPoller {
     fn begin_shutdown(&mut self, deadline: Nanos) {
         let deadline = deadline.min(self.shutdown_deadline.unwrap_or(Nanos::MAX));
         self.shutdown_deadline = Some(deadline);
+        let failures = self.sends.fail_unsent();
+        self.queue_failures(failures);
         match self.connection {
             Some(_) => self.push_command(Command::ShutDown { deadline }),
             None => self.detach(),
