@@ -2,6 +2,7 @@
 //! faults of processes are in `checker/tests/test_daemon.py`.
 
 use std::path::PathBuf;
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use tframe::{
@@ -502,12 +503,9 @@ fn handler_calls_its_caller_back_during_the_daemons_drain() {
     let _request = server.recv_timeout(TIMEOUT).unwrap();
     begin_drain_of_peers(&mut host, [&caller, &server]);
     let callback = server.call(caller.get_info().address, b"inner").unwrap();
-    // A prompt failure would let the handler answer too.
-    let mut callback = std::pin::pin!(callback);
-    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
     std::thread::sleep(Duration::from_secs(2));
-    let has_progress =
-        caller.try_recv().is_some() || callback.as_mut().poll(&mut context).is_ready();
+    // A prompt failure would let the handler answer too.
+    let has_progress = caller.try_recv().is_some() || is_future_ready(callback);
     host.daemon = None;
     assert!(
         has_progress,
@@ -525,17 +523,44 @@ fn remote_handler_calls_another_client_of_its_callers_daemon_during_the_drain() 
     let (_client, _call, _request) = start_call(&proxy);
     let _backend_call = proxy.call(backend.get_info().address, b"").unwrap();
     let _backend_request = backend.recv_timeout(TIMEOUT).unwrap();
-    // Only this peer shows that the store drains.
-    let (observer, call, request) = start_call(&store);
-    store.reply(&request, b"").unwrap();
-    call.wait().unwrap();
-    let mut changes = observer.subscribe_to_peers();
-    host.daemon.as_mut().unwrap().begin_drain(6 * TIMEOUT);
-    wait_until("start of the drain", || has_closing_event(&mut changes));
+    begin_drain_of_idle_client(&mut host, &store);
     let _store_call = backend.call(store.get_info().address, b"").unwrap();
     let request = store.recv_timeout(Duration::from_secs(2));
     host.daemon = None;
     request.expect("the remote handler's call waits for the end of the drain");
+}
+
+/// See journal/bug-idle-client-shut-down-waits-for-drain.md.
+#[test]
+#[should_panic(expected = "the shutdown waits for the call of another client")]
+fn idle_client_shuts_down_during_a_call_that_holds_the_daemons_drain() {
+    let mut host = Host::start();
+    let (server, idle) = (host.bind_endpoint(), host.bind_endpoint());
+    let (_client, _call, _request) = start_call(&server);
+    begin_drain_of_idle_client(&mut host, &idle);
+    let shutdown = idle.shut_down(6 * TIMEOUT);
+    std::thread::sleep(Duration::from_secs(2));
+    let is_closed = is_future_ready(shutdown);
+    host.daemon = None;
+    assert!(
+        is_closed,
+        "the shutdown waits for the call of another client"
+    );
+}
+
+fn is_future_ready(future: impl Future) -> bool {
+    let mut context = Context::from_waker(Waker::noop());
+    std::pin::pin!(future).poll(&mut context).is_ready()
+}
+
+/// Returns when `client`, which has no open message, drains.
+fn begin_drain_of_idle_client(host: &mut Host, client: &Endpoint) {
+    let (observer, call, request) = start_call(client);
+    client.reply(&request, b"").unwrap();
+    call.wait().unwrap();
+    let mut changes = observer.subscribe_to_peers();
+    host.daemon.as_mut().unwrap().begin_drain(6 * TIMEOUT);
+    wait_until("start of the drain", || has_closing_event(&mut changes));
 }
 
 fn bind_embedded_endpoint() -> Endpoint {

@@ -120,6 +120,8 @@ pub const MIN_DIAL_BACK_INTERVAL_NS: Nanos = 2 * SECOND;
 pub const DRAINING_KEEPALIVE_NS: Nanos = 100 * MILLISECOND;
 /// A draining engine checks its sessions at this interval.
 pub const DRAIN_CHECK_NS: Nanos = MILLISECOND;
+/// How long a drain admits nested sends for messages that arrived only because of its own redials.
+pub const NESTED_SENDS_EXTENSION_NS: Nanos = SECOND;
 /// The shortest idle timeout of a firewall that flows must survive.
 pub const FIREWALL_IDLE_NS: Nanos = 30 * SECOND;
 const _: () = assert!(KEEPALIVE_NS + ECHO_TIMEOUT_NS < RESPONDER_KEEPALIVE_NS);

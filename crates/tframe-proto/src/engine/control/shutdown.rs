@@ -3,7 +3,7 @@
 use crate::engine::Engine;
 use crate::path::PathLoss;
 use crate::session::Usage;
-use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS};
+use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS, NESTED_SENDS_EXTENSION_NS};
 use crate::wire::frame::Frame;
 use crate::wire::hello::Hello;
 use crate::{FailureReason, Nanos};
@@ -71,16 +71,27 @@ impl Engine {
     /// If the drain waits for a peer's messages, whose handlers may wait for sends of their own, accepts
     /// sends and stays open until the next [`shut_down`](Self::shut_down). Returns whether that has begun.
     pub fn admit_nested_sends(&mut self, now: Nanos) -> bool {
-        let has_begun = !self.control.admits_nested_sends
-            && self
-                .control
-                .shutdown_deadline
-                .is_some_and(|deadline| now < deadline)
-            && self.data.subflows.iter().any(|subflow| {
-                subflow.session.get_path().is_some()
-                    && !subflow.session.is_peer_drained()
-                    && subflow.has_open_work(now)
-            });
+        let drain = &mut self.control.shared_drain;
+        let mut has_open_work = false;
+        for subflow in self.data.subflows.iter() {
+            if subflow.session.get_path().is_some()
+                && !subflow.session.is_peer_drained()
+                && subflow.has_open_work(now)
+            {
+                has_open_work = true;
+                // A nested send that redials a finished subflow lets in the peer's queued messages. If
+                // those extended `nested_sends_until`, each round of sends would cause another.
+                if subflow.session.is_peer_closing()
+                    || !drain.finished_subflows.contains(&subflow.id)
+                {
+                    drain.nested_sends_until = now + NESTED_SENDS_EXTENSION_NS;
+                }
+            }
+        }
+        let has_begun = has_open_work
+            && now < drain.nested_sends_until
+            && !self.control.admits_nested_sends
+            && (self.control.shutdown_deadline).is_some_and(|deadline| now < deadline);
         if has_begun {
             self.control.admits_nested_sends = true;
             (self.control.shared_drain.nested_sends_since).get_or_insert(now);
@@ -155,10 +166,14 @@ impl Engine {
                 continue;
             };
 
+            let id = subflow.id;
             let is_finished = subflow.session.is_peer_drained()
                 && subflow.is_idle(now)
                 && (self.data.subflows.mark_ready(index))
                     .is_some_and(|subflow| subflow.session.verify_receipts());
+            if is_finished {
+                self.control.shared_drain.finished_subflows.insert(id);
+            }
             if (is_overdue || is_finished)
                 && let Some(path) = self.detach_path(now, index, PathLoss::Finished)
             {

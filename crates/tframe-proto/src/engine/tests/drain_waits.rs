@@ -250,3 +250,51 @@ fn nested_send_outlasts_an_outage_that_follows_its_dial() {
     pair.run_disconnected(3 * SECOND);
     assert_eq!(list_failures(&pair.events[0]), []);
 }
+
+/// Returns a pair whose side 0 drains, has answered its only call, and has then redialled side 1 for a
+/// nested send. Side 1 has made the call `queued` between those two paths.
+fn redial_finished_peer() -> (Pair, Nanos) {
+    let mut pair = create_pair();
+    let call_side_zero = |pair: &mut Pair, payload: &[u8]| {
+        let destination = crate::Destination::Name("side0");
+        (pair.engines[1].call(pair.now, destination, payload.into(), OPTIONS)).unwrap();
+        pair.run(10 * MILLISECOND);
+    };
+    call_side_zero(&mut pair, b"outer");
+    let Some(crate::Event::Message(request)) = pair.events[0].pop() else {
+        panic!("expected a request");
+    };
+    let (engine, deadline) = (&mut pair.engines[0], pair.now + 20 * SECOND);
+    engine.shut_down(pair.now, deadline);
+    assert!(engine.admit_nested_sends(pair.now));
+    (engine.reply(pair.now, request.id, b"".into(), OPTIONS)).unwrap();
+    pair.run(200 * MILLISECOND);
+    call_side_zero(&mut pair, b"queued");
+    assert!(pair.list_payloads(0).is_empty());
+    let engine = &mut pair.engines[0];
+    (engine.send(pair.now, get_address(1).into(), b"nested".into(), OPTIONS)).unwrap();
+    engine.shut_down(pair.now, deadline);
+    pair.run(200 * MILLISECOND);
+    assert!(pair.list_payloads(1).contains(&&b"nested"[..]));
+    (pair, deadline)
+}
+
+#[test]
+fn calls_that_follow_a_redial_extend_nested_sends_by_one_second() {
+    let (mut pair, deadline) = redial_finished_peer();
+    assert!(pair.engines[0].admit_nested_sends(pair.now));
+    pair.engines[0].shut_down(pair.now, deadline);
+    pair.run(SECOND);
+    assert!(!pair.engines[0].admit_nested_sends(pair.now));
+}
+
+/// See `journal/bug-released-sends-livelock-drain.md`.
+#[test]
+#[should_panic(expected = "the drain has taken a new call")]
+fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
+    let (pair, _) = redial_finished_peer();
+    assert!(
+        pair.list_payloads(0).is_empty(),
+        "the drain has taken a new call"
+    );
+}
