@@ -7,8 +7,8 @@
 
 | Drains that reach their timeout | No limit | 1 s | 0.5 s | 0 |
 | --- | --- | --- | --- | --- |
-| 16 to 48 peers | 6 of 6 | 0 of 13, at most 2.7 s | 0 of 5 | 0 of 5, at most 1.4 s |
-| 8 peers, and the handler makes a nested call | 6 of 12 | 7 of 14 | 2 of 2 | 2 of 2 |
+| 16 to 48 peers | 7 of 8 | 0 of 13, at most 2.7 s | 0 of 5 | 0 of 5, at most 1.4 s |
+| 8 peers, and the handler makes a nested call | 6 of 13 | 7 of 14 | 2 of 2 | 2 of 2 |
 
 - **Another attempt.** Limiting only the paths that the drain had dialled left 3 of 4 drains at their timeout, probably because the peers dial too.
 - **Remainder.** The queued calls still enter the drain. At 2 s or more, it fails up to 16 sends of an unrelated client with a 2 s timeout. A nested call after the limit waits for the drain's timeout. A peer would have to withhold its untransmitted messages from a draining initiator.
