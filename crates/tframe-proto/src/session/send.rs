@@ -70,12 +70,15 @@ impl Session {
         }
     }
 
-    /// Returns whether a reply to the request with `order`, or to an earlier one, has no outcome.
+    /// Returns whether a reply of `engine_index` to the request with `order`, or to an earlier one, has no outcome.
     #[cold]
-    pub fn has_reply_up_to(&self, order: RequestOrder) -> bool {
-        self.outbox
-            .iter()
-            .any(|(_, message)| message.submission.is_reply() && message.submission.order <= order)
+    pub fn has_reply_up_to(&self, order: RequestOrder, engine_index: u32) -> bool {
+        self.outbox.iter().any(|(_, message)| {
+            let submission = &message.submission;
+            submission.is_reply()
+                && submission.order <= order
+                && submission.ticket.engine == engine_index
+        })
     }
 
     /// Returns whether a queue on the way to the peer's application is too long for new short messages.

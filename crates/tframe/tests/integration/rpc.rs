@@ -491,9 +491,7 @@ fn first_calls_of_two_callers_are_answered_after_their_later_ones() {
     check_reply_to_first_calls(2, 1..70);
 }
 
-/// See `journal/bug-several-ordered-callers-deadlock.md`.
 #[test]
-#[should_panic(expected = "the reply to a first call is refused")]
 fn first_calls_of_three_callers_are_answered_after_their_later_ones() {
     check_reply_to_first_calls(3, 1..70);
 }

@@ -205,9 +205,11 @@ impl Engine {
                 return Err(successor.map_or(SendError::Unreachable, |_| SendError::PeerRestarted));
             }
         }
+        // The budget is per engine, so only this one's replies count. It cannot see them in another's subflow.
         let is_earliest_reply = || {
-            (subflow.as_ref().zip(request))
-                .is_some_and(|(subflow, request)| !subflow.session.has_reply_up_to(request.order))
+            !(subflow.as_ref().zip(request)).is_some_and(|(subflow, request)| {
+                (subflow.session).has_reply_up_to(request.order, self.index as u32)
+            })
         };
         let charge = self.delivery.send_budget.reserve(
             primary,

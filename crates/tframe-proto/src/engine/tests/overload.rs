@@ -388,6 +388,50 @@ fn replies_to_ever_earlier_requests_have_twice_the_peers_limit() {
     assert_eq!(accepted.count(), 40);
 }
 
+/// Engine 1 of the server has moved its peer to engine 0. Each engine answers four of ten calls, which fills
+/// its limit, and then `engine_index` answers an earlier call than its four.
+fn check_earliest_reply_after_a_move(engine_index: usize) {
+    let mut pair = Pair::new();
+    let mut config = (*pair.engines[1].config).clone();
+    (config.engine_count, config.limits.short_messages_per_peer) = (2, 2);
+    let mut engines = crate::Engine::create_group(config, 0);
+    let run_engines = |pair: &mut Pair, engines: &mut [crate::Engine]| {
+        for step in 0..20 {
+            std::mem::swap(&mut pair.engines[1], &mut engines[step % 2]);
+            pair.run(MILLISECOND);
+            std::mem::swap(&mut pair.engines[1], &mut engines[step % 2]);
+        }
+    };
+    start_calls(&mut pair, 0..10, 10);
+    for owner in [1, 0] {
+        run_engines(&mut pair, &mut engines);
+        engines[1 - owner].move_all_peers(owner);
+    }
+    run_engines(&mut pair, &mut engines);
+    assert_eq!(engines[0].list_peers().len(), 1);
+    let requests = list_requests(&pair);
+    pair.defers_receipts = true;
+    let reply = |engine: &mut crate::Engine, now, index: usize| {
+        engine.reply(now, requests[index], b"".into(), SendOptions::default())
+    };
+    for (engine, indices) in engines.iter_mut().zip([6..10, 1..5]) {
+        indices.for_each(|index| reply(engine, pair.now, index).unwrap());
+    }
+    run_engines(&mut pair, &mut engines);
+    let result = reply(&mut engines[engine_index], pair.now, [5, 0][engine_index]);
+    assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn earliest_reply_passes_the_limit_of_an_engine_that_has_moved_its_peer() {
+    check_earliest_reply_after_a_move(1);
+}
+
+#[test]
+fn earliest_reply_of_an_engine_ignores_the_replies_of_another() {
+    check_earliest_reply_after_a_move(0);
+}
+
 #[test]
 fn replies_and_other_sends_have_separate_budgets() {
     for are_replies_first in [true, false] {
