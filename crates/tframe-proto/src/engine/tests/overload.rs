@@ -568,7 +568,7 @@ fn shorter_messages_do_not_keep_another_peer_from_receive_memory() {
 }
 
 /// Keeps 2,048 long messages open for 8 s, from a sender that waits for capacity. The reader dequeues one
-/// per millisecond, or a quarter of that for the first `slow_duration_ms`. In order, each takes under 2.5 s.
+/// per millisecond, or a quarter of that for the first `slow_duration_ms`. In order, each takes under 4 s.
 fn check_closed_loop_of_long_messages(slow_duration_ms: u64) {
     let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; 8192]));
     pair.engines[0].connect(pair.now, get_address(1)).unwrap();
@@ -592,7 +592,7 @@ fn check_closed_loop_of_long_messages(slow_duration_ms: u64) {
             }
         }
     }
-    assert!(pair.engines[1].counters.messages_delivered > 7000);
+    assert!(pair.engines[1].counters.messages_delivered > 7500 - slow_duration_ms);
 }
 
 #[test]
@@ -603,4 +603,11 @@ fn closed_loop_of_long_messages_is_not_shed() {
 #[test]
 fn closed_loop_of_long_messages_is_not_shed_after_a_slow_start() {
     check_closed_loop_of_long_messages(500);
+}
+
+/// See `journal/bug-closed-loop-of-long-calls-is-shed.md`.
+#[test]
+#[should_panic(expected = "a send failed as Backpressure")]
+fn closed_loop_of_long_messages_is_not_shed_after_half_a_timeout_of_slow_reading() {
+    check_closed_loop_of_long_messages(2500);
 }
