@@ -7,7 +7,6 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Remainder | Evidence |
 | --- | --- |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
-| A long `_when_ready` message [still waits](bug-when-ready-starves-larger-message.md) while smaller messages to very many other peers keep the total limit full | From reading |
 
 ## Speed and features
 

@@ -105,7 +105,8 @@ impl Budget {
         list_charges: impl FnOnce() -> Charges,
     ) -> bool {
         let (mut usage, mut total) = (self.get_usage(target, list_charges), self.total);
-        if usage.get_amount(true, false) == 0 && !self.has_capacity(usage, reserved) {
+        let fits_alone = usage.has_room(&usage, &self.limits, reserved.length, false);
+        if fits_alone && !self.has_capacity(usage, reserved) {
             return false;
         }
         usage.add_message(charge.length, false);

@@ -340,14 +340,14 @@ fn create_scaled_config() -> Config {
 /// Runs a closed loop of smaller calls that fills the peer's limit, until the future of `start_large_call`
 /// has submitted its request.
 fn check_large_call_beside_smaller_ones(
-    config: &Config,
+    pair: Pair,
     start_large_call: impl AsyncFnOnce(&Endpoint, SocketAddr, Bytes),
 ) {
     let Pair {
         client,
         server,
         address,
-    } = connect_in_memory(&MemoryNetwork::new(), config);
+    } = pair;
     let [small_payload, large_payload] =
         [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
     let start_small_call = || {
@@ -389,16 +389,35 @@ fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
         create_config_for_one_message(),
         small_total,
     ] {
-        check_large_call_beside_smaller_ones(&config, async |client, address, payload| {
+        let pair = connect_in_memory(&MemoryNetwork::new(), &config);
+        check_large_call_beside_smaller_ones(pair, async |client, address, payload| {
             drop(client.call_when_ready(address, &payload).await.unwrap());
         });
     }
 }
 
+/// See `journal/bug-when-ready-starves-larger-message.md`.
+#[test]
+#[should_panic(expected = "the larger call still waits")]
+fn smaller_calls_do_not_starve_a_larger_one_while_another_peer_holds_capacity() {
+    let (network, mut config) = (MemoryNetwork::new(), create_scaled_config());
+    config.limits.long_bytes_per_peer = 2 * MAX_MESSAGE_BYTES;
+    config.limits.long_bytes = 2 * MAX_MESSAGE_BYTES;
+    let pair = connect_in_memory(&network, &config);
+    let other_server = bind_in_memory(&network, "192.0.2.3:7000", &config);
+    let payload = create_payload(0, MAX_MESSAGE_BYTES);
+    let _unanswered_call = (pair.client.with_timeout(Duration::from_secs(3600)))
+        .call(other_server.get_info().address, &payload)
+        .unwrap();
+    check_large_call_beside_smaller_ones(pair, async |client, address, payload| {
+        drop(client.call_when_ready(address, &payload).await.unwrap());
+    });
+}
+
 #[test]
 fn smaller_calls_do_not_starve_a_larger_one_of_the_tower_client() {
     check_large_call_beside_smaller_ones(
-        &create_scaled_config(),
+        connect_in_memory(&MemoryNetwork::new(), &create_scaled_config()),
         async |client, address, payload| {
             let mut service = client.create_client(address);
             let _call = service.ready().await.unwrap().call(payload);
@@ -451,6 +470,25 @@ fn larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one() {
         [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
     let other_server = bind_in_memory(&network, "192.0.2.3:7000", &config);
     let _unanswered_call = (client.call(other_server.get_info().address, &small_payload)).unwrap();
+    let mut large_call = pin!(client.call_when_ready(*address, &large_payload));
+    assert!(large_call.as_mut().now_or_never().is_none());
+    assert!(client.call(*address, &small_payload).is_ok());
+}
+
+#[test]
+fn larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one_beside_an_open_call() {
+    let mut config = create_config_for_one_message();
+    config.limits.long_bytes_per_peer = 2 * MAX_MESSAGE_BYTES;
+    config.limits.long_bytes = 2 * MAX_MESSAGE_BYTES;
+    let network = MemoryNetwork::new();
+    let Pair {
+        client, address, ..
+    } = &connect_in_memory(&network, &config);
+    let [small_payload, large_payload] =
+        [2048, MAX_MESSAGE_BYTES].map(|length| create_payload(0, length));
+    let other_server = bind_in_memory(&network, "192.0.2.3:7000", &config);
+    let _unanswered_call = (client.call(other_server.get_info().address, &large_payload)).unwrap();
+    let _open_call = client.call(*address, &small_payload).unwrap();
     let mut large_call = pin!(client.call_when_ready(*address, &large_payload));
     assert!(large_call.as_mut().now_or_never().is_none());
     assert!(client.call(*address, &small_payload).is_ok());
