@@ -243,6 +243,8 @@ pub struct ReceiveBudget {
     search_at: Nanos,
     /// The peer for which free memory is left to accumulate.
     pub starved_peer: Option<StarvedPeer>,
+    /// The most bytes of one announced message that have no grant.
+    pub max_waiting_length: usize,
     pool: BufferPool,
     pub(super) ranges: RangeBudget,
 }
@@ -262,6 +264,7 @@ impl ReceiveBudget {
             oldest_call: None,
             search_at: 0,
             starved_peer: None,
+            max_waiting_length: 0,
             pool,
             ranges: RangeBudget::default(),
         }
@@ -280,9 +283,9 @@ impl ReceiveBudget {
         self.lacks_long_memory_for(self.max_message_bytes)
     }
 
-    /// Returns whether over half of the limit is used, or the message of a waiting peer does not fit.
+    /// Returns whether over half of the limit is used, or an announced message does not fit.
     pub fn is_long_memory_needed(&self) -> bool {
-        self.lacks_long_memory_for(self.starved_peer.map_or(0, |peer| peer.length))
+        self.lacks_long_memory_for(self.max_waiting_length)
     }
 
     fn lacks_long_memory_for(&self, length: usize) -> bool {

@@ -43,6 +43,7 @@ pub struct CompleteMessage {
 pub struct WaitingSummary {
     pub message_count: u64,
     pub byte_count: u64,
+    pub max_length: usize,
     pub oldest: Option<QueueTimes>,
     pub newest: Option<QueueTimes>,
     pub first_refusal_at: Option<Nanos>,
@@ -52,6 +53,7 @@ impl WaitingSummary {
     pub(super) fn add_message(&mut self, length: usize, times: QueueTimes) {
         self.message_count += 1;
         self.byte_count += length as u64;
+        self.max_length = self.max_length.max(length);
         if self
             .oldest
             .is_none_or(|oldest| times.queued_at < oldest.queued_at)

@@ -1,6 +1,6 @@
 //! Receive memory that is reserved for the long message of a paused sender.
 
-use tframe_proto::{Destination, SendOptions};
+use tframe_proto::{Destination, Event, SendOptions};
 
 use crate::network::{MICROSECOND, Network, SECOND, get_address};
 
@@ -58,4 +58,24 @@ fn paused_sender_loses_memory_that_the_largest_message_needs() {
     assert_eq!(network.wait_for_outcome(other, LONG_SEND.tag), Ok(()));
     let wait_ns = network.now - start;
     assert!((SECOND / 2..2 * SECOND).contains(&wait_ns), "{wait_ns} ns");
+}
+
+#[test]
+fn paused_sender_loses_memory_to_a_peer_that_also_sends_smaller_messages() {
+    let mut network = Network::default();
+    let other = network.start_process("other", 3);
+    pause_during_long_message(&mut network);
+    start_long_send(&mut network, other, MAX_MESSAGE_BYTES);
+    let (destination, data) = (
+        Destination::Address(get_address(RECEIVER_HOST)),
+        vec![0; 300_000],
+    );
+    for _ in 0..40 {
+        let (now, engine) = (network.now, &mut network.processes[other].engine);
+        (engine.send(now, destination, data[..].into(), SendOptions::default())).unwrap();
+        network.run_for(SECOND / 20);
+    }
+    let is_confirmed =
+        |event: &Event| matches!(event, Event::Confirmed { tag, .. } if *tag == LONG_SEND.tag);
+    assert!(network.processes[other].events.iter().any(is_confirmed));
 }

@@ -96,6 +96,7 @@ impl LongAdmission {
                 self.indices.insert(index);
             }
         }
+        budget.max_waiting_length = summary.max_length;
         let Some((oldest, newest)) = summary.oldest.zip(summary.newest) else {
             (*self, budget.starved_peer) = Default::default();
             return reviewed;
