@@ -124,7 +124,8 @@ def test_fleet_applies_allowed_subnets_to_real_addresses_behind_the_emulator(lab
     network = lab.create_network(3)
     options = f"--emulator --no-baseline --start {int(time.time()) + 2} --duration-s 60"
     for host in network.hosts:
-        subnets = [f"{network.hosts[1].address}/32"] if host.index == 0 else []
+        # The second subnet has every emulated address, and no real one.
+        subnets = [f"{network.hosts[1].address}/32", "10.0.0.0/16"] if host.index == 0 else []
         path = lab.output_directory / f"machine{host.index}.toml"
         path.write_text(f'metrics_address = "127.0.0.1:9400"\nallowed_subnets = {json.dumps(subnets)}')
         start_fleet_machine(lab, network, host, f"{options} --config {path}")

@@ -118,13 +118,15 @@ impl Gateway {
         }
     }
 
-    /// Adds the emulated address of each machine whose real address is in `subnets`.
-    pub fn extend_allowed_subnets(&self, subnets: &mut Vec<IpNet>) {
-        let emulated: Vec<_> = (self.tunnel_addresses.iter().enumerate())
+    /// Returns the emulated address of each machine whose real address is in `subnets`. An empty list
+    /// allows every address, so the result is empty only if `subnets` is.
+    pub fn translate_allowed_subnets(&self, subnets: &[IpNet]) -> Vec<IpNet> {
+        (self.tunnel_addresses.iter().enumerate())
             .filter(|(_, real)| subnets.iter().any(|subnet| subnet.contains(&real.ip())))
-            .map(|(machine, _)| IpNet::V4(self.get_machine_address(machine).into()))
-            .collect();
-        subnets.extend(emulated);
+            .map(|(machine, _)| self.get_machine_address(machine))
+            .chain((!subnets.is_empty()).then_some(Ipv4Addr::UNSPECIFIED))
+            .map(|address| IpNet::V4(address.into()))
+            .collect()
     }
 
     fn get_machine_address(&self, machine: usize) -> Ipv4Addr {

@@ -116,7 +116,7 @@ pub fn run_machine(
         })
         .transpose()?;
     if let Some(gateway) = &gateway {
-        gateway.extend_allowed_subnets(&mut config.allowed_subnets);
+        config.allowed_subnets = gateway.translate_allowed_subnets(&config.allowed_subnets);
     }
     let run_id =
         serde_json::to_string(&(&machines, options.start, options.port, &options.workload))?;
