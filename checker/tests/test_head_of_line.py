@@ -84,7 +84,7 @@ def measure_short_latency(
     for start, indices in holes:
         latencies += get_latencies(record, select_sent_between(record, indices, start, start + HOLE_S / 2))
         has_passed = any(record.delivery_times[index] < start + HOLE_S for index in indices)
-        require_promise(has_passed or not allows_second_flow, "no short message has passed one of the holes")
+        assert has_passed or not allows_second_flow, "no short message has passed one of the holes"
     median_s = get_percentile(latencies, 0.5)
     lab.figures.update(short_p50_ms=1000 * median_s, short_p99_ms=1000 * get_percentile(latencies, 0.99))
     return median_s

@@ -6,6 +6,7 @@ import pytest
 from test_host_names import build_resolver_wrapper
 
 from tframe_checker.daemon import Daemon, ReattachingRecord
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import PORT
@@ -102,6 +103,30 @@ def test_default_named_client_looks_up_a_former_peers_name_after_the_daemon_rest
     daemon.start()
     wait_for_event(lab, client, "reattached")
     lab.check_delivery(client, by_name(server), server)
+
+
+@expect_failure("daemon-kill-fails-sends-to-idle-initiator", is_race=True)
+@pytest.mark.parametrize("name", ["initiator", f"initiator:{PORT}"])
+def test_idle_initiator_is_reached_by_name_after_the_daemon_is_killed(lab: Lab, name: str) -> None:
+    """A keepalive of the initiator can end the wait early."""
+    network, cluster = lab.create_network(), lab.cluster
+    cluster.record = ReattachingRecord()
+    daemon = Daemon(lab, network.hosts[0])
+    initiator = cluster.start_process(name, network.hosts[1])
+    client = cluster.start_process(
+        "client",
+        daemon.host,
+        has_default_name=True,
+        config=f'daemon = "{daemon.socket_path}"',
+        wrapper=build_resolver_wrapper(lab, daemon.host, f"{initiator.host.address} initiator\n"),
+    )
+    lab.check_delivery(initiator, by_address(client), client)
+    cluster.run_for(1)
+    daemon.kill()
+    daemon.start()
+    wait_for_event(lab, client, "reattached")
+    outcome = cluster.send_and_wait(client, by_name(initiator), timeout_ms=2000)
+    require_promise(outcome.event == "confirmed", f"the send to {name} ended as {outcome}")
 
 
 def test_client_behind_nat_is_reached_by_name_after_its_daemon_restarts(lab: Lab) -> None:
