@@ -28,3 +28,5 @@ The last variant was rejected by reasoning: two callers that read nothing and ar
 A complete fix would keep room for a reply to a caller's oldest *unanswered* request. Each of the three layers would have to track those requests; that was not attempted.
 
 **Tests of the fix.** `first_calls_of_three_callers_are_answered_after_their_later_ones` and `callers_that_fill_the_budget_get_their_earliest_replies_in_turn`.
+
+A model-run test of the fix lost calls sooner on six busy cores: with 8 callers of an attached server in 7 of 7 runs, and with 12 of an embedded one in 3 of 3. It could not tell a stall from a lack of CPU.

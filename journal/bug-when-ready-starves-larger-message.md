@@ -7,5 +7,5 @@
 - **Rejected, by reasoning.** Reserving for the longest message would starve the smaller ones. A reservation across destinations would make the messages to a live peer wait behind those to dead ones.
 - **A regression of the fix.** A model-run test stopped 12 peers that held 460 MiB. A 4 MiB message to a live peer then fitted only into an empty queue, and its reservation refused 300 of 300 calls of 2 KiB until one slow call had ended. Now a reservation applies only if the message would not fit without the messages to other peers either.
 - **Open.** So smaller messages still pass a larger one while those to other peers keep it out. `smaller_calls_do_not_starve_a_larger_one_while_another_peer_holds_capacity` is the expected failure.
-- **Cost.** A long `send` or `call` is refused up to one message earlier. Each long message of a `_when_ready` method takes the channel's lock once more.
+- **Cost.** A long `send` or `call` is refused up to one message earlier. If `long_bytes_per_peer` is as low as `max_message_bytes`, that message is the whole limit: behind one slow call and a waiting 4 MiB message, 300 of 300 calls of 2 KiB were refused for 6 s, also if its future was no longer polled. Each long message of a `_when_ready` method takes the channel's lock once more.
 - **Tests.** `smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity`, `smaller_calls_do_not_starve_a_larger_one_of_the_tower_client`, `waiting_call_that_is_dropped_or_not_polled_blocks_no_other` and the two `larger_call_that_other_peers_keep_waiting_blocks_no_smaller_one` tests.

@@ -170,12 +170,7 @@ impl Backlog {
         let drain_ns = (amount as f32 * self.measure_service(now)) as Nanos;
         // Refusals keep an overloaded queue just short of its limit, so the state ends at half of it.
         let limit_ns = newest.refuse_at.saturating_sub(now) >> u32::from(self.is_overloaded(now));
-        let drains_before = |deadline: Nanos| deadline.saturating_sub(now) / 5 > drain_ns / 4;
-        let first_refusal_at = oldest.refuse_at.min(newest.refuse_at);
-        if drains_before(first_refusal_at.min(self.overloaded_until)) {
-            // The service has become faster, so that the old messages can finish after all.
-            self.overloaded_until = 0;
-        } else if drain_ns > limit_ns {
+        if drain_ns > limit_ns {
             self.overloaded_until = self.overloaded_until.max(newest.refuse_at);
         }
         if amount >= self.peak_amount || amount < self.least_amount {
@@ -186,7 +181,7 @@ impl Backlog {
             && !oldest.is_recent(now)
             && 16 * amount < 15 * self.peak_amount
             && now < self.shrunk_at + MIN_OVERLOAD_NS
-            && drains_before(oldest.refuse_at);
+            && oldest.refuse_at.saturating_sub(now) / 5 > drain_ns / 4;
         match (self.is_overloaded(now), newest.is_recent(now)) {
             // A message with a longer timeout than the rest would wait for the end of the overload.
             (true, _) if !self.is_in_excess(now, oldest) && oldest.refuse_at > newest.refuse_at => {
