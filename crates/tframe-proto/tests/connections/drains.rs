@@ -1,6 +1,6 @@
 //! Messages for a peer that is draining or has shut down.
 
-use tframe_proto::{Delivery, Destination, Event, FailureReason, SendOptions};
+use tframe_proto::{Delivery, Destination, Event, FailureReason, Message, Nanos, SendOptions};
 
 use crate::network::{MILLISECOND, Network, SECOND, get_address};
 
@@ -219,4 +219,133 @@ fn fail_fast_send_to_an_idle_draining_peer_does_not_wait() {
         Err(FailureReason::Unreachable)
     );
     assert!(network.now <= start + 10 * MILLISECOND);
+}
+
+const STEPS_PER_MILLISECOND: u64 = 10;
+const CALL_OPTIONS: SendOptions = SendOptions {
+    tag: u64::MAX,
+    timeout_ns: 10 * SECOND,
+};
+
+fn start_call(network: &mut Network, caller: usize, host: u8) {
+    let (engine, address) = (&mut network.processes[caller].engine, get_address(host));
+    (engine.call(
+        network.now,
+        address.into(),
+        b"request"[..].into(),
+        CALL_OPTIONS,
+    ))
+    .unwrap();
+}
+
+fn find_message(network: &Network, receiver: usize) -> Option<&Message> {
+    (network.processes[receiver].events.iter()).find_map(|event| match event {
+        Event::Message(message) => Some(message),
+        _ => None,
+    })
+}
+
+#[test]
+fn drain_ends_while_prompt_peers_redial() {
+    check_drain_with_redialling_peers(|_| 1);
+}
+
+/// See `journal/bug-redialling-peers-hold-drain.md`.
+#[test]
+#[should_panic(expected = "refused dials hold a drain that has no open message")]
+fn drain_ends_while_periodically_polled_peers_redial() {
+    check_drain_with_redialling_peers(|peer| (20 + peer as u64) * STEPS_PER_MILLISECOND);
+}
+
+/// One call holds a drain for 500 ms. From 200 ms on, each of 32 other peers has a send for the successor.
+fn check_drain_with_redialling_peers(get_poll_interval_steps: fn(usize) -> u64) {
+    let mut network = Network::default();
+    let server = network.start_process("server", 1);
+    let caller = network.start_process("caller", 2);
+    let peers = Vec::from_iter((3..35).map(|host| network.start_process("", host)));
+    for &peer in &peers {
+        assert_eq!(network.send_to_host(peer, 1), Ok(()));
+    }
+    network.processes[server].events.clear();
+    start_call(&mut network, caller, 1);
+    network.run_for(10 * MILLISECOND);
+    let request_id = find_message(&network, server).unwrap().id;
+    let now = network.now;
+    (network.processes[server].engine).shut_down(now, now + 5 * SECOND);
+    let reply_step = 500 * STEPS_PER_MILLISECOND;
+    for step in 0..4000 * STEPS_PER_MILLISECOND {
+        for &peer in &peers {
+            network.processes[peer].is_running = step % get_poll_interval_steps(peer) == 0;
+            if step == 200 * STEPS_PER_MILLISECOND {
+                (network.start_send(peer, get_address(1).into(), 10 * SECOND)).unwrap();
+            }
+        }
+        if step == reply_step {
+            let engine = &mut network.processes[server].engine;
+            (engine.reply(network.now, request_id, b"reply"[..].into(), CALL_OPTIONS)).unwrap();
+        }
+        network.run_for(MILLISECOND / STEPS_PER_MILLISECOND);
+        if network.processes[server].engine.is_closed() {
+            assert!(step >= reply_step, "the drain has ended before the reply");
+            return;
+        }
+    }
+    let events = &network.processes[server].events;
+    let is_message = |event: &&Event| matches!(event, Event::Message(_));
+    assert_eq!(events.iter().filter(is_message).count(), 1);
+    assert!((events.iter()).any(|event| matches!(event, Event::Confirmed { .. })));
+    panic!("refused dials hold a drain that has no open message");
+}
+
+#[test]
+fn handler_of_a_call_delivered_before_a_shared_drain_reaches_a_third_client() {
+    check_nested_call_in_shared_drain(10 * MILLISECOND);
+}
+
+/// See `journal/bug-early-local-call-stalls-drain.md`.
+#[test]
+#[should_panic(expected = "the backend has closed while a call between two other clients is open")]
+fn handler_of_a_call_dialled_during_a_shared_drain_reaches_a_third_client() {
+    check_nested_call_in_shared_drain(0);
+}
+
+/// Three engines drain as a daemon's clients do, `call_age_ns` after the first has called the second.
+fn check_nested_call_in_shared_drain(call_age_ns: Nanos) {
+    let mut network = Network::default();
+    let clients = [("caller", 1), ("proxy", 2), ("backend", 3)]
+        .map(|(name, host)| network.start_process(name, host));
+    let [caller, proxy, backend] = clients;
+    start_call(&mut network, caller, 2);
+    network.run_for(call_age_ns);
+    let deadline = network.now + 5 * SECOND;
+    for client in clients {
+        network.processes[client].engine.set_kept_open(true);
+        (network.processes[client].engine).shut_down(network.now, deadline);
+    }
+    // The daemon keeps all engines open until each has drained its peers, and drops a closed one.
+    let run_drain = |network: &mut Network| {
+        for _ in 0..200 {
+            network.run_for(MILLISECOND);
+            let is_kept_open =
+                (network.processes.iter()).any(|process| !process.engine.has_drained_peers());
+            for client in clients {
+                let process = &mut network.processes[client];
+                process.engine.set_kept_open(is_kept_open);
+                if process.is_running && process.engine.is_closed() {
+                    network.kill_process(client);
+                }
+            }
+        }
+    };
+    run_drain(&mut network);
+    assert!(find_message(&network, proxy).is_some());
+    assert!((network.processes[proxy].engine).admit_nested_sends(network.now));
+    start_call(&mut network, proxy, 3);
+    (network.processes[proxy].engine).shut_down(network.now, deadline);
+    run_drain(&mut network);
+    assert!(
+        network.processes[backend].is_running,
+        "the backend has closed while a call between two other clients is open"
+    );
+    assert!(find_message(&network, backend).is_some());
 }

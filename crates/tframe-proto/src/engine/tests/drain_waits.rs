@@ -298,3 +298,17 @@ fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
         "the drain has taken a new call"
     );
 }
+
+/// See `journal/bug-released-sends-livelock-drain.md`.
+#[test]
+#[should_panic(expected = "the drain waits for a call whose nested sends it withholds")]
+fn slow_handler_of_a_call_that_follows_a_redial_can_make_a_nested_call() {
+    let (mut pair, _) = redial_finished_peer();
+    pair.run(1500 * MILLISECOND);
+    let has_open_call = pair.list_payloads(0).contains(&&b"queued"[..])
+        && list_failures(&pair.events[1]).is_empty();
+    assert!(
+        !has_open_call || pair.engines[0].admit_nested_sends(pair.now),
+        "the drain waits for a call whose nested sends it withholds"
+    );
+}
