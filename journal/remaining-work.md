@@ -7,6 +7,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Remainder | Evidence |
 | --- | --- |
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
+| A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 
 ## Speed and features
