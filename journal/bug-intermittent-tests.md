@@ -40,7 +40,9 @@ That a pause excuses late outcomes from its signal stays: SIGSTOP stops the engi
 
 Subtracting the measured scheduling delay from the hole's latencies was rejected: it does not cover the middlebox process, and would excuse real waiting.
 
-Two failures were not reproduced, and their tests are unchanged:
+Four failures were not reproduced, and their tests are unchanged:
 
+- `try_recv_returns_the_whole_backlog` got 256 of 500 messages in 1 of 3 runs of the Rust tests beside two checker runs, and then passed 480 of 480 runs under load. `try_recv` waits at most 50 ms for its engine, so a wait for a core is the probable cause.
+- `test_framing_survives_sequence_randomization` counted one INVALID packet in 1 of 4 checker runs under that load, and then passed 80 of 80 runs. The packet was not captured.
 - On an oversubscribed machine, a process printed no `ready` line within 10 s. Beside 16 busy loops on four cores, the slowest start took 0.47 s. [The RTNL lock](bug-rtnl-queue-stalls-restarts.md) is the probable cause.
 - At full size, `test_overload_is_refused_and_the_link_stays_full[framed]` failed once beside other tests, and its assertion was not recorded. Alone on four cores it passed 5 of 5 runs, with a utilization of 0.96 against its bound of 0.9. Quick runs on busy cores have had 0.82, so CPU time is the probable cause.
