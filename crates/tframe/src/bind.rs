@@ -1,7 +1,7 @@
 //! Creates the pollers of an endpoint: address, name, device and engines.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Weak};
 
@@ -36,9 +36,17 @@ pub enum BindError {
     Resolve(io::Error),
     /// The address is a wildcard or a multicast address.
     #[error(
-        "cannot bind {0}: an endpoint listens on one unicast address; give the IP address of an interface"
+        "cannot bind {0}: an endpoint listens on one unicast address; give the IP address of an interface, or in a client use Endpoint::bind_client"
     )]
     NotUnicast(SocketAddr),
+    /// The host has no route to the server of a client.
+    #[error("cannot find a local address that reaches {server}: {error}; check `ip route get {}`", server.ip())]
+    NoRoute {
+        /// The server.
+        server: SocketAddr,
+        /// The cause.
+        error: io::Error,
+    },
     /// Framing needs a capability that the process lacks.
     #[error(
         "framing needs CAP_NET_RAW and CAP_NET_ADMIN; grant them with \
@@ -164,6 +172,21 @@ pub fn resolve(address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
         .ok_or_else(|| io::Error::other("the name has no address"))
 }
 
+/// Returns the address from which this host reaches `server`, with port 0, for a client to bind. It consults
+/// the routing table and sends no packet.
+pub fn find_source_address(server: impl ToSocketAddrs) -> Result<SocketAddr, BindError> {
+    let server = resolve(server).map_err(BindError::Resolve)?;
+    let wildcard = match server {
+        SocketAddr::V4(_) => IpAddr::from([0u8; 4]),
+        SocketAddr::V6(_) => IpAddr::from([0u8; 16]),
+    };
+    let mut source = UdpSocket::bind((wildcard, 0))
+        .and_then(|socket| socket.connect(server).and_then(|()| socket.local_addr()))
+        .map_err(|error| BindError::NoRoute { server, error })?;
+    source.set_port(0);
+    Ok(source)
+}
+
 impl EndpointInfo {
     /// Resolves `HOST:PORT` to an address of this endpoint's IP version, with the blocking system
     /// resolver.
@@ -198,6 +221,7 @@ impl Poller {
         engine_count: usize,
     ) -> Result<Vec<Self>, BindError> {
         config.validate()?;
+
         if let Some(path) = &config.daemon {
             let poller = AttachedPoller::attach(check_arguments(address, config)?, config, path)?;
             return Ok(vec![Self(PollerKind::Attached(poller.into()))]);

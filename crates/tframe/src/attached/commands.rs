@@ -76,7 +76,7 @@ impl ClientQueues {
             Receiver::new(Consumer::new(commands)),
             Sender::new(Producer::new(completions)),
         );
-        adapter.reporter.announces_repliers = true;
+
         adapter.reporter.expect_copies();
         Self {
             adapter,

@@ -22,7 +22,7 @@ const MAX_OVERTAKE_COUNT: usize = 4;
 pub struct Received {
     /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
     pub data: Bytes,
-    /// The sender's name and incarnation.
+    /// The sender's name, incarnation and address.
     pub from: Arc<PeerIdentity>,
     pub(super) header: MessageHeader,
     pub(super) engine_index: usize,

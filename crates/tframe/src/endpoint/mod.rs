@@ -19,12 +19,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tframe_proto::{Destination, Nanos, Payload, SendError, SendOptions};
+use tframe_proto::{Destination, Limits, Nanos, Payload, SendError, SendOptions};
 
 use self::channel::{CapacityWaiter, Channel};
 pub use self::inbox::Received;
 use self::outcome::Ticket;
-pub use self::outcome::{Call, Failure, Receipt};
+pub use self::outcome::{Call, Failure, Receipt, Reply};
 use self::runner::Runner;
 pub use self::service::Client;
 pub use self::shared::PeerChange;
@@ -36,7 +36,10 @@ use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
 use crate::poller::{RENEWAL_TIMEOUT_NS, signal};
 use crate::sends::Charge;
-use crate::{BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, read_clock};
+use crate::{
+    BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, find_source_address,
+    read_clock,
+};
 
 /// How often `try_recv` checks whether the message that it waits for is still expected.
 const RECHECK_INTERVAL: Duration = Duration::from_micros(200);
@@ -112,6 +115,11 @@ impl Endpoint {
             config,
             config.compute_max_engines(),
         )?)
+    }
+
+    /// Binds a free port at the address from which this host reaches `server`. See [`find_source_address`].
+    pub fn bind_client(server: impl ToSocketAddrs, config: &Config) -> Result<Self, BindError> {
+        Self::bind(find_source_address(server)?, config)
     }
 
     /// Starts one thread for each poller. The threads inherit the caller's capabilities.
@@ -192,6 +200,11 @@ impl Endpoint {
     /// Returns the endpoint's name, incarnation, address and device.
     pub fn get_info(&self) -> &EndpointInfo {
         self.get_shared().monitor.get_info()
+    }
+
+    /// Returns the limits that apply, which a daemon may have lowered.
+    pub fn get_limits(&self) -> Limits {
+        self.get_shared().channels[0].get_limits()
     }
 
     /// Returns a snapshot of the engines and their peers. It blocks until the engines answer.

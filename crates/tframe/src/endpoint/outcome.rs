@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tframe_proto::{Delivery, FailureReason, PathKind, SendError};
+use tframe_proto::{Delivery, FailureReason, PathKind, PeerId, PeerIdentity, SendError};
 
 use super::channel::{Channel, Success};
 use crate::block_on;
@@ -110,6 +110,23 @@ impl Future for Receipt {
     }
 }
 
+/// A reply with its replier, from [`Call::with_replier`].
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// The payload.
+    pub data: Bytes,
+    /// The replier's name, incarnation and address.
+    pub from: Arc<PeerIdentity>,
+    pub(super) peer: PeerId,
+}
+
+impl Reply {
+    /// Returns the replier, as a destination for later messages.
+    pub fn get_peer(&self) -> PeerId {
+        self.peer
+    }
+}
+
 /// The outcome of a call: the reply, or a failure.
 ///
 /// Dropping it cancels the call, and the server is told.
@@ -123,6 +140,19 @@ impl Call {
         block_on(self)
     }
 
+    /// Returns a future like the call's own, which also yields the replier. Dropping it leaves the call open.
+    pub fn with_replier(&mut self) -> impl Future<Output = Result<Reply, Failure>> + Unpin {
+        std::future::poll_fn(|context| self.poll_reply(context))
+    }
+
+    /// The polling form of [`with_replier`](Self::with_replier).
+    pub fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<Reply, Failure>> {
+        self.0.poll(context).map_ok(|success| match success {
+            Success::Replied(reply) => reply,
+            Success::Confirmed(_) => unreachable!("a call ended without a reply or a failure"),
+        })
+    }
+
     /// Cancels the call. The outcome says whether the request may have been delivered.
     pub fn cancel(&self) {
         self.0.is_call_cancelled.store(true, Ordering::Relaxed);
@@ -134,10 +164,7 @@ impl Future for Call {
     type Output = Result<Bytes, Failure>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.0.poll(context).map_ok(|success| match success {
-            Success::Replied(data) => data,
-            Success::Confirmed(_) => unreachable!("a call ended without a reply or a failure"),
-        })
+        self.poll_reply(context).map_ok(|reply| reply.data)
     }
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use tframe_proto::{Delivery, FailureReason, MessageId, MessageKind, Nanos, PathKind, Payload};
+use tframe_proto::{
+    Delivery, FailureReason, MessageId, MessageKind, Nanos, PathKind, Payload, PeerIdentity,
+};
 
 use super::outcome::Failure;
 use crate::interface::{Command, MessageHeader, Sender, Target};
@@ -18,6 +20,7 @@ pub(super) enum Outcome {
         id: MessageId,
         valid_until: Nanos,
         data: Bytes,
+        from: Arc<PeerIdentity>,
     },
     Failed(Failure),
 }
@@ -66,6 +69,7 @@ impl Slots {
                 id,
                 valid_until,
                 data,
+                ..
             }) = &slot.state
             else {
                 continue;

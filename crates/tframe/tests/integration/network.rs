@@ -356,3 +356,16 @@ fn endpoint_starts_spare_engines_unless_their_number_is_set() {
         );
     }
 }
+
+#[test]
+fn client_binds_the_address_that_routes_to_its_server() {
+    let (hosts, config) = (Hosts::create(IPV4_ADDRESSES, 1500, 1), Config::default());
+    let server = hosts.bind(1, 7000, &config);
+    let address = server.get_info().address;
+    let client = hosts.run(0, || Endpoint::bind_client(address, &config).unwrap());
+    assert_eq!(client.get_info().address.ip(), hosts.addresses[0]);
+    Pair::new(client, server).connect();
+
+    let result = hosts.run(0, || Endpoint::bind_client("198.51.100.1:7000", &config));
+    assert!(matches!(result, Err(tframe::BindError::NoRoute { .. })));
+}

@@ -105,6 +105,9 @@ macro_rules! test_back_ends {
     )*};
 }
 
+// After the macro, which it uses.
+mod calls;
+
 test_back_ends!(
     receipts_of_a_batch_leave_after_its_return,
     delivery_time_follows_the_handlers_of_earlier_requests,
