@@ -37,7 +37,7 @@ pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
-pub use outgoing::{Confirmation, ConfirmedBody, Failure, Submission, Ticket};
+pub use outgoing::{Cancellation, Confirmation, ConfirmedBody, Failure, Submission, Ticket};
 pub use send_usage::SendUsage;
 pub use shared_lease::{ClockSample, SharedLease};
 pub use state::{Session, SessionSettings};

@@ -19,6 +19,8 @@ const PROMPT_DIVISOR: u64 = 8;
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
     pub tag: u64,
+    /// The send's position among those that `engine` has accepted. Unlike a tag, it is never reused.
+    pub serial: u64,
     pub engine: u32,
     /// Released when the application dequeues the outcome.
     pub charge: Option<Charge>,
@@ -68,6 +70,24 @@ impl Submission {
 
     pub fn is_reply(&self) -> bool {
         matches!(self.role, Role::Reply { .. })
+    }
+}
+
+/// Selects the sends that an engine had accepted with one tag when the application cancelled them.
+#[derive(Clone, Copy)]
+pub struct Cancellation {
+    pub engine: u32,
+    pub tag: u64,
+    pub last_serial: u64,
+    pub includes_replies: bool,
+}
+
+impl Cancellation {
+    pub fn covers_submission(&self, submission: &Submission) -> bool {
+        let ticket = submission.ticket;
+        (ticket.engine, ticket.tag) == (self.engine, self.tag)
+            && ticket.serial <= self.last_serial
+            && (self.includes_replies || !submission.is_reply())
     }
 }
 

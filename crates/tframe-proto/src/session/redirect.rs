@@ -82,6 +82,7 @@ mod tests {
         let submission = Submission {
             ticket: Ticket {
                 tag: 1,
+                serial: 1,
                 engine: 0,
                 charge: None,
             },

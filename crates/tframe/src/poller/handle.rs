@@ -254,7 +254,8 @@ impl Poller {
         dispatch!(&mut self.0, probe(destination, payload, options))
     }
 
-    /// Fails the sends and calls to `destination` that have this tag, and tells the receiver.
+    /// Fails the sends and calls to `destination` that have this tag, and tells the receiver. It
+    /// spares later sends that reuse the tag.
     #[inline]
     pub fn cancel<'a>(&mut self, destination: impl Into<Destination<'a>>, tag: u64) {
         dispatch!(&mut self.0, cancel(destination, tag))

@@ -27,7 +27,7 @@ impl Engine {
             }
             self.delivery.events.push_outcome(event, None);
         }
-        for tag in previous.delivery.send_budget.list_open_tags() {
+        for (tag, _) in previous.delivery.send_budget.iter_open_sends() {
             let event = build_failure(tag, Delivery::Unknown);
             self.delivery.events.push_outcome(event, None);
         }

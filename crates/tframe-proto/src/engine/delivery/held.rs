@@ -100,9 +100,9 @@ pub struct HeldMessages {
     messages: Vec<HeldMessage>,
     /// By number.
     dropped_replies: BTreeMap<u64, HeldMessage>,
-    /// By the engine and the tag of each cancellation since the last scan, the length of `messages` at that
-    /// time. A later call may have the same tag.
-    cancellations: BTreeMap<(u32, u64), usize>,
+    /// By the engine and the tag of each cancellation since the last scan, the last serial number that it
+    /// covers.
+    cancellations: BTreeMap<(u32, u64), u64>,
     expiry_at: Nanos,
     /// No request causes a scan before this time.
     requested_scan_at: Nanos,
@@ -191,19 +191,21 @@ impl HeldMessages {
         let mut messages = std::mem::take(&mut self.messages);
         messages.extend(std::mem::take(&mut self.dropped_replies).into_values());
         let cancellations = std::mem::take(&mut self.cancellations);
-        for (index, held) in messages.iter_mut().enumerate() {
-            held.is_call_cancelled = (held.ticket)
-                .and_then(|ticket| cancellations.get(&(ticket.engine, ticket.tag)))
-                .is_some_and(|&length| index < length || held.is_dropped);
+        for held in &mut messages {
+            held.is_call_cancelled = held.ticket.is_some_and(|ticket| {
+                (cancellations.get(&(ticket.engine, ticket.tag)))
+                    .is_some_and(|&last_serial| ticket.serial <= last_serial)
+            });
         }
         messages
     }
 
-    /// Makes the next scan end the calls with `tag` that `engine` has accepted, if their replies are held.
-    pub fn cancel_calls(&mut self, engine: u32, tag: u64) {
+    /// Makes the next scan end the calls with `tag` that `engine` has accepted up to `last_serial`, if
+    /// their replies are held.
+    pub fn cancel_calls(&mut self, engine: u32, tag: u64, last_serial: u64) {
         if !self.is_empty() {
-            self.cancellations
-                .insert((engine, tag), self.messages.len());
+            let serial = self.cancellations.entry((engine, tag)).or_default();
+            *serial = last_serial.max(*serial);
         }
     }
 

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
-use super::former_holders::FormerHolders;
 use crate::connection::{PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
@@ -28,7 +27,6 @@ pub struct Directory {
     pub evicting_until: Nanos,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
-    pub former_holders: FormerHolders,
     /// By engine, the incarnations that its drain waits for.
     pub draining_peers: FxHashMap<usize, Vec<u64>>,
     last_stream: u64,
@@ -49,7 +47,6 @@ impl Directory {
             evicting_until: 0,
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
-            former_holders: FormerHolders::default(),
             draining_peers: FxHashMap::default(),
             last_stream: 0,
             probes_blocked_until: 0,

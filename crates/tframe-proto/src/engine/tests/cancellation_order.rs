@@ -1,7 +1,7 @@
-//! Cancellations that pass their request, or the segments of another message.
+//! Cancellations that pass their request, a later send, or the segments of another message.
 
 use super::cancellation::start_calls;
-use super::deadlines::create_connected_pair;
+use super::deadlines::{create_connected_pair, list_failures};
 use super::{Packets, Pair, get_address};
 use crate::wire::packet::Segment;
 use crate::wire::tag;
@@ -238,9 +238,7 @@ fn copies_of_a_cancellation_do_not_multiply_with_each_move() {
     }
 }
 
-/// See `journal/bug-cancellation-misses-rerouted-send.md`.
 #[test]
-#[should_panic(expected = "the call is open")]
 fn cancellation_reaches_an_unsent_call_whose_peer_connects_first() {
     let mut group = EngineGroup::new();
     group.run_as_side(0, |pair| start_calls(pair, 0..1, 10));
@@ -259,4 +257,91 @@ fn cancellation_reaches_an_unsent_call_whose_peer_connects_first() {
     assert!(has_moved);
     group.cancel_call();
     group.check_call_is_cancelled();
+}
+
+#[test]
+fn late_cancellation_spares_a_later_call_with_its_tag() {
+    let mut group = EngineGroup::with_posted_call();
+    group.run_engines();
+    // The first cancellation ends the call. The second waits in the queue of a former owner.
+    group.cancel_call();
+    group.exchange_handoffs(&[0, 2]);
+    group.engines[0].cancel(group.pair.now, get_address(1).into(), 0);
+    group.exchange_handoffs(&[0]);
+    group.move_peer(2, 1);
+    group.exchange_handoffs(&[1]);
+    let outcome = group.engines[0].poll_event(group.pair.now);
+    assert!(matches!(outcome, Some(Event::Failed { .. })), "{outcome:?}");
+
+    group.run_as_side(0, |pair| start_calls(pair, 0..1, 10));
+    group.exchange_handoffs(&[0, 1]);
+    group.run_engines();
+    assert_eq!(list_failures(&group.pair.events[0]), []);
+}
+
+/// Each slot has one call at a time, with the slot's index as its tag. No call gets a reply, so it
+/// must end if and only if it is cancelled.
+fn check_random_interleaving(seed: u64) {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum SlotState {
+        Free,
+        Open,
+        Cancelled,
+    }
+    let end_calls = |slots: &mut [SlotState], events: &mut Vec<Event>| {
+        for event in events.drain(..) {
+            if let Event::Failed { tag, reason, .. } = event {
+                let state = std::mem::replace(&mut slots[tag as usize], SlotState::Free);
+                let expected = (SlotState::Cancelled, FailureReason::Cancelled);
+                assert_eq!((state, reason), expected, "seed {seed}, tag {tag}");
+            }
+        }
+    };
+    let (mut group, mut slots) = (EngineGroup::new(), [SlotState::Free; 4]);
+    let mut random = fastrand::Rng::with_seed(seed);
+    for _ in 0..300 {
+        let (now, index, slot) = (group.pair.now, random.usize(..3), random.usize(..4));
+        let tag = slot as u64;
+        match random.u8(..20) {
+            0..4 if slots[slot] == SlotState::Free => {
+                group.run_as_side(0, |pair| start_calls(pair, tag..tag + 1, 10));
+                slots[slot] = SlotState::Open;
+            }
+            0..6 if slots[slot] != SlotState::Free => {
+                group.engines[0].cancel(now, get_address(1).into(), tag);
+                slots[slot] = SlotState::Cancelled;
+            }
+            6..9 => group.engines[index].move_all_peers(random.usize(..3)),
+            9..12 => group.engines[index].handle_handoffs(now),
+            12..15 => group.engines[index].group.flush_queue(random.usize(..3)),
+            15 => _ = group.pair.engines[1].connect(now, get_address(0)),
+            _ => group.run_as_side(index, |pair| pair.run(MILLISECOND / 10)),
+        }
+        end_calls(&mut slots, &mut group.pair.events[0]);
+    }
+    group.run_engines();
+    end_calls(&mut slots, &mut group.pair.events[0]);
+    assert!(
+        !slots.contains(&SlotState::Cancelled),
+        "seed {seed}: a cancelled call is open: {slots:?}"
+    );
+}
+
+#[test]
+fn cancellation_ends_exactly_its_calls_in_any_order_of_hand_offs() {
+    (0..1000).for_each(check_random_interleaving);
+}
+
+#[test]
+fn engine_forgets_cancellations_whose_calls_have_ended() {
+    // The group's first call stays open throughout.
+    let mut group = EngineGroup::with_posted_call();
+    for tag in 1..2000 {
+        group.run_as_side(0, |pair| start_calls(pair, tag..tag + 1, 10));
+        group.engines[0].cancel(group.pair.now, get_address(1).into(), tag);
+        group.exchange_handoffs(&[0, 2, 0]);
+        while group.engines[0].poll_event(group.pair.now).is_some() {}
+        let entry_count = group.engines[0].cancellations.count_entries();
+        assert!(entry_count <= 64, "{entry_count} entries at tag {tag}");
+    }
 }

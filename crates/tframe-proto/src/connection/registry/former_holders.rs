@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use crate::event::SubflowId;
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct FormerHolders {
     subflows: FxHashMap<SocketAddr, Vec<SubflowId>>,
     addresses: FxHashMap<SubflowId, Vec<SocketAddr>>,
