@@ -34,6 +34,7 @@ mod output;
 mod packet;
 mod partition;
 mod port;
+mod star;
 mod stats;
 mod switch;
 mod validation;
@@ -52,5 +53,6 @@ pub use packet::{
     Checksum, Header, MAX_HEADER_LEN, Packet, ParseError, Payload, Protocol, Stage, flags,
 };
 pub use partition::Partition;
+pub use star::{MiddleboxPath, SharedLink};
 pub use stats::{DropCount, DropReason, Stats};
 pub use validation::ConfigError;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use crate::{NetworkConfig, Packet, Stage, SwitchKind};
 
-const PS_PER_NS: u64 = 1000;
+pub(crate) const PS_PER_NS: u64 = 1000;
 
 /// A link rate.
 #[derive(Clone, Copy, Debug)]

@@ -68,6 +68,19 @@ pub fn release_free_memory() {
     };
 }
 
+/// Makes the allocator keep the process's freed blocks of up to 32 MiB. Returning one to the kernel
+/// interrupts every CPU that runs a thread of the process.
+pub fn retain_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: The function is thread-safe, and checks its arguments.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, libc::c_int::MAX);
+        // Above the size of a thread's heap, this also keeps empty heaps mapped.
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20)
+    };
+}
+
 /// Moves the calling thread to the network namespace of `socket`, and returns that namespace's cookie.
 /// Returns `None` if the thread is there already. Otherwise it needs `CAP_NET_ADMIN` and `CAP_SYS_ADMIN`.
 pub fn enter_namespace(socket: impl AsFd) -> io::Result<Option<u64>> {

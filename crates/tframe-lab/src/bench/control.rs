@@ -3,15 +3,18 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command as ProcessCommand, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tframe_fabric::NetworkConfig;
 
+use super::Submitter;
+use super::slices::Slice;
 use super::traffic::Traffic;
 use crate::namespace::{self, Namespace};
-use crate::report::{Distribution, Recorder};
+use crate::report::{Distribution, MessageCounts, Recorder};
 use crate::transport::TransportStats;
 
 /// The hidden subcommand of the current executable that calls [`run_host`](super::run_host).
@@ -31,6 +34,25 @@ pub(super) struct HostConfig {
     pub traffic: Vec<Traffic>,
     /// The CPU of each load loop of the traffic under test. Empty if they are not pinned.
     pub cpus: Vec<usize>,
+    /// Present if this is host 0 of a [`Rig`](super::Rig).
+    pub rig: Option<RigHostConfig>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct RigHostConfig {
+    pub submitter: Submitter,
+    /// How long the first load loop is suspended, in the middle of the measured interval.
+    pub stall: Option<Duration>,
+}
+
+impl HostConfig {
+    /// Returns the index in the network model of a host of the workload.
+    pub fn get_network_index(&self, host: u32) -> usize {
+        match self.rig {
+            Some(_) => super::rig::get_network_index(host, self.host_count),
+            None => host as usize,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,6 +89,17 @@ pub(super) struct Progress {
     pub resolved: u64,
 }
 
+impl Progress {
+    pub fn from_counts(counts: &MessageCounts, is_schedule_active: bool) -> Self {
+        Self {
+            active_schedules: is_schedule_active.into(),
+            offered: counts.offered,
+            resolved: counts.delivered + counts.corrupted + counts.refused + counts.failed,
+            ..Self::default()
+        }
+    }
+}
+
 impl std::iter::Sum for Progress {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |sum, part| Self {
@@ -88,6 +121,8 @@ pub(super) struct HostResult {
     pub core_message_counts: Vec<u64>,
     /// Time from each measured message's scheduled time until the transport was given it.
     pub send_lateness: Distribution,
+    /// The slices of each core.
+    pub slices: Vec<Vec<Slice>>,
 }
 
 pub(super) fn write_line(output: &mut impl Write, value: &impl Serialize) -> Result<()> {

@@ -116,6 +116,9 @@ fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
     };
     let core_message_counts = cores.iter_mut().map(count_messages).collect();
     let stats = cores.iter().map(|core| core.stats).collect();
+    let slices = (cores.iter_mut())
+        .map(|core| std::mem::take(&mut core.slices))
+        .collect();
     let mut total = cores.remove(0);
     for core in cores {
         total.application.merge(core.application);
@@ -126,5 +129,6 @@ fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
         stats,
         core_message_counts,
         send_lateness: total.send_lateness,
+        slices,
     }
 }

@@ -1,33 +1,276 @@
 //! Which of a host's cores sends each scheduled message.
 //!
-//! Every core walks the whole schedule and sends the messages to the peers that it owns. Peers move
-//! between cores during a run, so the cores agree on one snapshot of the owners per epoch of
-//! schedule time. Each message then has exactly one sender, however far the cores are apart.
+//! Every core reads the whole schedule and sends its share. When a peer moves, the core that sends
+//! to it transfers that duty, with its position in the schedule, to the new owner. Each message then
+//! has exactly one sender, however far the cores are apart, and no core waits for another.
 
-use std::sync::OnceLock;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
 
-const MIN_EPOCH_NS: u64 = 20_000_000;
-const MAX_EPOCH_COUNT: u64 = 4096;
+use crossbeam_utils::CachePadded;
 
-pub(super) struct OwnerSnapshots {
-    epoch_ns: u64,
-    /// The cores of each host, for each epoch.
-    snapshots: Vec<OnceLock<Vec<usize>>>,
+use crate::workload::{Arrival, Schedule, mix_bits};
+
+/// A peer with several subflows has several owners, which the transport names in turn. So its
+/// messages form this many classes, which move separately.
+const CLASS_COUNT: u64 = 12;
+
+/// A bit for each class of a peer's messages.
+type Classes = u16;
+
+fn get_class(arrival: &Arrival) -> Classes {
+    // A plain remainder would correlate with the arrivals after which the owner is checked.
+    1 << (mix_bits(arrival.index) % CLASS_COUNT)
 }
 
-impl OwnerSnapshots {
-    /// Messages are scheduled at `end_ns` at the latest.
-    pub fn new(end_ns: u64) -> Self {
-        let epoch_ns = MIN_EPOCH_NS.max(end_ns / MAX_EPOCH_COUNT);
-        Self {
-            epoch_ns,
-            snapshots: vec![OnceLock::new(); (end_ns / epoch_ns) as usize + 1],
+/// The duty to send some classes of the messages to `peer`, from the start of `rest`.
+struct Transfer {
+    peer: u32,
+    classes: Classes,
+    rest: Schedule,
+}
+
+struct Inbox {
+    sender: Sender<Transfer>,
+    /// Reading it is cheaper than polling the channel.
+    length: CachePadded<AtomicUsize>,
+}
+
+struct Ownership {
+    /// The classes that this core sends, by peer.
+    classes: Vec<Classes>,
+    inboxes: Arc<[Inbox]>,
+    receiver: Receiver<Transfer>,
+    /// Transfers from cores that were further in the schedule, by ascending position.
+    future_transfers: VecDeque<Transfer>,
+    /// Messages that this core had passed when it received their transfer.
+    missed: VecDeque<Arrival>,
+}
+
+enum Division {
+    Rotation,
+    Random,
+    Owner(Ownership),
+}
+
+/// One core's share of its host's schedule.
+pub(super) struct ScheduleShare {
+    schedule: Schedule,
+    core: usize,
+    core_count: usize,
+    division: Division,
+}
+
+impl ScheduleShare {
+    pub fn divide_in_rotation(schedule: &Schedule, core_count: usize) -> Vec<Self> {
+        Self::create_all(schedule, (0..core_count).map(|_| Division::Rotation))
+    }
+
+    pub fn divide_randomly(schedule: &Schedule, core_count: usize) -> Vec<Self> {
+        Self::create_all(schedule, (0..core_count).map(|_| Division::Random))
+    }
+
+    /// Each peer starts at the core of its index modulo `core_count`. See [`Self::follow_owner`].
+    pub fn divide_by_owner(schedule: &Schedule, core_count: usize, host_count: u32) -> Vec<Self> {
+        let create_inbox = |_| {
+            let (sender, receiver) = mpsc::channel();
+            let length = CachePadded::default();
+            (Inbox { sender, length }, receiver)
+        };
+        let (inboxes, receivers): (Vec<_>, Vec<_>) = (0..core_count).map(create_inbox).unzip();
+        let inboxes: Arc<[Inbox]> = inboxes.into();
+        let create_division = |(core, receiver)| {
+            let get_classes = |peer| match peer % core_count == core {
+                true => (1 << CLASS_COUNT) - 1,
+                false => 0,
+            };
+            Division::Owner(Ownership {
+                classes: (0..host_count as usize).map(get_classes).collect(),
+                inboxes: inboxes.clone(),
+                receiver,
+                future_transfers: VecDeque::new(),
+                missed: VecDeque::new(),
+            })
+        };
+        Self::create_all(
+            schedule,
+            receivers.into_iter().enumerate().map(create_division),
+        )
+    }
+
+    fn create_all(
+        schedule: &Schedule,
+        divisions: impl ExactSizeIterator<Item = Division>,
+    ) -> Vec<Self> {
+        let core_count = divisions.len();
+        let create_share = |(core, division)| Self {
+            schedule: schedule.clone(),
+            core,
+            core_count,
+            division,
+        };
+        divisions.enumerate().map(create_share).collect()
+    }
+
+    /// Returns a time before which no message is due, or `None` if no message is left.
+    pub fn get_next_time(&self) -> Option<u64> {
+        match &self.division {
+            Division::Owner(ownership) if !ownership.missed.is_empty() => Some(0),
+            _ => self.schedule.get_next_time(),
         }
     }
 
-    /// Returns each host's cores at `time_ns`. The first core to reach an epoch calls `list_owners`.
+    /// Returns this core's next message, if it is scheduled at or before `now_ns`.
     #[inline]
-    pub fn get_owners(&self, time_ns: u64, list_owners: impl FnOnce() -> Vec<usize>) -> &[usize] {
-        self.snapshots[(time_ns / self.epoch_ns) as usize].get_or_init(list_owners)
+    pub fn pop_due(&mut self, now_ns: u64) -> Option<Arrival> {
+        if let Division::Owner(ownership) = &mut self.division
+            && let Some(arrival) = ownership.missed.pop_front()
+        {
+            return Some(arrival);
+        }
+        loop {
+            let arrival = self.schedule.pop_due(now_ns)?;
+            let core_count = self.core_count as u64;
+            let is_own = match &mut self.division {
+                Division::Rotation => arrival.index % core_count == self.core as u64,
+                Division::Random => mix_bits(arrival.index) % core_count == self.core as u64,
+                Division::Owner(ownership) => ownership.contains(&arrival),
+            };
+            if is_own {
+                return Some(arrival);
+            }
+        }
+    }
+
+    /// Takes over what other cores have transferred to this one.
+    #[inline]
+    pub fn take_transfers(&mut self) {
+        let Division::Owner(ownership) = &mut self.division else {
+            return;
+        };
+        let length = &ownership.inboxes[self.core].length;
+        if length.load(Ordering::Relaxed) > 0 {
+            for _ in 0..length.swap(0, Ordering::Acquire) {
+                let transfer = ownership
+                    .receiver
+                    .recv()
+                    .expect("each core holds all senders");
+                ownership.add_transfer(transfer, self.schedule.get_position());
+            }
+        }
+    }
+
+    /// Transfers this core's messages to `peer` if `get_owner` names another core: all of them, or
+    /// one class if the peer has several owners.
+    pub fn follow_owner(&mut self, peer: u32, mut get_owner: impl FnMut() -> Option<usize>) {
+        let Division::Owner(ownership) = &mut self.division else {
+            return;
+        };
+        let own_classes = &mut ownership.classes[peer as usize];
+        if *own_classes == 0 {
+            return;
+        }
+        let Some(owner) = get_owner().filter(|&owner| owner != self.core) else {
+            return;
+        };
+        let classes = match get_owner() == Some(owner) {
+            true => *own_classes,
+            false => 1 << own_classes.trailing_zeros(),
+        };
+        *own_classes &= !classes;
+        let (inbox, rest) = (&ownership.inboxes[owner], self.schedule.clone());
+        // This fails only if that core has ended.
+        let _ = inbox.sender.send(Transfer {
+            peer,
+            classes,
+            rest,
+        });
+        inbox.length.fetch_add(1, Ordering::Release);
+    }
+}
+
+impl Ownership {
+    #[inline]
+    fn contains(&mut self, arrival: &Arrival) -> bool {
+        let has_started = |transfer: &mut Transfer| transfer.rest.get_position() <= arrival.index;
+        while let Some(transfer) = self.future_transfers.pop_front_if(has_started) {
+            self.classes[transfer.peer as usize] |= transfer.classes;
+        }
+        let classes = self.classes[arrival.destination as usize];
+        classes != 0 && classes & get_class(arrival) != 0
+    }
+
+    /// `position` is that of this core's schedule.
+    fn add_transfer(&mut self, transfer: Transfer, position: u64) {
+        let start = transfer.rest.get_position();
+        if start > position {
+            let index =
+                (self.future_transfers).partition_point(|other| other.rest.get_position() <= start);
+            return self.future_transfers.insert(index, transfer);
+        }
+        let Transfer {
+            peer,
+            classes,
+            rest,
+        } = transfer;
+        self.classes[peer as usize] |= classes;
+        self.missed.extend(
+            rest.take_while(|arrival| arrival.index < position)
+                .filter(|arrival| arrival.destination == peer && get_class(arrival) & classes != 0),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::RunOptions;
+
+    const CORE_COUNT: usize = 3;
+
+    fn create_shares() -> (Vec<ScheduleShare>, Schedule) {
+        let (workload, _) = RunOptions::default()
+            .create_workload(25.0, 1, 20.0)
+            .unwrap();
+        let schedule = workload.create_schedule(0);
+        (
+            ScheduleShare::divide_by_owner(&schedule, CORE_COUNT, 4),
+            schedule,
+        )
+    }
+
+    #[test]
+    fn each_message_has_one_sender_while_peers_move_and_cores_lag() {
+        let (mut shares, schedule) = create_shares();
+        let (mut random, mut times_ns, mut sent) =
+            (fastrand::Rng::with_seed(1), [0; CORE_COUNT], Vec::new());
+        while shares.iter().any(|share| share.get_next_time().is_some()) {
+            let core = random.usize(..CORE_COUNT);
+            times_ns[core] += random.u64(..50_000);
+            for _ in 0..random.u32(..40) {
+                let Some(arrival) = shares[core].pop_due(times_ns[core]) else {
+                    break;
+                };
+                shares[core].follow_owner(arrival.destination, || Some(random.usize(..CORE_COUNT)));
+                sent.push(arrival);
+            }
+            shares.iter_mut().for_each(ScheduleShare::take_transfers);
+        }
+        sent.sort_by_key(|arrival| arrival.index);
+        assert!(sent.len() > 10_000 && sent.into_iter().eq(schedule));
+    }
+
+    #[test]
+    fn new_owner_sends_all_later_messages_of_a_moved_peer() {
+        let (mut shares, schedule) = create_shares();
+        shares[1].follow_owner(1, || Some(2));
+        shares[2].take_transfers();
+        let is_expected = |arrival: &Arrival| [1, 2].contains(&arrival.destination);
+        assert!(
+            std::iter::from_fn(|| shares[2].pop_due(u64::MAX)).eq(schedule.filter(is_expected))
+        );
+        assert_eq!(shares[1].pop_due(u64::MAX), None);
     }
 }

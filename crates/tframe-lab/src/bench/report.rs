@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::Serialize;
-use tframe_fabric::DropReason;
+use tframe_fabric::{DropReason, Network, Stats};
 
 use super::Bench;
 use super::control::HostResult;
@@ -23,7 +23,7 @@ const MAX_DELAY_SHARE: f64 = 0.5;
 const MAX_VHOST_LATENESS_US: f64 = 2.0;
 
 /// A thread that polls on a core of its own is not this late at the 99th percentile.
-const MAX_POLLING_NOISE_US: f64 = 1000.0;
+pub(super) const MAX_POLLING_NOISE_US: f64 = 1000.0;
 /// A host that keeps up does not send this much later than the machine noise at the median.
 const MAX_SEND_LATENESS_US: f64 = 200.0;
 
@@ -80,6 +80,46 @@ pub struct EmulatorSummary {
     pub drops: BTreeMap<DropReason, u64>,
 }
 
+impl EmulatorSummary {
+    /// The caller sets `is_bottleneck`.
+    pub(super) fn new(
+        emulated: &EmulatorResult,
+        threads: usize,
+        shards: usize,
+        interface: &'static str,
+    ) -> Self {
+        let stats = &emulated.stats;
+        Self {
+            is_bottleneck: false,
+            threads,
+            shards,
+            interface,
+            read_delay_us: (&emulated.read_delay).into(),
+            lateness_us: (&emulated.delivery_lateness).into(),
+            busiest_thread_load: (emulated.busiest_thread_load * 1e3).round() / 1e3,
+            overload_drops: emulated.overload_drops,
+            packets: stats.sent_packets,
+            peak_queue_bytes: stats.peak_queue_bytes,
+            drops: (stats.drops.iter())
+                .map(|(&reason, count)| (reason, count.packets))
+                .collect(),
+        }
+    }
+
+    pub(super) fn write_table(&self, out: &mut fmt::Formatter<'_>, link_gbps: f64) -> fmt::Result {
+        writeln!(
+            out,
+            "emulator         {link_gbps} Gb/s links, {} threads, {} packets, {} lost to overload",
+            self.threads, self.packets, self.overload_drops
+        )?;
+        writeln!(out, "  read delay     {}", self.read_delay_us)?;
+        writeln!(out, "  lateness       {}", self.lateness_us)?;
+        writeln!(out, "  peak queue     {} bytes", self.peak_queue_bytes)?;
+        (self.drops.iter())
+            .try_for_each(|(reason, count)| writeln!(out, "  dropped        {count} {reason:?}"))
+    }
+}
+
 /// The competing kernel TCP traffic.
 #[derive(Clone, Debug, Serialize)]
 pub struct BulkSummary {
@@ -124,15 +164,46 @@ pub struct BenchReport {
 }
 
 /// The sum of all hosts' results for one kind of traffic.
-struct Totals {
-    measurements: Measurements,
-    stats: TransportStats,
-    send_lateness: Distribution,
-    core_load_max_over_mean: f64,
+pub(super) struct Totals {
+    pub measurements: Measurements,
+    pub stats: TransportStats,
+    pub send_lateness: Distribution,
+    pub core_load_max_over_mean: f64,
 }
 
-fn sum_results(
-    bench: &Bench,
+pub(super) fn divide(dividend: u64, divisor: u64) -> f64 {
+    dividend as f64 / divisor.max(1) as f64
+}
+
+impl Totals {
+    pub fn create_report(&self, traffic: &Traffic, offered_load: f64, emulated: &Stats) -> Report {
+        Report {
+            mode: Mode::WallClock,
+            transport: traffic.transport.as_str().into(),
+            hosts: traffic.host_count,
+            offered_load,
+            retransmitted_byte_ratio: divide(self.stats.bytes_retransmitted, self.stats.bytes_sent),
+            packets_per_message: divide(
+                emulated.sent_packets,
+                self.measurements.messages.delivered,
+            ),
+            core_load_max_over_mean: self.core_load_max_over_mean,
+            firewall: FirewallSummary {
+                peak_entries: emulated.firewall_peak_entries,
+                dropped_packets: emulated.get_firewall_dropped_packets(),
+            },
+            // Both ends count a session.
+            fallback_sessions: self.stats.fallback_sessions.div_ceil(2) as u64,
+            measurements: self.measurements.clone(),
+        }
+    }
+}
+
+/// The load is relative to `link_count` links. `get_index` returns a host's index in `network`.
+pub(super) fn sum_results(
+    network: &Network,
+    link_count: u32,
+    get_index: impl Fn(u32) -> usize,
     traffic: &Traffic,
     results: impl Iterator<Item = HostResult>,
 ) -> Totals {
@@ -154,10 +225,9 @@ fn sum_results(
         let busiest = counts.iter().max().copied().unwrap_or(0);
         core_load_max_over_mean = core_load_max_over_mean.max(busiest as f64 / mean);
     }
-    let network = &bench.network;
-    let capacity_gbps = f64::from(traffic.host_count) * network.get_config().link_gbps;
+    let capacity_gbps = f64::from(link_count) * network.get_config().link_gbps;
     let measurements = recorder.summarize(capacity_gbps, |envelope| {
-        let (source, destination) = (envelope.source as usize, envelope.destination as usize);
+        let (source, destination) = (get_index(envelope.source), get_index(envelope.destination));
         network.get_idle_time_ns(source, destination, envelope.length.into()) as f64
     });
     Totals {
@@ -168,13 +238,20 @@ fn sum_results(
     }
 }
 
-fn is_bottleneck(emulator: &EmulatorSummary, noise: Quantiles, figures: &Measurements) -> bool {
-    let (read, lateness) = (emulator.read_delay_us, emulator.lateness_us);
+/// Returns whether `delay`, beyond `noise`, makes up most of the short latency.
+pub(super) fn dominates_latency(
+    delay: Quantiles,
+    noise: Quantiles,
+    figures: &Measurements,
+) -> bool {
     let short = figures.short_latency_us;
     let dominates = |delay: f64, latency: f64| latency > 0.0 && delay > MAX_DELAY_SHARE * latency;
-    emulator.overload_drops > 0
-        || dominates(read.p50.max(lateness.p50) - noise.p50, short.p50)
-        || dominates(read.p99.max(lateness.p99) - noise.p99, short.p99)
+    dominates(delay.p50 - noise.p50, short.p50) || dominates(delay.p99 - noise.p99, short.p99)
+}
+
+fn is_bottleneck(emulator: &EmulatorSummary, noise: Quantiles, figures: &Measurements) -> bool {
+    let mut delays = [emulator.read_delay_us, emulator.lateness_us].into_iter();
+    emulator.overload_drops > 0 || delays.any(|delay| dominates_latency(delay, noise, figures))
 }
 
 /// `results` is indexed by host and then by kind of traffic.
@@ -188,7 +265,9 @@ pub(super) fn create_report(
     let mut results: Vec<_> = results.into_iter().map(Vec::into_iter).collect();
     let mut totals = (bench.traffic.iter()).map(|traffic| {
         sum_results(
-            bench,
+            &bench.network,
+            traffic.host_count,
+            |host| host as usize,
             traffic,
             results.iter_mut().filter_map(Iterator::next),
         )
@@ -202,47 +281,16 @@ pub(super) fn create_report(
             messages: measurements.messages,
             long_slowdown: measurements.long_slowdown,
         });
-    let stats = &emulated.stats;
-    let mut emulator = EmulatorSummary {
-        is_bottleneck: false,
-        threads: bench.layout.thread_count,
-        shards: bench.layout.shard_count,
-        interface,
-        read_delay_us: (&emulated.read_delay).into(),
-        lateness_us: (&emulated.delivery_lateness).into(),
-        busiest_thread_load: (emulated.busiest_thread_load * 1e3).round() / 1e3,
-        overload_drops: emulated.overload_drops,
-        packets: stats.sent_packets,
-        peak_queue_bytes: stats.peak_queue_bytes,
-        drops: (stats
-            .drops
-            .iter()
-            .map(|(&reason, count)| (reason, count.packets)))
-        .collect(),
-    };
+    let (threads, shards) = (bench.layout.thread_count, bench.layout.shard_count);
+    let mut emulator = EmulatorSummary::new(emulated, threads, shards, interface);
     // Elsewhere, lateness includes the work of the hosts' kernels or a thread's wake-up.
     let is_late = bench.layout.attachment == Attachment::Vhost
         && emulator.lateness_us.p50 > MAX_VHOST_LATENESS_US;
     emulator.is_bottleneck = is_late || is_bottleneck(&emulator, noise.into(), &main.measurements);
     let traffic = &bench.traffic[0];
-    let divide = |dividend: u64, divisor: u64| dividend as f64 / divisor.max(1) as f64;
+    let offered_load = traffic.create_workload()?.get_offered_load();
     Ok(BenchReport {
-        report: Report {
-            mode: Mode::WallClock,
-            transport: traffic.transport.as_str().into(),
-            hosts: traffic.host_count,
-            offered_load: traffic.create_workload()?.get_offered_load(),
-            retransmitted_byte_ratio: divide(main.stats.bytes_retransmitted, main.stats.bytes_sent),
-            packets_per_message: divide(stats.sent_packets, main.measurements.messages.delivered),
-            core_load_max_over_mean: main.core_load_max_over_mean,
-            firewall: FirewallSummary {
-                peak_entries: stats.firewall_peak_entries,
-                dropped_packets: stats.get_firewall_dropped_packets(),
-            },
-            // Both ends count a session.
-            fallback_sessions: main.stats.fallback_sessions.div_ceil(2) as u64,
-            measurements: main.measurements,
-        },
+        report: main.create_report(traffic, offered_load, &emulated.stats),
         link_gbps: bench.network.get_config().link_gbps,
         attach: bench.layout.attachment,
         cores_per_host: traffic.core_count,
@@ -283,7 +331,6 @@ impl BenchReport {
 
 impl fmt::Display for BenchReport {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let emulator = &self.emulator;
         writeln!(out, "{}", self.report)?;
         if let Some(bulk) = &self.bulk_tcp {
             writeln!(
@@ -302,17 +349,7 @@ impl fmt::Display for BenchReport {
         )?;
         writeln!(out, "machine noise    {}", self.machine_noise_us)?;
         writeln!(out, "send lateness    {}", self.send_lateness_us)?;
-        writeln!(
-            out,
-            "emulator         {} Gb/s links, {} threads, {} packets, {} lost to overload",
-            self.link_gbps, emulator.threads, emulator.packets, emulator.overload_drops
-        )?;
-        writeln!(out, "  read delay     {}", emulator.read_delay_us)?;
-        writeln!(out, "  lateness       {}", emulator.lateness_us)?;
-        writeln!(out, "  peak queue     {} bytes", emulator.peak_queue_bytes)?;
-        for (reason, count) in &emulator.drops {
-            writeln!(out, "  dropped        {count} {reason:?}")?;
-        }
+        self.emulator.write_table(out, self.link_gbps)?;
         (self.list_warnings().iter()).try_for_each(|warning| writeln!(out, "warning: {warning}"))
     }
 }

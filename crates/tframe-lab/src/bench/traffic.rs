@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tframe_fabric::SERVICE_PORT;
 
@@ -62,7 +62,20 @@ impl Traffic {
                     (arrival.time_ns, host, arrival.destination, request, reply)
                 })
             };
-            Source::Replayed((0..run.hosts).flat_map(list_rows).collect())
+            let mut rows: Vec<_> = (0..run.hosts).flat_map(list_rows).collect();
+            if options.peers.is_some() {
+                if run.workload == WorkloadName::Incast {
+                    // Host 0 takes the role of the last host, which receives.
+                    rows.iter_mut()
+                        .for_each(|row| (row.1, row.2) = (row.1 + 1, 0));
+                }
+                rows.retain(|row| row.1 == 0 || row.2 == 0);
+                ensure!(
+                    !rows.is_empty(),
+                    "--peers replays the rows from and to host 0, and the trace has none"
+                );
+            }
+            Source::Replayed(rows)
         } else {
             Source::Generated(run.workload)
         };
@@ -105,6 +118,21 @@ impl Traffic {
             source: Source::Replayed(rows),
             ..*self
         }
+    }
+
+    /// Returns the calls of `lanmark` at `load`, on the same transport and hosts.
+    pub fn create_light_load(&self, load: f64, window: Window) -> Self {
+        Self {
+            window,
+            load,
+            timeout: BASE_TIMEOUT,
+            source: Source::Generated(WorkloadName::LanmarkShort),
+            ..*self
+        }
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        matches!(self.source, Source::Replayed(_))
     }
 
     pub fn create_workload(&self) -> Result<Workload> {

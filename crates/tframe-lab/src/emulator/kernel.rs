@@ -18,6 +18,8 @@ use crate::vhost::{ETHERNET_HEADER, HARDWARE_ADDRESS};
 const INTERFACE: &str = "eth0";
 /// The emulator's end, if the interface is a veth pair.
 const VETH_PEER: &str = "wire0";
+/// Contains every address of [`Network::get_host_address`].
+const HOST_SUBNET: (Ipv4Addr, u8) = (Ipv4Addr::new(10, 0, 0, 0), 16);
 const QUEUE_PACKETS: u32 = 4096;
 const BUFFER_BYTES: usize = 65_600;
 /// Preamble, frame check sequence and gap, which the kernel does not count.
@@ -97,16 +99,35 @@ impl KernelPort {
 }
 
 /// Creates the TAP interface of `host` that its DPDK device attaches to, in the calling thread's namespace.
-pub(super) fn create_exception_interface(network: &Network, host: usize) -> Result<()> {
+pub(crate) fn create_exception_interface(network: &Network, host: usize) -> Result<()> {
     TunQueue::create_persistent_tap(INTERFACE)?;
     configure_interface(network, host)
 }
 
-fn configure_interface(network: &Network, host: usize) -> Result<()> {
+/// Creates one TAP interface for all hosts of `network` but `other_host`, in the calling thread's namespace.
+pub(crate) fn create_shared_interface(network: &Network, other_host: usize) -> Result<TunQueue> {
+    let queue = TunQueue::attach_tap(INTERFACE)?;
+    configure_link(network)?;
+    let (subnet, prefix_length) = HOST_SUBNET;
+    namespace::add_local_route(subnet.into(), prefix_length)?;
+    namespace::add_route(
+        INTERFACE,
+        network.get_host_address(other_host).into(),
+        32,
+        None,
+    )?;
+    Ok(queue)
+}
+
+fn configure_link(network: &Network) -> Result<()> {
     namespace::set_hardware_address(INTERFACE, HARDWARE_ADDRESS)?;
     namespace::disable_arp(INTERFACE)?;
     namespace::set_queue_length(INTERFACE, QUEUE_PACKETS)?;
-    namespace::set_link_up(INTERFACE, network.get_config().mtu as u32)?;
+    namespace::set_link_up(INTERFACE, network.get_config().mtu as u32)
+}
+
+fn configure_interface(network: &Network, host: usize) -> Result<()> {
+    configure_link(network)?;
     namespace::add_address(INTERFACE, network.get_host_address(host).into(), 32)?;
     namespace::add_route(INTERFACE, Ipv4Addr::UNSPECIFIED.into(), 0, None)
 }

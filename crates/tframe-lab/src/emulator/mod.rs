@@ -9,7 +9,7 @@
 mod capture;
 mod channel;
 mod ingress;
-mod kernel;
+pub(crate) mod kernel;
 mod layout;
 mod link_work;
 mod model;
@@ -89,7 +89,7 @@ pub struct EmulatorResult {
 }
 
 impl EmulatorResult {
-    fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.stats.merge(&other.stats);
         self.overload_drops += other.overload_drops;
         self.read_delay.merge(&other.read_delay);

@@ -257,6 +257,11 @@ pub trait Transport: Send {
         None
     }
 
+    /// Returns the counters of this core's engine, if the transport is `framed`.
+    fn get_counters(&self) -> Option<&tframe_proto::Counters> {
+        None
+    }
+
     /// Returns the totals. The cost grows with the number of peers.
     fn get_stats(&mut self) -> TransportStats;
 }

@@ -132,6 +132,22 @@ impl Mix {
         }
     }
 
+    /// Returns the same rates and offsets as independent Poisson arrivals. A host receives that
+    /// from many senders, because each of their bursts and queries is spread over all receivers.
+    pub fn remove_bursts(&self) -> Self {
+        Self {
+            profile: Profile {
+                mean_burst_length: 1.0,
+                ..self.profile
+            },
+            fan_out: 1,
+            mean_query_gap_ns: self.mean_query_gap_ns / self.fan_out as f64,
+            rank_distribution: self.rank_distribution.clone(),
+            offsets: self.offsets.clone(),
+            ..*self
+        }
+    }
+
     fn sample_destination(&self, host: u32, rng: &mut Rng) -> u32 {
         let quantile = rng.f64();
         let rank = self
@@ -157,7 +173,7 @@ fn sample_exponential(rng: &mut Rng, mean: f64) -> f64 {
 
 /// One host's arrivals. Calls and long messages have separate random streams, so that removing
 /// the long messages leaves the calls unchanged.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Generator {
     mix: Arc<Mix>,
     host: u32,

@@ -8,6 +8,7 @@ mod application;
 mod generator;
 mod payload;
 mod profile;
+mod star;
 mod trace;
 
 use std::sync::Arc;
@@ -29,6 +30,9 @@ use profile::Profile;
 
 /// Largest message of any workload or trace.
 pub const MAX_MESSAGE_BYTES: u32 = 4 << 20;
+
+/// How many arrivals ahead a precomputed schedule is loaded into the cache.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Returns the bytes that a message adds to the load: its payload and 78 bytes per segment.
 pub fn get_load_bytes(length: u32) -> u64 {
@@ -214,23 +218,28 @@ impl Workload {
     /// Returns the payload source, checker and recorder of `host`.
     pub fn create_application(&self, host: u32, window: Window) -> Application {
         let mut application = Application::new(host, self.parameters.host_count, window);
+        self.expect_requests(host, &mut application);
+        application
+    }
+
+    fn expect_requests(&self, host: u32, application: &mut Application) {
         if let Source::Replayed(trace) = &self.source {
             for (source, arrival) in trace.list_unlabelled_requests(host) {
                 application.expect_request(*source, arrival);
             }
         }
-        application
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Cursor {
     Generated(Generator),
+    Listed(Arc<Vec<Arrival>>),
     Replayed(Arc<Trace>, u32),
 }
 
 /// One host's arrivals in time order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Schedule {
     cursor: Cursor,
     next: Option<Arrival>,
@@ -240,8 +249,28 @@ impl Schedule {
     fn load_arrival(&mut self, index: u64) {
         self.next = match &mut self.cursor {
             Cursor::Generated(generator) => generator.generate_arrival(index),
+            Cursor::Listed(arrivals) => {
+                let later = index as usize + PREFETCH_DISTANCE;
+                tframe_io::prefetch(arrivals.get(later..=later).unwrap_or_default());
+                arrivals.get(index as usize).copied()
+            }
             Cursor::Replayed(trace, host) => trace.get_arrival(*host, index),
         };
+    }
+
+    /// Generates all arrivals of an unread schedule now, so that its clones only read them.
+    pub fn precompute(self) -> Self {
+        let mut schedule = Self {
+            cursor: Cursor::Listed(Arc::new(self.collect())),
+            next: None,
+        };
+        schedule.load_arrival(0);
+        schedule
+    }
+
+    /// Returns the index of the next arrival, or `u64::MAX` after the last.
+    pub fn get_position(&self) -> u64 {
+        self.next.map_or(u64::MAX, |arrival| arrival.index)
     }
 
     /// Returns the time of the next arrival, or `None` after the last.

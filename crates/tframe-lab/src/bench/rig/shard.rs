@@ -1,0 +1,348 @@
+//! Some of the peers: an engine for each, and one application for all.
+
+use std::iter::Peekable;
+use std::sync::mpsc::Receiver;
+
+use tframe_fabric::SERVICE_PORT;
+use tframe_io::get_time;
+use tframe_proto::{
+    BufferPool, Config, Destination, Engine, Event, Handler, LEASE_NS, Link, MessageView, PeerId,
+    SendOptions,
+};
+
+use super::channel::Consumer;
+use super::kernel::KernelEvent;
+use super::port::ShardPort;
+use super::{BATCH_PACKETS, Shared};
+use crate::bench::control::Progress;
+use crate::bench::load::{SEND_BATCH, TimedResponder, VERIFY_BYTES};
+use crate::emulator::EmulatorResult;
+use crate::rate::PeerStreams;
+use crate::report::Distribution;
+use crate::transport::framed::ResponderAdapter;
+use crate::workload::{Application, Arrival, Role};
+
+/// About the limit of the DPDK device.
+const MAX_BURST_BYTES: usize = 16_000;
+/// Time between two reads of the kernel's events, and between two reports of the progress.
+const CONTROL_INTERVAL_NS: u64 = 50_000;
+
+struct Peer {
+    /// Its host index in the workload.
+    host: u32,
+    engine: Engine,
+    streams: PeerStreams,
+    /// Host 0, once it has connected.
+    partner: Option<PeerId>,
+    is_active: bool,
+}
+
+impl Peer {
+    fn new(shared: &Shared, host: u32, buffer_pool: &BufferPool) -> Self {
+        let (network, index) = (&shared.network, shared.get_network_index(host));
+        let address = (network.get_host_address(index), SERVICE_PORT).into();
+        let config = Config {
+            advertised_address: network
+                .get_forwarded_address(index, SERVICE_PORT)
+                .map(Into::into),
+            dial_ports: vec![SERVICE_PORT + 1],
+            mtu: network.get_config().mtu,
+            max_burst_bytes: MAX_BURST_BYTES,
+            link: Link::new(Some((network.get_config().link_gbps * 1e9) as u64)),
+            buffer_pool: buffer_pool.clone(),
+            ..Config::new(
+                host.to_string(),
+                address,
+                fastrand::u64(..),
+                fastrand::u64(..),
+            )
+        };
+        Self {
+            host,
+            // The address has had no previous incarnation, so the start-up silence is put in the past.
+            engine: Engine::create_group(config, get_time() - 2 * LEASE_NS).remove(0),
+            streams: PeerStreams::default(),
+            partner: None,
+            is_active: false,
+        }
+    }
+}
+
+/// Passes one peer's events to the application, and notes the identifier of host 0.
+struct PeerHandler<'a> {
+    responder: TimedResponder<'a>,
+    options: SendOptions,
+    partner: &'a mut Option<PeerId>,
+}
+
+impl PeerHandler<'_> {
+    #[inline(always)]
+    fn get_adapter(&mut self) -> ResponderAdapter<'_> {
+        ResponderAdapter {
+            responder: &mut self.responder,
+            reply_options: self.options,
+        }
+    }
+}
+
+impl Handler for PeerHandler<'_> {
+    #[inline]
+    fn handle_message(&mut self, message: MessageView<'_>) {
+        self.get_adapter().handle_message(message);
+    }
+
+    #[inline]
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Peer { peer, .. } => *self.partner = Some(peer),
+            event => self.get_adapter().handle_event(event),
+        }
+    }
+}
+
+/// The application of a shard's peers.
+pub(super) struct PeerLoad {
+    pub application: Application,
+    /// The peers' messages in time order, with their sources.
+    arrivals: Peekable<std::vec::IntoIter<(u32, Arrival)>>,
+    options: SendOptions,
+}
+
+impl PeerLoad {
+    pub fn new(application: Application, arrivals: Vec<(u32, Arrival)>, timeout_ns: u64) -> Self {
+        Self {
+            application,
+            arrivals: arrivals.into_iter().peekable(),
+            options: SendOptions { tag: 0, timeout_ns },
+        }
+    }
+
+    #[inline(always)]
+    fn create_handler<'a>(
+        &'a mut self,
+        shared: &Shared,
+        host: u32,
+        partner: &'a mut Option<PeerId>,
+    ) -> PeerHandler<'a> {
+        self.application.select_peer(host);
+        PeerHandler {
+            responder: TimedResponder::new(&mut self.application, shared.get_origin()),
+            options: self.options,
+            partner,
+        }
+    }
+}
+
+pub(super) struct Shard<'a> {
+    shared: &'a Shared,
+    index: usize,
+    peers: Vec<Peer>,
+    /// Of each peer's engine.
+    deadlines: Vec<u64>,
+    /// No deadline is earlier.
+    next_deadline: u64,
+    /// The indexes of the peers that may have output.
+    active: Vec<usize>,
+    next_control_ns: u64,
+    kernel_events: Receiver<(u32, KernelEvent)>,
+    /// Indexed by uplink thread.
+    consumers: Vec<Consumer>,
+    port: ShardPort<'a>,
+    pub load: PeerLoad,
+    /// Time from when each measured packet or scheduled message was due until its engine had it.
+    pub lateness: Distribution,
+}
+
+impl<'a> Shard<'a> {
+    pub fn new(
+        shared: &'a Shared,
+        index: usize,
+        kernel_events: Receiver<(u32, KernelEvent)>,
+        consumers: Vec<Consumer>,
+        port: ShardPort<'a>,
+        load: PeerLoad,
+    ) -> Self {
+        let (hosts, buffer_pool) = (&shared.placement.peers[index], BufferPool::default());
+        Self {
+            shared,
+            index,
+            peers: hosts
+                .iter()
+                .map(|&host| Peer::new(shared, host, &buffer_pool))
+                .collect(),
+            deadlines: vec![0; hosts.len()],
+            next_deadline: 0,
+            active: Vec::new(),
+            next_control_ns: 0,
+            kernel_events,
+            consumers,
+            port,
+            load,
+            lateness: Distribution::default(),
+        }
+    }
+
+    /// Returns whether there was work.
+    pub fn run_pass(&mut self, now_ns: u64) -> bool {
+        self.receive_packets(now_ns);
+        self.send_due_messages(now_ns);
+        if now_ns >= self.next_control_ns {
+            self.next_control_ns = now_ns + CONTROL_INTERVAL_NS;
+            self.handle_kernel_events(now_ns);
+            self.report_progress();
+        }
+        if now_ns >= self.next_deadline {
+            self.activate_due_peers(now_ns);
+        }
+        let is_busy = !self.active.is_empty();
+        self.transmit_packets();
+        self.load.application.verify_pending(VERIFY_BYTES) || is_busy
+    }
+
+    fn receive_packets(&mut self, now_ns: u64) {
+        let shared = self.shared;
+        let is_measured = shared.is_measured(now_ns);
+        self.consumers.iter().for_each(Consumer::prefetch_position);
+        for consumer in &mut self.consumers {
+            consumer.refresh();
+            for _ in 0..BATCH_PACKETS {
+                if consumer.read_descriptor(now_ns).is_none() {
+                    break;
+                }
+                let (descriptor, bytes) = consumer.pop_packet();
+                let peer = activate_peer(
+                    &mut self.peers,
+                    &mut self.active,
+                    shared.get_slot(descriptor.target.into()),
+                );
+                let mut handler = self
+                    .load
+                    .create_handler(shared, peer.host, &mut peer.partner);
+                self.port
+                    .receive_burst(now_ns, descriptor, bytes, |packet| {
+                        let packets = std::iter::once((packet, true, descriptor.time_ns));
+                        peer.engine
+                            .handle_packets(now_ns, packets, Some(&mut handler), || now_ns);
+                    });
+                if is_measured {
+                    self.lateness.record(now_ns - descriptor.time_ns);
+                }
+            }
+        }
+    }
+
+    fn send_due_messages(&mut self, now_ns: u64) {
+        let Some(time_ns) = now_ns.checked_sub(self.shared.get_origin()) else {
+            return;
+        };
+        let PeerLoad {
+            application,
+            arrivals,
+            options,
+        } = &mut self.load;
+        for _ in 0..SEND_BATCH {
+            let Some((host, arrival)) = arrivals.next_if(|(_, arrival)| arrival.time_ns <= time_ns)
+            else {
+                return;
+            };
+            let peer = activate_peer(
+                &mut self.peers,
+                &mut self.active,
+                self.shared.get_slot(host),
+            );
+            application.select_peer(host);
+            let message = application.create_message(&arrival);
+            let destination = peer
+                .partner
+                .map_or(Destination::Name("0"), Destination::Peer);
+            let payload = message.body.as_payload();
+            let result = match message.role {
+                Role::Request => peer.engine.call(now_ns, destination, payload, *options),
+                _ => peer.engine.send(now_ns, destination, payload, *options),
+            };
+            if result.is_err() {
+                application.record_refusal();
+            }
+            if self.shared.is_measured(now_ns) {
+                self.lateness.record(time_ns - arrival.time_ns);
+            }
+        }
+    }
+
+    fn handle_kernel_events(&mut self, now_ns: u64) {
+        for (host, event) in self.kernel_events.try_iter() {
+            let peer = activate_peer(
+                &mut self.peers,
+                &mut self.active,
+                self.shared.get_slot(host),
+            );
+            match event {
+                KernelEvent::Accepted(connection) => {
+                    peer.streams
+                        .add_connection(now_ns, &mut peer.engine, connection)
+                }
+                KernelEvent::Sent(header, payload) => {
+                    self.port.select_sender(host, now_ns);
+                    self.port.send_burst(header, &payload, None);
+                }
+            }
+        }
+    }
+
+    fn report_progress(&mut self) {
+        // The reader may have been preempted with the lock, and the next report follows soon.
+        if let Ok(mut progress) = self.shared.progress[self.index].try_lock() {
+            let counts = self.load.application.get_recorder().counts;
+            *progress = Progress::from_counts(&counts, self.load.arrivals.len() > 0);
+        }
+    }
+
+    fn activate_due_peers(&mut self, now_ns: u64) {
+        self.next_deadline = u64::MAX;
+        for (slot, &deadline) in self.deadlines.iter().enumerate() {
+            if deadline <= now_ns {
+                activate_peer(&mut self.peers, &mut self.active, slot);
+            } else {
+                self.next_deadline = self.next_deadline.min(deadline);
+            }
+        }
+    }
+
+    fn transmit_packets(&mut self) {
+        self.active.retain(|&slot| {
+            let (peer, now_ns) = (&mut self.peers[slot], get_time());
+            let engine = &mut peer.engine;
+            peer.streams.read_streams(now_ns, engine);
+            engine.handle_timers(now_ns);
+            let mut handler = self
+                .load
+                .create_handler(self.shared, peer.host, &mut peer.partner);
+            while engine.dispatch_event(now_ns, &mut handler) {}
+            self.port.select_sender(peer.host, now_ns);
+            peer.streams.transmit(now_ns, engine, &mut self.port);
+            self.port.publish_packets();
+            self.deadlines[slot] = engine.get_next_deadline();
+            self.next_deadline = self.next_deadline.min(self.deadlines[slot]);
+            peer.is_active = !peer.streams.is_empty();
+            peer.is_active
+        });
+    }
+
+    pub fn list_engines(&self) -> impl Iterator<Item = &Engine> {
+        self.peers.iter().map(|peer| &peer.engine)
+    }
+
+    /// Returns the drops and the firewall's counters.
+    pub fn get_network_result(&self) -> &EmulatorResult {
+        &self.port.result
+    }
+}
+
+#[inline(always)]
+fn activate_peer<'a>(peers: &'a mut [Peer], active: &mut Vec<usize>, slot: usize) -> &'a mut Peer {
+    let peer = &mut peers[slot];
+    if !std::mem::replace(&mut peer.is_active, true) {
+        active.push(slot);
+    }
+    peer
+}

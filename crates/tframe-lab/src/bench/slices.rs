@@ -1,0 +1,115 @@
+//! What each polling thread counted in each twentieth of a run, to locate the cause of a failure.
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tframe_proto::Counters;
+
+use crate::report::{MessageCounts, Window};
+
+/// The work of some threads in one interval.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Slice {
+    /// The longest time between two passes of one thread: a stall, or an overlong pass.
+    pub longest_pass_us: u64,
+    /// The increase of each counter that changed.
+    pub counters: BTreeMap<String, u64>,
+}
+
+impl Slice {
+    /// Returns the increase of the counter `name`.
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counters.get(name).copied().unwrap_or(0)
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.longest_pass_us = self.longest_pass_us.max(other.longest_pass_us);
+        for (name, count) in &other.counters {
+            *self.counters.entry(name.clone()).or_default() += count;
+        }
+    }
+}
+
+/// One thread's slices: one for each interval of the timeline, and one for the drain.
+pub(super) struct SliceLog {
+    window: Window,
+    /// When the current slice ends. The first call of `close_slice` only reads the initial totals.
+    end_ns: u64,
+    pass_ns: u64,
+    longest_pass_ns: u64,
+    /// At the end of the previous slice.
+    totals: Option<BTreeMap<&'static str, u64>>,
+    slices: Vec<Slice>,
+}
+
+impl SliceLog {
+    pub fn new(window: Window) -> Self {
+        Self {
+            window,
+            end_ns: 0,
+            pass_ns: 0,
+            longest_pass_ns: 0,
+            totals: None,
+            slices: Vec::new(),
+        }
+    }
+
+    /// Returns whether the thread must call [`Self::close_slice`].
+    #[inline]
+    pub fn record_pass(&mut self, now_ns: u64) -> bool {
+        let duration_ns = now_ns - std::mem::replace(&mut self.pass_ns, now_ns);
+        self.longest_pass_ns = self.longest_pass_ns.max(duration_ns);
+        now_ns >= self.end_ns
+    }
+
+    /// Ends the slice with the totals of the calling thread, its application, its engines and `others`.
+    pub fn close_slice<'a>(
+        &mut self,
+        messages: &MessageCounts,
+        engines: impl IntoIterator<Item = &'a Counters>,
+        others: impl IntoIterator<Item = (&'static str, u64)>,
+    ) {
+        let mut totals = BTreeMap::from(read_thread_usage());
+        totals.extend([("refused", messages.refused), ("failed", messages.failed)]);
+        totals.extend(others);
+        for (name, _, count) in engines.into_iter().flat_map(Counters::iter) {
+            if count > 0 {
+                *totals.entry(name).or_default() += count;
+            }
+        }
+        if let Some(previous) = &self.totals {
+            let counters = (totals.iter())
+                .map(|(name, total)| (name, total - previous.get(name).unwrap_or(&0)))
+                .filter(|&(_, increase)| increase > 0)
+                .map(|(&name, increase)| (name.into(), increase));
+            self.slices.push(Slice {
+                longest_pass_us: std::mem::take(&mut self.longest_pass_ns) / 1000,
+                counters: counters.collect(),
+            });
+        }
+        self.totals = Some(totals);
+        self.end_ns = match self.end_ns < self.window.end_ns {
+            true => self.end_ns + self.window.get_interval_ns(),
+            false => u64::MAX,
+        };
+    }
+
+    pub fn into_slices(self) -> Vec<Slice> {
+        self.slices
+    }
+}
+
+fn read_thread_usage() -> [(&'static str, u64); 3] {
+    // SAFETY: The call fills the structure, for which all zeros are valid.
+    let usage = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage
+    };
+    [
+        ("page_faults", (usage.ru_minflt + usage.ru_majflt) as u64),
+        ("sleeps", usage.ru_nvcsw as u64),
+        ("preemptions", usage.ru_nivcsw as u64),
+    ]
+}
