@@ -120,6 +120,33 @@ fn dpdk_hosts_cross_the_middleboxes_framed_and_in_fallback() {
     assert!(run_bench(directory.path(), &arguments)["fallback_sessions"].as_u64() >= Some(4));
 }
 
+#[cfg(feature = "dpdk")]
+#[test]
+fn rig_delivers_every_message_through_the_firewall_and_a_stall() {
+    let arguments = format!("{SMALL_RUN} --peers 70 --attach vhost --stall-ms 20");
+    let report = run_bench(".".as_ref(), &arguments);
+    assert_eq!(report["hosts"], 71);
+    assert!(report["firewall"]["peak_entries"].as_u64() >= Some(64));
+    assert!(report["idle_latency_us"]["p50"].as_f64() > Some(10.0));
+    let slices = report["slices"].as_array().unwrap().iter();
+    let longest_pass_us = slices.map(|slice| slice["host"]["longest_pass_us"].as_u64());
+    assert!(longest_pass_us.max().flatten() >= Some(20_000), "{report}");
+}
+
+#[cfg(feature = "dpdk")]
+#[test]
+fn rig_replays_only_the_rows_of_host_0() {
+    let directory = tempfile::tempdir().unwrap();
+    let trace = "time_ns,source,destination,request_bytes,reply_bytes\n\
+                 0,0,1,0,0\n1000,3,0,1,7\n2000,1,0,700,300000\n3000,1,2,9,9\n9000,0,3,200000,5\n";
+    std::fs::write(directory.path().join("trace.csv"), trace).unwrap();
+    let arguments = "--peers 3 --attach vhost --link-gbps 1 --trace trace.csv";
+    assert_eq!(
+        run_bench(directory.path(), arguments)["messages"]["delivered"],
+        7
+    );
+}
+
 #[test]
 fn trace_is_replayed_and_captured() {
     let directory = tempfile::tempdir().unwrap();
