@@ -183,6 +183,8 @@ fn invalid_options_name_the_cause() {
     for (arguments, expected) in [
         ("--hosts 2000", "tframe sim"),
         ("--tcp-share 1", "below 1"),
+        ("--peers 3", "--attach vhost"),
+        ("--submit any", "--peers"),
         ("--pcap host.pcap --pcap-host 4", "0 to 3"),
         ("--pcap missing/host.pcap", "missing/host.pcap"),
         ("--trace missing.csv", "missing.csv"),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use itertools::{Either, Itertools};
 
 use super::generator::Generator;
-use super::{Application, Arrival, Source, Workload};
+use super::payload::has_label;
+use super::{Application, Arrival, Schedule, Source, Workload};
 use crate::report::Window;
 
 impl Workload {
@@ -42,6 +43,31 @@ impl Workload {
                 .map_while(move |index| generator.generate_arrival(index))
                 .map(reverse),
         )
+    }
+
+    /// Returns `thread_count` applications of host 0 whose records cause no page fault during the run.
+    /// `schedule` is that of host 0.
+    pub fn create_reserved_applications(
+        &self,
+        schedule: Schedule,
+        window: Window,
+        thread_count: usize,
+    ) -> Vec<Application> {
+        let mut message_counts = vec![0; self.parameters.host_count as usize];
+        let mut unlabelled_count = 0;
+        let outbound = schedule.map(|arrival| (arrival.destination, arrival));
+        for (peer, arrival) in outbound.chain(self.list_inbound_arrivals()) {
+            message_counts[peer as usize] += 1;
+            let has_unlabelled_reply = arrival.reply_bytes > 0 && !has_label(arrival.reply_bytes);
+            unlabelled_count +=
+                usize::from(!has_label(arrival.request_bytes) || has_unlabelled_reply);
+        }
+        let create_application = |_| {
+            let mut application = self.create_application(0, window);
+            application.reserve_memory(&message_counts, unlabelled_count);
+            application
+        };
+        (0..thread_count).map(create_application).collect()
     }
 
     /// Returns one application for all of `peers`. See [`Application::select_peer`].
