@@ -84,6 +84,16 @@ impl Topology {
         (self.host_count + usize::from(rack), usize::from(port_index))
     }
 
+    /// Returns the rack and the spine that a port of `node` connects, if it is between two switches.
+    #[inline]
+    pub(crate) fn find_spine_link(&self, node: usize, port_index: usize) -> Option<(usize, usize)> {
+        let switch_index = node.checked_sub(self.host_count)?;
+        match switch_index.checked_sub(self.rack_count) {
+            Some(spine) => Some((port_index, spine)),
+            None => Some((switch_index, port_index.checked_sub(self.config.rack_size)?)),
+        }
+    }
+
     /// Returns the time from a packet's last bit leaving the transmit queue to its arrival at the
     /// egress queue of the first switch.
     pub(crate) fn get_uplink_delay_ns(&self) -> u64 {

@@ -109,11 +109,15 @@ impl<P> Port<P> {
         self.busy_until_ps.div_ceil(PS_PER_NS)
     }
 
-    /// Changes the rate if this port is an end of a host's link. Committed packets keep their
-    /// departure times.
+    /// Committed packets keep their departure times.
+    pub(crate) fn set_rate(&mut self, rate: Rate) {
+        self.rate = rate;
+    }
+
+    /// Changes the rate if this port is an end of a host's link.
     pub(crate) fn set_host_rate(&mut self, rate: Rate) {
         if matches!(self.stage, Stage::Nic | Stage::Downlink) {
-            self.rate = rate;
+            self.set_rate(rate);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Counters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -38,6 +38,8 @@ pub enum DropReason {
     FirewallOutOfWindow,
     /// It needs an entry and the table is full.
     FirewallTableFull,
+    /// It is a SYN above the firewall's `max_syns_per_second`.
+    FirewallSynLimit,
     /// It follows a hole and the in-order queue is full.
     FirewallQueueFull,
     /// It exceeds the firewall's `path_mtu`.
@@ -83,6 +85,9 @@ pub struct Stats {
     pub firewall_peak_entries: u64,
     /// Drops. A reason without drops is absent.
     pub drops: BTreeMap<DropReason, DropCount>,
+    /// The source and destination hosts of the payloads that have reached a link in `faults.spine_links`.
+    #[serde(skip)]
+    pub spine_link_pairs: BTreeSet<(u16, u16)>,
 }
 
 impl Stats {
@@ -96,6 +101,7 @@ impl Stats {
         self.peak_queue_bytes = self.peak_queue_bytes.max(other.peak_queue_bytes);
         self.firewall_entries += other.firewall_entries;
         self.firewall_peak_entries += other.firewall_peak_entries;
+        self.spine_link_pairs.extend(&other.spine_link_pairs);
         for (&reason, count) in &other.drops {
             let total = self.drops.entry(reason).or_default();
             total.packets += count.packets;

@@ -161,6 +161,14 @@ impl NetworkConfig {
             check_indexes(format_args!("{key}.racks"), &rule.racks, rack_count)?;
             check_indexes(format_args!("{key}.peers"), &rule.peers, host_count)?;
         }
+        for (index, link) in faults.spine_links.iter().enumerate() {
+            check_keys!(format_args!("{prefix}spine_links[{index}]."), link, {
+                rack in 0..=rack_count - 1,
+                spine in 0..=self.spines - 1,
+                loss in 0.0..=1.0,
+                gbps in LINK_GBPS,
+            });
+        }
         Ok(())
     }
 }
@@ -168,6 +176,7 @@ impl NetworkConfig {
 fn validate_firewall(prefix: &str, firewall: &FirewallConfig) -> Result<(), ConfigError> {
     check_keys!(prefix, firewall, {
         max_entries in 1..=1 << 24,
+        max_syns_per_second in 1..=10_000_000,
         idle_timeout_ms in 1..=DAY_MS,
         in_order_queue_segments in 0..=65_536,
         path_mtu in 100..=65_535,

@@ -24,6 +24,8 @@ use tracker::{Kind, Outcome, Tracker};
 
 /// How long an entry stays after a RST, unless the idle timeout is shorter.
 const RESET_TIMEOUT_NS: u64 = 10_000_000_000;
+/// A burst of SYNs may take what `max_syns_per_second` allows in this time.
+const SYN_BURST_NS: u64 = 10_000_000;
 
 struct Connection<P> {
     /// Unused for UDP.
@@ -43,6 +45,8 @@ pub struct Firewall<P = Bytes> {
     config: FirewallConfig,
     connections: ExpiringMap<Connection<P>>,
     rng: fastrand::Rng,
+    /// When the SYNs that have passed would have ended at `max_syns_per_second`.
+    syn_backlog_until: u64,
 }
 
 fn get_idle_timeout_ns(config: &FirewallConfig) -> u64 {
@@ -81,6 +85,7 @@ impl<P: Payload> Firewall<P> {
             connections: ExpiringMap::new(get_reset_timeout_ns(&config)),
             config,
             rng: fastrand::Rng::with_seed(seed),
+            syn_backlog_until: 0,
         }
     }
 
@@ -201,6 +206,17 @@ impl<P: Payload> Firewall<P> {
         }
     }
 
+    fn check_syn_limit(&mut self, now: u64) -> Result<(), DropReason> {
+        let Some(rate) = self.config.max_syns_per_second else {
+            return Ok(());
+        };
+        if self.syn_backlog_until >= now + SYN_BURST_NS {
+            return Err(DropReason::FirewallSynLimit);
+        }
+        self.syn_backlog_until = self.syn_backlog_until.max(now) + 1_000_000_000 / u64::from(rate);
+        Ok(())
+    }
+
     fn insert_connection(
         &mut self,
         now: u64,
@@ -254,6 +270,9 @@ impl<P: Payload> Firewall<P> {
         stats: &mut Stats,
     ) -> Result<(), DropReason> {
         let kind = Kind::classify(header).ok_or(DropReason::FirewallInvalidFlags)?;
+        if kind == Kind::Syn {
+            self.check_syn_limit(now)?;
+        }
         let end = header.get_end(payload_len);
         let (key, is_source_first) = get_key(header);
         if let Some(entry) = self.connections.get_mut(key) {

@@ -98,7 +98,7 @@ impl<P: Payload> Partition<P> {
                     rng: rng.fork(),
                 }
             });
-        Self {
+        let mut partition = Self {
             nodes: nodes.collect(),
             middleboxes: (node_partitions[topology.get_middlebox_node()] == index)
                 .then(|| Box::new(Middleboxes::new(network, rng))),
@@ -113,7 +113,9 @@ impl<P: Payload> Partition<P> {
             lookahead_ns: network.get_lookahead_ns(),
             changes: VecDeque::new(),
             stats: Stats::default(),
-        }
+        };
+        partition.update_spine_link_rates();
+        partition
     }
 
     /// Gives a packet to a host's NIC at `time`, which segments it if `segment_size` is set.
@@ -264,7 +266,10 @@ impl<P: Payload> Partition<P> {
             return;
         };
         match &change {
-            Change::Faults(config) => self.faults = Faults::new(config.clone(), &self.network),
+            Change::Faults(config) => {
+                self.faults = Faults::new(config.clone(), &self.network);
+                self.update_spine_link_rates();
+            }
             Change::Firewall(config) => self.is_firewall_global = config.scope == Scope::All,
             Change::LinkGbps(gbps) => (self.nodes.iter_mut().flat_map(|node| &mut node.ports))
                 .for_each(|port| port.set_host_rate(Rate::from_gbps(*gbps))),
@@ -272,6 +277,19 @@ impl<P: Payload> Partition<P> {
         }
         if let Some(middleboxes) = &mut self.middleboxes {
             middleboxes.apply_change(time, change);
+        }
+    }
+
+    fn update_spine_link_rates(&mut self) {
+        let topology = self.network.get_topology();
+        for (node, Node { ports, .. }) in self.nodes.iter_mut().enumerate() {
+            for (port_index, port) in ports.iter_mut().enumerate() {
+                if let Some((rack, spine)) = topology.find_spine_link(node, port_index) {
+                    let gbps =
+                        (self.faults.find_spine_link(rack, spine)).and_then(|link| link.gbps);
+                    port.set_rate(gbps.map_or(topology.uplink_rate, Rate::from_gbps));
+                }
+            }
         }
     }
 

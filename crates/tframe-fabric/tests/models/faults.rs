@@ -119,3 +119,52 @@ fn partitions_cut_exactly_their_pairs_until_healed() {
         }
     }
 }
+
+/// Sends 100 segments on each of 20 flows from host `from` to host `to`, which are in different racks.
+fn send_across_racks(harness: &mut Harness, from: usize, to: usize) -> Vec<Delivery> {
+    for source_port in 1..=20 {
+        harness.send(harness.create_end(from, to, source_port), 1460 * 100);
+    }
+    harness.run_for(1_000_000_000)
+}
+
+fn create_three_racks(spine_count: usize, link: &str) -> Harness {
+    let network = format!("inside_hosts = 0\nrack_size = 4\nspines = {spine_count}");
+    Harness::new(
+        12,
+        &format!("{network}\nfaults.spine_links = [{{ {link} }}]"),
+    )
+}
+
+#[test]
+fn a_dead_spine_link_drops_whole_flows_of_its_rack_in_both_directions() {
+    let mut harness = create_three_racks(2, "rack = 1, spine = 1, loss = 1");
+    for (from, to) in [(0, 4), (4, 8)] {
+        let count = send_across_racks(&mut harness, from, to).len();
+        assert!(
+            (400..=1600).contains(&count) && count.is_multiple_of(100),
+            "{count}"
+        );
+    }
+    assert_eq!(send_across_racks(&mut harness, 0, 8).len(), 2000);
+    assert_eq!(
+        harness.partition.get_stats().spine_link_pairs,
+        [(0, 4), (4, 8)].into()
+    );
+}
+
+#[test]
+fn a_slow_spine_link_has_its_own_rate_until_the_fault_ends() {
+    let mut harness = create_three_racks(1, "rack = 1, gbps = 5");
+    let measure_gbps = |harness: &mut Harness, from, to| {
+        let deliveries = send_across_racks(harness, from, to);
+        let duration_ns = deliveries[1999].time_ns - deliveries[0].time_ns;
+        (1999.0 * 1538.0 * 8.0 / duration_ns as f64).round()
+    };
+    assert_eq!(
+        [(0, 4), (4, 8), (0, 8)].map(|(from, to)| measure_gbps(&mut harness, from, to)),
+        [5.0, 5.0, 25.0]
+    );
+    harness.apply(Change::Faults(FaultConfig::default()));
+    assert_eq!(measure_gbps(&mut harness, 0, 4), 25.0);
+}

@@ -363,3 +363,19 @@ fn syn_rule_blocks_new_connections_in_one_direction() {
     let (_, server) = harness.connect(0, 3);
     assert_eq!(harness.get_drop_reason(server, 10), None);
 }
+
+#[test]
+fn syns_above_the_limit_are_dropped_and_established_connections_pass() {
+    let mut harness = Harness::new(4, "firewall.max_syns_per_second = 1000");
+    let (client, _) = harness.connect(0, 3);
+    let mut passed_count = 0;
+    for source_port in 1..=1000 {
+        harness.send(harness.create_end(1, 3, source_port).with_flags(SYN), 0);
+        passed_count += harness.run_for(100_000).len();
+    }
+    // 100 ms at the limit, and the burst.
+    assert!((109..=110).contains(&passed_count), "{passed_count}");
+    assert_eq!(harness.get_drop_reason(client, 100), None);
+    let drops = harness.partition.get_stats().get_drops(FirewallSynLimit);
+    assert_eq!(drops.packets, 890);
+}

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tframe_fabric::NetworkConfig;
+use tframe_fabric::{NetworkConfig, NicConfig};
 
 use super::Window;
 use crate::workload::{Parameters, Trace, Workload, WorkloadName, read_text_file};
@@ -27,7 +27,7 @@ pub struct RunOptions {
     /// Number of hosts
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u32).range(2..=4096))]
     pub hosts: u32,
-    /// Rate of each host's link [default: 25]
+    /// Rate of each host's link [default: 25; 100 for lanmark-4x]
     #[arg(long, value_name = "G", value_parser = |text: &str| parse_number(text, 0.001..=1600.0))]
     pub link_gbps: Option<f64>,
     /// Queueing of the switches [default: fifo]
@@ -98,6 +98,14 @@ impl RunOptions {
         let mut config = match &self.network {
             Some(path) => NetworkConfig::from_toml(&read_text_file(path)?)
                 .with_context(|| format!("invalid network file {path:?}"))?,
+            None if self.workload == WorkloadName::Lanmark4x => NetworkConfig {
+                link_gbps: 100.0,
+                nic: NicConfig {
+                    rss_queues: 16,
+                    ..NicConfig::default()
+                },
+                ..NetworkConfig::default()
+            },
             None => NetworkConfig::default(),
         };
         config.link_gbps = self.link_gbps.unwrap_or(config.link_gbps);

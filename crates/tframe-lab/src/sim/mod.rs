@@ -11,6 +11,7 @@ pub mod faults;
 mod floor;
 mod host;
 mod host_filter;
+mod impact;
 mod kernel;
 mod platform;
 mod queueing;
@@ -24,6 +25,7 @@ mod tests;
 mod traffic;
 
 pub use cost::{CostTable, Device};
+pub use impact::{FaultImpact, ImpactInterval};
 pub use queueing::Wait;
 pub use simulation::{SimOptions, Simulation};
 pub use summary::SimReport;

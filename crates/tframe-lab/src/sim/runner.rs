@@ -232,6 +232,13 @@ impl<P: Program> Cluster<P> {
         self.slots.iter().map(sum_shard).sum()
     }
 
+    /// Applies `update` to each host.
+    pub fn update_hosts(&mut self, mut update: impl FnMut(&mut Host<P>)) {
+        for slot in &self.slots {
+            lock(&slot.shard).hosts.iter_mut().for_each(&mut update);
+        }
+    }
+
     /// Like [`run`](Self::run), but the run can continue afterwards.
     pub fn advance(
         &mut self,

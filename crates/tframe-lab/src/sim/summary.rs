@@ -9,6 +9,7 @@ use tframe_fabric::Stats;
 use tframe_proto::Counters;
 
 use super::host::Host;
+use super::impact::{FaultImpact, ImpactRecorder};
 use super::queueing::Queueing;
 use super::simulation::Setup;
 use super::traffic::TrafficProgram;
@@ -41,6 +42,9 @@ pub struct SimReport {
     pub unopened_flows: usize,
     /// Longest run of passes in which an engine claimed pending work and did nothing.
     pub max_idle_passes: u32,
+    /// Victims and bystanders, in a run of `tframe scenario failure`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fault_impact: Option<FaultImpact>,
     /// The network's counters.
     pub network: Stats,
     /// The engines' counters, summed.
@@ -64,6 +68,7 @@ impl SimReport {
         let mut recorder = Recorder::new(simulation.get_endpoint_count(), simulation.window);
         let mut counters = Counters::default();
         let mut queueing = Queueing::default();
+        let mut impacts = Vec::new();
         let (mut busy_ns, mut max_busy_ns, mut max_over_mean) = (0, 0, 1.0_f64);
         let (mut peak_unresolved_messages, mut final_fallback_sessions, mut max_idle_passes) =
             (0, 0, 0);
@@ -84,6 +89,7 @@ impl SimReport {
             for core in &endpoint.cores {
                 final_fallback_sessions += core.engine.get_status().fallback_sessions;
             }
+            impacts.extend(endpoint.program.impact);
             recorder.merge(endpoint.program.application.into_recorder());
         }
         let capacity_gbps = host_count as f64 * simulation.network.get_config().link_gbps;
@@ -131,6 +137,8 @@ impl SimReport {
             final_fallback_sessions,
             unopened_flows: setup.unopened_flow_count,
             max_idle_passes,
+            fault_impact: (impacts.into_iter().reduce(ImpactRecorder::merge))
+                .map(|impact| impact.summarize()),
             network,
             counters: counters
                 .iter()

@@ -1,4 +1,4 @@
-use super::scenarios::{Scenario, ScenarioOptions};
+use super::scenarios::{Case, Scenario, ScenarioOptions};
 use super::*;
 use crate::report::RunOptions;
 use crate::workload::{Parameters, Workload};
@@ -132,14 +132,18 @@ fn endpoints_that_share_a_link_start_cold() {
     assert_eq!(messages.delivered, messages.offered);
 }
 
-fn check_scenario(scenario: Scenario) {
+fn create_small_cases(scenario: Scenario) -> Vec<Case> {
     let mut options = ScenarioOptions {
         small: true,
         seed: 1,
         ..ScenarioOptions::default()
     };
     options.sim.threads = Some(1);
-    for case in scenario.create_cases(&options).unwrap() {
+    scenario.create_cases(&options).unwrap()
+}
+
+fn check_scenario(scenario: Scenario) {
+    for case in create_small_cases(scenario) {
         let result = case.run();
         for figure in result.figures {
             assert!(figure.is_met(), "{scenario:?} {}: {figure}", result.case);
@@ -185,6 +189,78 @@ fn overload_is_refused() {
 #[test]
 fn a_stalled_long_message_delays_no_short_one() {
     check_scenario(Scenario::HeadOfLine);
+}
+
+/// Runs the failure cases with `names`, and returns the figures that miss their targets. Only those
+/// in `known_misses` may.
+fn run_failure_cases(names: &[&str], known_misses: &[&str]) -> Vec<String> {
+    let mut cases = create_small_cases(Scenario::Failure);
+    cases.retain(|case| names.contains(&case.name.as_str()));
+    assert_eq!(cases.len(), names.len());
+    let mut misses = Vec::new();
+    for result in cases.into_iter().map(Case::run) {
+        let impact = result.report.fault_impact.unwrap();
+        assert!(impact.victim_share > 0.05, "{} has no victims", result.case);
+        for figure in result.figures.iter().filter(|figure| !figure.is_met()) {
+            assert!(
+                known_misses.contains(&figure.name),
+                "{}: {figure}",
+                result.case
+            );
+            misses.push(format!("{}: {figure}", result.case));
+        }
+    }
+    misses
+}
+
+#[test]
+fn a_slow_spine_link_or_a_paused_host_leaves_the_bystanders_unharmed() {
+    run_failure_cases(&["slow-spine", "host-pause"], &[]);
+}
+
+#[test]
+fn a_stalled_core_costs_only_a_delay() {
+    run_failure_cases(&["core-stall", "server-stall"], &[]);
+}
+
+#[test]
+#[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
+fn flows_leave_a_failed_spine_link_within_25_ms() {
+    let misses = run_failure_cases(&["black-hole", "lossy-spine"], &["victims' recovery, ms"]);
+    assert!(
+        misses.is_empty(),
+        "{misses:?}: journal/bug-failed-path-is-left-late.md"
+    );
+}
+
+#[test]
+#[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
+fn flows_recover_from_a_firewall_failure_within_25_ms() {
+    let misses = run_failure_cases(
+        &["firewall-flush", "failover", "firewall-outage", "syn-limit"],
+        &[
+            "victims' recovery, ms",
+            "drops at a full firewall table",
+            "failed",
+        ],
+    );
+    assert!(
+        misses.is_empty(),
+        "{misses:?}: journal/bug-failed-path-is-left-late.md"
+    );
+}
+
+#[test]
+#[should_panic(expected = "journal/bug-restart-delays-bystanders.md")]
+fn a_restart_leaves_the_bystanders_unharmed() {
+    let misses = run_failure_cases(
+        &["host-restart", "rack-restart"],
+        &["bystanders' p99 in the worst 5 ms, µs"],
+    );
+    assert!(
+        misses.is_empty(),
+        "{misses:?}: journal/bug-restart-delays-bystanders.md"
+    );
 }
 
 #[test]

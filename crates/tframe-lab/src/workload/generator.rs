@@ -79,9 +79,9 @@ impl Rates {
         let capacity = parameters.link_gbps * 1e9 / sharing;
         let call_bits =
             profile.request_sizes.get_mean_load_bits() + profile.reply_sizes.get_mean_load_bits();
-        let request_rate = (profile.request_rate * (parameters.link_gbps / 25.0).min(1.0)
-            / sharing)
-            .min(capacity * parameters.load / call_bits);
+        let request_rate =
+            (profile.request_rate * (parameters.link_gbps / profile.link_gbps).min(1.0) / sharing)
+                .min(capacity * parameters.load / call_bits);
         let long_bit_rate = (capacity * parameters.load - request_rate * call_bits).max(0.0);
         let (load, mean_long_gap_ns) = match profile.long_sizes {
             Some(sizes) => (

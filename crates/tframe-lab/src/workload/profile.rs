@@ -10,6 +10,9 @@ pub enum WorkloadName {
     /// Poisson calls of 200-1,000 bytes to Zipf(1.0) destinations; long messages up to 4 MiB
     #[default]
     Lanmark,
+    /// lanmark for 100 Gb/s, with four times the calls
+    #[value(name = "lanmark-4x")]
+    Lanmark4x,
     /// The calls of lanmark without its long messages
     LanmarkShort,
     /// lanmark with uniform destinations
@@ -61,8 +64,10 @@ impl Sizes {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Profile {
-    /// Requests per second on a 25 Gb/s link. Reduced if the calls alone would exceed the load.
+    /// Requests per second. Reduced if the calls alone would exceed the load.
     pub request_rate: f64,
+    /// On a slower link than this, `request_rate` falls in proportion.
+    pub link_gbps: f64,
     /// Must be lengths that carry a label, which holds the length of the reply.
     pub request_sizes: Sizes,
     pub reply_sizes: Sizes,
@@ -79,6 +84,7 @@ pub(super) struct Profile {
 impl Profile {
     const LANMARK: Self = Self {
         request_rate: 1e6,
+        link_gbps: 25.0,
         request_sizes: Sizes::Uniform(200, 1000),
         reply_sizes: Sizes::Uniform(200, 1000),
         long_sizes: Some(Sizes::LogUniform(1025, MAX_MESSAGE_BYTES)),
@@ -105,6 +111,7 @@ impl WorkloadName {
         let mut profile = Profile::LANMARK;
         match self {
             Self::Lanmark => {}
+            Self::Lanmark4x => (profile.request_rate, profile.link_gbps) = (4e6, 100.0),
             Self::LanmarkShort => profile.long_sizes = None,
             Self::Uniform => profile.zipf_exponent = 0.0,
             Self::Skewed => profile.zipf_exponent = 2.0,

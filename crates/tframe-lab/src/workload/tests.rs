@@ -239,3 +239,26 @@ fn further_columns_may_be_numeric_and_omitted() {
         assert_eq!(create_trace(ends), create_trace([""; 3]));
     }
 }
+
+#[test]
+fn lanmark_4x_has_four_times_the_calls_at_100_gbps() {
+    let count_calls = |name, link_gbps| {
+        let workload = Workload::generate(
+            name,
+            Parameters {
+                link_gbps,
+                ..PARAMETERS
+            },
+        )
+        .unwrap();
+        let calls = workload
+            .create_schedule(0)
+            .filter(|arrival| arrival.reply_bytes > 0);
+        (calls.count() as f64 / PARAMETERS.duration_ns as f64 * 1e3).round()
+    };
+    assert_eq!(count_calls(WorkloadName::Lanmark, 100.0), 1.0);
+    assert_eq!(
+        [50.0, 100.0, 200.0].map(|gbps| count_calls(WorkloadName::Lanmark4x, gbps)),
+        [2.0, 4.0, 4.0]
+    );
+}
