@@ -14,9 +14,8 @@ from tframe_checker.network import PORT
 from tframe_checker.raw_session import OFFER, PADDING, VERSION, RawSession, encode_offer
 from tframe_checker.record import Ownership
 
-LOWEST_VERSION = 3
 # The first record of a responder of each version.
-FIRST_RECORDS = {1: bytes([PADDING]), 2: encode_offer(2), VERSION + 1: encode_offer(VERSION + 1)}
+FIRST_RECORDS = {1: bytes([PADDING])} | {version: encode_offer(version) for version in (2, 3, 4, VERSION + 1)}
 
 
 @pytest.mark.parametrize("version", FIRST_RECORDS)
@@ -40,7 +39,7 @@ def test_responder_states_its_version_and_counts_the_mismatch(lab: Lab) -> None:
     with network.router.enter(), socket.create_connection((pair.server.host.address, PORT), 5) as connection:
         session = RawSession(connection)
         offer = session.read_record()
-        assert (offer[0], offer[2], offer[3]) == (OFFER, LOWEST_VERSION, VERSION)
+        assert (offer[0], offer[2], offer[3]) == (OFFER, VERSION, VERSION)
         session.send_record(encode_offer(VERSION + 1))
         with pytest.raises(ConnectionError):
             session.read_record()

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import xxhash
 
-VERSION = 4
+VERSION = 5
 PADDING, PROBE, ANNOUNCE, CHUNK, MISSING, HELLO, BIND, OFFER = 0, 4, 5, 9, 15, 23, 24, 128
 MAX_INTEGER = (1 << 62) - 1
 MASK = (1 << 64) - 1
@@ -68,8 +68,10 @@ class RawSession:
         if answer[0] != HELLO:
             raise ConnectionRefusedError(f"expected a hello, got {answer!r}")
         self._key = int.from_bytes(skip_integers(answer[1:], 3)[:8])
-        # Epoch, probe flag, session, age, start, mask flag and secret. The numbers exceed any in use.
-        bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0, 0) + bytes(range(16))
+        # Epoch, probe flag, session, age and start. The numbers exceed any in use.
+        bind = encode_integers(1 << 30, bool(claimed_port), 1 << 30, 0, 0)
+        # Boot identifier, mask flag and secret.
+        bind += bytes(8) + encode_integers(0) + bytes(range(16))
         self.send_record(encode_frame(BIND, len(bind)) + bind)
 
     def _read_exactly(self, length: int) -> bytes:

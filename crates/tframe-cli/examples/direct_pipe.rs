@@ -3,6 +3,6 @@
 mod common;
 mod endpoint_application;
 
-fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<std::process::ExitCode> {
     endpoint_application::run_pipe(true)
 }

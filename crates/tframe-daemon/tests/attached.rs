@@ -611,3 +611,53 @@ fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(5));
     }
 }
+
+#[test]
+fn superseded_client_stops_and_does_not_attach_to_the_next_daemon() {
+    let mut host = Host::start();
+    let create_config = |config, fencing_token| Config {
+        name: Some("superseded-client".into()),
+        fencing_token: Some(fencing_token),
+        ..config
+    };
+    let bind = |address, config| {
+        Endpoint::bind(address, &config).map(|endpoint| endpoint.with_timeout(TIMEOUT))
+    };
+    let [informed, other] = [(); 2].map(|()| bind(ADDRESS, create_embedded_config()).unwrap());
+    let successor = bind(ADDRESS, create_config(create_embedded_config(), 2)).unwrap();
+    // No other test can get its port on this IP address.
+    let predecessor = bind("127.77.0.3:0", create_config(host.create_config(), 1)).unwrap();
+    let info = predecessor.get_info().clone();
+    let _receipt = successor.send(informed.get_info().address, b"").unwrap();
+    informed.recv_timeout(TIMEOUT).unwrap();
+    let queued = other.send(info.address, b"queued").unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !(predecessor.get_status().peers.iter()).any(|peer| peer.messages_received == 1) {
+        assert!(Instant::now() < deadline, "no message within {TIMEOUT:?}");
+    }
+    let silent_peer = std::net::TcpListener::bind(ADDRESS).unwrap();
+    let unsent = (predecessor.send(silent_peer.local_addr().unwrap(), b"")).unwrap();
+
+    let refused = predecessor.send(informed.get_info().address, b"").unwrap();
+    assert_eq!(
+        refused.wait().unwrap_err().reason,
+        FailureReason::Superseded
+    );
+    let failure = unsent.wait().unwrap_err();
+    assert_eq!(
+        (failure.reason, failure.delivery),
+        (FailureReason::Superseded, tframe::Delivery::No)
+    );
+    assert!(predecessor.recv_blocking().is_none());
+    assert!(queued.wait().is_err());
+    host.restart_daemon();
+    let error = predecessor.send(other.get_info().address, b"").err();
+    assert_eq!(error, Some(SendError::Superseded));
+    assert!(predecessor.get_status().is_superseded);
+    assert!(std::net::TcpStream::connect(info.address).is_err());
+    let error = bind(ADDRESS, create_config(host.create_config(), 1)).unwrap_err();
+    assert!(
+        matches!(error, tframe::BindError::Superseded { .. }),
+        "{error}"
+    );
+}

@@ -22,6 +22,8 @@ pub struct Config {
     pub first_generation: u32,
     /// When the application bound its address, if that was before this engine started.
     pub process_start_time: Option<crate::Nanos>,
+    /// Equal for all endpoints that read the same monotonic clock, and new at each boot. 0 if unknown.
+    pub boot_id: u64,
     /// Seed for jitter, and with `entropy` for keys and secrets.
     pub seed: u64,
     /// Random bytes from the operating system. Only a simulation may leave them zero.
@@ -94,6 +96,7 @@ impl Config {
             fencing_token: None,
             first_generation: 0,
             process_start_time: None,
+            boot_id: 0,
             seed,
             entropy: [0; 24],
             address,

@@ -17,6 +17,7 @@ use crate::poller::backend::{Backend, PacketDevice};
 use crate::poller::signal::Signal;
 use crate::poller::streams::{Streams, TransferQueue};
 use crate::poller::{EmbeddedPoller, PollerKind};
+use crate::supersession::check_name;
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
 pub(crate) const DIAL_PORT_COUNT: usize = tframe_proto::Config::DIAL_PORT_COUNT;
@@ -94,6 +95,17 @@ pub enum BindError {
          dequeue every outcome before Endpoint::start"
     )]
     OpenSends,
+    /// An endpoint of this process was superseded under the same name, and a new one would supersede its
+    /// successor in turn.
+    #[error(
+        "this process was superseded as {name:?}; exit, or bind with a fencing_token above {fencing_token}"
+    )]
+    Superseded {
+        /// The configured name.
+        name: String,
+        /// The token of the superseded endpoint, or 0 if it had none.
+        fencing_token: u64,
+    },
     /// A descriptor or a thread could not be created.
     #[error(
         "cannot create a descriptor or a thread: {0}; check the process's limits with `ulimit -a`"
@@ -223,6 +235,7 @@ impl Poller {
         config.validate()?;
 
         if let Some(path) = &config.daemon {
+            check_name(config)?;
             let poller = AttachedPoller::attach(check_arguments(address, config)?, config, path)?;
             return Ok(vec![Self(PollerKind::Attached(poller.into()))]);
         }
@@ -306,6 +319,7 @@ fn attach_to_host(
     open_devices: impl FnOnce(&Ports) -> OpenedDevices,
 ) -> Result<Attachment, BindError> {
     let address = check_arguments(address, config)?;
+    check_name(config)?;
     if config.drop_capabilities {
         tframe_io::confine_helper_threads();
     }
@@ -449,6 +463,7 @@ pub(crate) fn create_embedded_pollers(
         // It is random per endpoint, and those of its successive engines are as far apart as possible.
         first_generation: (history.key as u32).wrapping_add(history.attach_count.reverse_bits()),
         process_start_time: Some(history.start_time),
+        boot_id: tframe_io::read_boot_id(),
         entropy: draw_random()?,
         advertised_address: config.advertised_address,
         dial_ports: attachment.dial_ports,

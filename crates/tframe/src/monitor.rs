@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -112,6 +112,7 @@ struct Shared {
     published: Condvar,
     /// Sends that were refused with backpressure before they reached an engine.
     refusal_count: AtomicU64,
+    is_superseded: AtomicBool,
 }
 
 /// The endpoints of this process.
@@ -144,6 +145,7 @@ impl Monitor {
             signals,
             published: Condvar::new(),
             refusal_count: 0.into(),
+            is_superseded: false.into(),
         });
         let mut endpoints = LOCAL_ENDPOINTS.lock();
         endpoints.retain(|other| other.strong_count() > 0);
@@ -161,6 +163,26 @@ impl Monitor {
     pub(crate) fn count_refusal(&self, error: SendError) {
         if error == SendError::Backpressure {
             self.0.refusal_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Must precede every event that shows the supersession.
+    pub(crate) fn mark_superseded(&self) {
+        self.0.is_superseded.store(true, Ordering::Release);
+    }
+
+    /// Returns whether the endpoint has stopped, because a peer knows a later process of its name.
+    #[inline]
+    pub fn is_superseded(&self) -> bool {
+        self.0.is_superseded.load(Ordering::Acquire)
+    }
+
+    /// Returns the error of a send that the stopped or draining endpoint cannot carry.
+    #[cold]
+    pub(crate) fn get_closed_error(&self) -> SendError {
+        match self.is_superseded() {
+            true => SendError::Superseded,
+            false => SendError::Closed,
         }
     }
 
@@ -191,6 +213,7 @@ impl Monitor {
     /// answer within that time, the result has no engine.
     pub fn get_status(&self) -> EndpointStatus {
         let mut status = self.collect_snapshots();
+        status.is_superseded |= self.is_superseded();
         if let Some(engine) = status.engines.first_mut()
             && let Some(count) = engine.counters.get_mut("messages_refused")
         {
@@ -230,6 +253,7 @@ impl Monitor {
             address: info.address,
             device: info.device.clone(),
             uptime_ns: now - self.0.start_time,
+            is_superseded: false,
             engines: Vec::new(),
             peers: Vec::new(),
             slow_messages: Vec::new(),

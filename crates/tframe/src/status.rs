@@ -20,6 +20,9 @@ pub struct EndpointStatus {
     pub device: String,
     /// Time since the endpoint was bound.
     pub uptime_ns: Nanos,
+    /// Whether the endpoint has stopped, because a peer knows a later process of its name.
+    #[serde(default)]
+    pub is_superseded: bool,
     /// One entry per engine.
     pub engines: Vec<EngineStatus>,
     /// One entry per peer.
@@ -29,9 +32,18 @@ pub struct EndpointStatus {
 }
 
 impl EndpointStatus {
-    /// Returns false for an attached endpoint whose daemon is down or does not answer.
+    /// Returns false if [`get_down_reason`](Self::get_down_reason) has a result.
     pub fn is_up(&self) -> bool {
-        !self.engines.is_empty()
+        self.get_down_reason().is_none()
+    }
+
+    /// Returns why the endpoint carries no messages, if it does not.
+    pub fn get_down_reason(&self) -> Option<&'static str> {
+        if self.is_superseded {
+            Some("a later process has superseded it")
+        } else {
+            (self.engines.is_empty()).then_some("its daemon is down or does not answer")
+        }
     }
 
     /// Returns the sum over all engines of the counter `name`.

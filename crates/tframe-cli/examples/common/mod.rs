@@ -3,11 +3,12 @@
 //! They read and write its send, `reconnect`, `force_tcp`, `ready`, `received` and outcome lines.
 //! Half of the sends are calls,
 //! which the receiver echoes; their `confirmed` line has the path `reply`. SIGTERM drains the endpoint
-//! once the input has ended.
+//! once the input has ended. A superseded application also waits for that, so that it fails every line.
 
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
@@ -24,6 +25,8 @@ struct Args {
     bind: SocketAddr,
     #[arg(long)]
     name: Option<String>,
+    #[arg(long)]
+    fencing_token: Option<u64>,
     #[arg(long)]
     config: PathBuf,
 }
@@ -91,7 +94,15 @@ pub fn parse_arguments() -> anyhow::Result<(SocketAddr, Config)> {
     let args = Args::parse();
     let mut config = Config::load(&args.config)?;
     config.name = args.name;
+    config.fencing_token = args.fencing_token;
     Ok((args.bind, config))
+}
+
+pub fn get_exit_code(is_superseded: bool) -> ExitCode {
+    match is_superseded {
+        true => tframe::SUPERSEDED_EXIT_STATUS.into(),
+        false => ExitCode::SUCCESS,
+    }
 }
 
 pub fn read_lines() -> impl Iterator<Item = Line> {

@@ -2,6 +2,7 @@
 
 use std::future::{Future, poll_fn};
 use std::pin::pin;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::common::{self, Command, DRAIN_TIMEOUT, Line, SendLine};
 const RECEIVER_THREAD_COUNT: usize = 2;
 
 /// If it `is_direct`, only the runtime waits on the endpoint, and so runs its engines.
-pub fn run_pipe(is_direct: bool) -> anyhow::Result<()> {
+pub fn run_pipe(is_direct: bool) -> anyhow::Result<ExitCode> {
     common::install_panic_hook();
     let (address, config) = common::parse_arguments()?;
     let mut signals = Signals::new([SIGTERM])?;
@@ -43,18 +44,19 @@ pub fn run_pipe(is_direct: bool) -> anyhow::Result<()> {
         unresolved.clone(),
     );
     let reader = std::thread::spawn(move || submit_lines(&arguments.0, &arguments.1, &arguments.2));
-    runtime.block_on(runtime.spawn_blocking(move || {
+    let is_superseded = runtime.block_on(runtime.spawn_blocking(move || {
         signals.forever().next();
         reader.join().expect("a panic ends the process");
         endpoint.shut_down_blocking(DRAIN_TIMEOUT);
         while Arc::strong_count(&unresolved) > 2 {
             std::thread::sleep(Duration::from_millis(1));
         }
+        endpoint.is_superseded()
     }))?;
     for receiver in receivers {
         runtime.block_on(receiver)?;
     }
-    Ok(())
+    Ok(common::get_exit_code(is_superseded))
 }
 
 fn submit_lines(endpoint: &Endpoint, runtime: &Handle, unresolved: &Arc<()>) {

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tframe::{DaemonStatus, EndpointStatus, EngineStatus, Histogram, Nanos};
 
 use crate::endpoint::resolve_peer;
@@ -88,11 +88,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn check_health(status: &EndpointStatus) -> anyhow::Result<()> {
-    ensure!(
-        status.is_up(),
-        "{} carries no messages, because its daemon is down or does not answer",
-        escape_text(&status.name)
-    );
+    if let Some(reason) = status.get_down_reason() {
+        bail!(
+            "{} carries no messages, because {reason}",
+            escape_text(&status.name)
+        );
+    }
     Ok(())
 }
 

@@ -13,8 +13,6 @@ pub struct Binding {
     pub started_at: Nanos,
     /// When this side's hello was queued.
     pub hello_sent_at: Nanos,
-    /// The highest protocol version in the peer's offer.
-    pub peer_version: u8,
     /// What a responder has received.
     pub bind: Option<Bind>,
     /// The `binding_guard` of the engine that has handed it off.

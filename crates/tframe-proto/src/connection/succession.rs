@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use super::incarnation::{Incarnation, StartTime, order_within_process};
 use crate::session::{ClockSample, SharedLease};
-use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, CLOCK_RATE_DIVISOR, LEASE_NS};
+use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, LEASE_NS};
 use crate::{MICROSECOND, Nanos};
 
 /// Superseded incarnations that are recognized even if their clock has stopped in the meantime.
@@ -150,8 +150,6 @@ impl Succession {
         candidate: &Incarnation,
         incumbent: &Incarnation,
     ) -> Option<Ordering> {
-        let (start, incumbent_start) = (&candidate.start, &incumbent.start);
-        let running_at = self.lease.get_end().unwrap_or(0).saturating_sub(LEASE_NS);
         let has_same_process = |id: &u64| order_within_process(candidate.id, *id).is_some();
         if has_same_process(&incumbent.id) {
             order_within_process(candidate.id, incumbent.id)
@@ -159,15 +157,10 @@ impl Succession {
             Some(Ordering::Less)
         } else if candidate.fencing_token != incumbent.fencing_token {
             Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
-        } else if candidate.location == incumbent.location
-            && candidate.follows_on_one_clock(incumbent)
-            && start.may_follow(running_at, CLOCK_RATE_DIVISOR)
-        {
-            // A restart on one host, however far its clock has drifted. An equal location alone does
-            // not show that, because two hosts can bind one virtual address.
+        } else if candidate.follows_on_same_host(incumbent) {
             Some(Ordering::Greater)
         } else {
-            start.compare(incumbent_start, AGE_DRIFT_DIVISOR)
+            (candidate.start).compare(&incumbent.start, AGE_DRIFT_DIVISOR)
         }
     }
 
@@ -226,6 +219,7 @@ mod tests {
                 age_ns: NOW - started_at,
             },
             start_on_own_clock: 0,
+            boot_id: 0,
             location: Location {
                 addresses: [stated_address; 2],
                 stated_address,
@@ -314,35 +308,31 @@ mod tests {
     }
 
     #[test]
-    fn restart_on_one_clock_succeeds_although_drift_makes_it_seem_older() {
-        let asked_at = 50 * SECOND + LEASE_NS;
-        let first = Incarnation {
-            start: StartTime {
-                asked_at,
-                answered_at: asked_at,
-                estimated_at: asked_at,
-                age_ns: LEASE_NS,
-            },
-            ..create_incarnation(1, 1, 0)
-        };
-        for (start_on_own_clock, running_at, expected) in [
-            // A clock that is 1% fast.
-            (LEASE_NS, asked_at, Decision::Successor),
-            // The clocks of other hosts.
-            (0, asked_at, Decision::Superseded),
-            (10 * SECOND, asked_at, Decision::Superseded),
-            // The incumbent still held the address after the candidate's start.
-            (LEASE_NS, 60 * SECOND, Decision::Superseded),
+    fn restart_on_one_host_succeeds_although_the_local_clock_makes_it_seem_older() {
+        const INCUMBENT_AGE_NS: Nanos = 50 * SECOND;
+        for (boot_ids, host, start_on_own_clock, expected) in [
+            ([7, 7], 1, INCUMBENT_AGE_NS, Decision::Successor),
+            // Another host with the same address, and hosts whose boots are unknown.
+            ([7, 8], 1, INCUMBENT_AGE_NS, Decision::Superseded),
+            ([0, 0], 1, INCUMBENT_AGE_NS, Decision::Superseded),
+            // A clone of the incumbent's host.
+            ([7, 7], 2, INCUMBENT_AGE_NS, Decision::Superseded),
+            // The incumbent still ran after the candidate's start.
+            ([7, 7], 1, INCUMBENT_AGE_NS - 1, Decision::Superseded),
         ] {
-            let mut succession = Succession::default();
-            succession.evaluate_candidate(asked_at, first, Forgotten);
-            assert!(succession.get_lease().extend(running_at + LEASE_NS));
-            let candidate = Incarnation {
-                start_on_own_clock,
-                ..create_incarnation(2, 1, 50 * SECOND - 200 * MILLISECOND)
+            let incumbent = Incarnation {
+                boot_id: boot_ids[0],
+                ..create_incarnation(1, 1, NOW - INCUMBENT_AGE_NS)
             };
+            let candidate = Incarnation {
+                boot_id: boot_ids[1],
+                start_on_own_clock,
+                ..create_incarnation(2, host, 10 * SECOND)
+            };
+            let mut succession = Succession::default();
+            succession.evaluate_candidate(NOW, incumbent, Forgotten);
             let decision = succession.evaluate_candidate(NOW, candidate, Disconnected);
-            assert_eq!(decision, expected);
+            assert_eq!(decision, expected, "boot_ids {boot_ids:?}, host {host}");
         }
     }
 

@@ -60,7 +60,7 @@ mod tests {
     fn replace_path(session: &mut Session, records: &mut RecordStore) {
         let key = FlowKey::new(([192, 0, 2, 1], 7000).into(), 7000);
         let path = Path::new(0, Carrier::Stream(Stream::new(StreamId(0), key)), true, 0);
-        session.attach_path(0, path, crate::wire::VERSION, 0, 0, records);
+        session.attach_path(0, path, 0, 0, records);
     }
 
     fn mark_sent(session: &Session, records: &mut RecordStore) {

@@ -70,6 +70,8 @@ pub struct Credentials {
     pub age_ns: u64,
     /// That start on the sender's clock, which turns each later `Echo` into an age.
     pub started_at: u64,
+    /// Identifies that clock, or is 0.
+    pub boot_id: u64,
     /// The sender's secret for the recipient's incarnation.
     pub secret: u128,
     /// Whether `secret` is masked with the recipient's secret for the sender.
@@ -139,6 +141,7 @@ impl Credentials {
         write_integer(body, self.session);
         write_integer(body, self.age_ns.min(MAX_INTEGER));
         write_integer(body, self.started_at.min(MAX_INTEGER));
+        body.extend_from_slice(&self.boot_id.to_be_bytes());
         write_integer(body, self.is_masked.into());
         body.extend_from_slice(&self.secret.to_be_bytes());
     }
@@ -148,6 +151,7 @@ impl Credentials {
             session: body.read_integer()?,
             age_ns: body.read_integer()?,
             started_at: body.read_integer()?,
+            boot_id: read_u64(body)?,
             is_masked: read_flag(body)?,
             secret: u128::from_be_bytes(body.read_array()?),
         })

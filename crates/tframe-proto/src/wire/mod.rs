@@ -19,12 +19,8 @@ pub use plain::PlainSegment;
 /// The payload length of a flow's first segment in each direction.
 pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;
 
-/// The highest protocol version that this implementation speaks.
-pub const VERSION: u8 = 4;
-/// The lowest. Version 3 skips the later extension frames.
-pub const LOWEST_VERSION: u8 = 3;
-/// The lowest version of a peer that gets `CallOrder` frames.
-pub(crate) const CALL_ORDER_VERSION: u8 = 4;
+/// The only protocol version that this implementation speaks.
+pub const VERSION: u8 = 5;
 
 /// The largest window scale that a flow applies. The smallest tag then advertises 4 MiB.
 pub(crate) const WINDOW_SCALE: u8 = 7;

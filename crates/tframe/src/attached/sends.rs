@@ -238,13 +238,13 @@ impl OpenSends {
 
     /// Fails the `Unsent` sends other than replies at the application's shutdown, and keeps the `Released`
     /// ones from becoming `Unsent`. From then on the engine can close before a submission reaches it.
-    pub(super) fn fail_unsent(&mut self) -> Vec<Event> {
+    pub(super) fn fail_unsent(&mut self, reason: FailureReason) -> Vec<Event> {
         for SendEntry { state: send, .. } in self.table.iter_mut() {
             if matches!(send.state, SendState::Released(_)) {
                 send.state = SendState::Submitted;
             }
         }
-        self.fail_sends(FailureReason::Closed, |entry| {
+        self.fail_sends(reason, |entry| {
             entry.state.is_unsent() && !entry.get_charge().is_some_and(|charge| charge.is_reply)
         })
     }

@@ -217,6 +217,13 @@ impl Endpoint {
         shared.monitor.get_status()
     }
 
+    /// Returns whether the endpoint has stopped, because a peer knows a later process of its name. Every
+    /// send then fails, and [`recv`](Self::recv) returns `None`. The process should exit with
+    /// [`SUPERSEDED_EXIT_STATUS`](crate::SUPERSEDED_EXIT_STATUS).
+    pub fn is_superseded(&self) -> bool {
+        self.get_shared().monitor.is_superseded()
+    }
+
     /// Subscribes to later changes of peers. A subscriber that lags by more than 4,096 changes
     /// loses the oldest, and is told how many.
     pub fn subscribe_to_peers(&self) -> PeerChanges {
@@ -397,7 +404,8 @@ impl Endpoint {
     }
 
     /// Waits for a one-way message or a request, and sends its receipt. Returns `None` once the
-    /// endpoint has shut down. Cancellation-safe: dropping the future loses no message. After 64 messages
+    /// endpoint has shut down or [is superseded](Self::is_superseded).
+    /// Cancellation-safe: dropping the future loses no message. After 64 messages
     /// without a wait, it yields to the executor once.
     pub async fn recv(&self) -> Option<Received> {
         yield_periodically(self.dequeue_message(true)).await

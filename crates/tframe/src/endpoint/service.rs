@@ -173,6 +173,8 @@ impl Endpoint {
     ///
     /// [`SendError::TooLarge`] if a response exceeded `max_message_bytes`. Its call fails;
     /// serving continues, and the first such error is returned at the end.
+    ///
+    /// [`SendError::Superseded`] if the endpoint [is superseded](Self::is_superseded).
     pub async fn serve<S>(&self, mut service: S, concurrency: usize) -> Result<(), SendError>
     where
         S: Service<Received, Error = Infallible>,
@@ -233,6 +235,9 @@ impl Endpoint {
         }
         // Handlers of one-way messages run to their end.
         while handlers.next().await.is_some() {}
+        if self.is_superseded() {
+            return Err(SendError::Superseded);
+        }
         result
     }
 

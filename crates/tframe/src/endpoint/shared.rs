@@ -39,6 +39,7 @@ pub(super) struct Notifications {
     /// Notifies one listener per message, and all of them at the close.
     pub(super) arrival: Event,
     pub(super) cancellations: Cancellations,
+    pub(super) monitor: Monitor,
     pub(super) peer_changes: async_broadcast::Sender<PeerChange>,
     /// Keeps `peer_changes` open while nobody has subscribed.
     _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
@@ -83,6 +84,7 @@ impl Shared {
             owners: (0..owner_count).map(|_| AtomicU8::new(0)).collect(),
             arrival: Event::new(),
             cancellations: Cancellations::new(pollers.len()),
+            monitor: pollers[0].get_monitor(),
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
         });

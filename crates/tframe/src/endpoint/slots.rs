@@ -172,7 +172,7 @@ impl Slots {
     }
 
     /// Fails every send that has no outcome, and returns the wakers.
-    pub(super) fn fail_pending(&mut self) -> Vec<Waker> {
+    pub(super) fn fail_pending(&mut self, reason: FailureReason) -> Vec<Waker> {
         let pending: Vec<_> = self
             .iter()
             .filter(|slot| !matches!(slot.state, Progress::Complete(_)))
@@ -185,7 +185,6 @@ impl Slots {
                 )
             })
             .collect();
-        let reason = FailureReason::Closed;
         pending
             .into_iter()
             .filter_map(|(tag, delivery)| {

@@ -163,7 +163,8 @@ impl Worker {
                 .lending
                 .as_mut()
                 .is_some_and(|schedule| schedule.begin_attempt(now, busy_ns))
-            && self.channel.has_borrower();
+            && self.channel.has_borrower()
+            && !poller.is_superseded();
         let Some(wait_set) = may_lend.then(|| poller.0.create_wait_set()).flatten() else {
             return false;
         };
@@ -288,7 +289,7 @@ impl Drop for Worker {
             let Some(mut adapter) = adapter else { return };
             channel.update_queues();
             while adapter.commands.queue.poll_entries() {
-                adapter.reject_commands();
+                adapter.reject_commands(self.shared.monitor.get_closed_error());
                 channel.update_queues();
             }
             drain_completions(&mut adapter, channel);

@@ -28,15 +28,15 @@ pub trait StatusSource: Send + 'static {
     /// Returns the body of `GET /status`.
     fn format_status(&self) -> io::Result<String>;
 
-    /// Returns whether `GET /health` succeeds.
-    fn is_up(&self) -> bool {
-        true
+    /// Returns why `GET /health` fails, if it does.
+    fn get_down_reason(&self) -> Option<&'static str> {
+        None
     }
 }
 
 impl StatusSource for Monitor {
-    fn is_up(&self) -> bool {
-        self.get_status().is_up()
+    fn get_down_reason(&self) -> Option<&'static str> {
+        self.get_status().get_down_reason()
     }
 
     fn format_metrics(&self) -> String {
@@ -144,12 +144,14 @@ fn serve_connection(
                 source.format_metrics(),
             ),
             Some(("GET", "/status")) => ("200 OK", "application/json", source.format_status()?),
-            Some(("GET", "/health")) if source.is_up() => ("200 OK", "text/plain", "ok\n".into()),
-            Some(("GET", "/health")) => (
-                "503 Service Unavailable",
-                "text/plain",
-                "the daemon is down or does not answer\n".into(),
-            ),
+            Some(("GET", "/health")) => match source.get_down_reason() {
+                None => ("200 OK", "text/plain", "ok\n".into()),
+                Some(reason) => (
+                    "503 Service Unavailable",
+                    "text/plain",
+                    format!("the endpoint carries no messages, because {reason}\n"),
+                ),
+            },
             Some(_) => (
                 "404 Not Found",
                 "text/plain",

@@ -309,6 +309,15 @@ impl Poller {
         dispatch!(&self.0, is_closed())
     }
 
+    /// Returns whether the endpoint has stopped, because a peer knows a later process of its name. It
+    /// then closes without a [`shut_down`](Self::shut_down). Keep polling until
+    /// [`is_closed`](Self::is_closed) for the failures of the open sends, and exit with
+    /// [`SUPERSEDED_EXIT_STATUS`](crate::SUPERSEDED_EXIT_STATUS).
+    #[inline]
+    pub fn is_superseded(&self) -> bool {
+        dispatch!(&self.0, is_superseded())
+    }
+
     /// Returns whether the start-up silence of about 300 ms is over. Earlier sends are queued.
     #[inline]
     pub fn is_ready(&self) -> bool {

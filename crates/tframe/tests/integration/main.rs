@@ -11,4 +11,5 @@ mod network;
 mod poller;
 mod rpc;
 mod shutdown;
+mod supersession;
 mod support;

@@ -9,7 +9,7 @@ use crate::support::*;
 
 const UNUSUAL_NAME: &str = "a\"} 1\n\\b\u{1b}";
 
-fn exchange(address: SocketAddr, request: &str) -> String {
+pub fn exchange(address: SocketAddr, request: &str) -> String {
     let mut connection = TcpStream::connect(address).unwrap();
     connection.write_all(request.as_bytes()).unwrap();
     let mut response = String::new();

@@ -74,6 +74,10 @@ impl Phase for FramedPhase {
         while let Some(event) = self.poller.poll_event_deferred() {
             self.handle_event(worker, event)?;
         }
+        if self.poller.is_superseded() {
+            worker.recorder.flush()?;
+            return Err(tframe::SendError::Superseded.into());
+        }
         Ok(())
     }
 

@@ -327,20 +327,20 @@ fn a_version_mismatch_names_the_peers_version() {
 }
 
 #[test]
-fn versions_3_and_4_are_offered_and_accepted() {
+fn only_version_5_is_offered_and_accepted() {
     let own_offer = Pair::new().sides[1].takeover.build_offer();
     assert_eq!(
         (own_offer.lowest_version, own_offer.highest_version),
-        (3, 4)
+        (5, 5)
     );
-    for version in 2..=5 {
+    for version in 2..=6 {
         let offer = Offer {
             lowest_version: version,
             highest_version: version,
             ..own_offer
         };
         let result = Pair::new().sides[0].handle_frame(0, Some(Frame::Offer(offer.into())), 0);
-        let expected = matches!(version, 2 | 5).then_some(DialFailure::VersionMismatch(version));
+        let expected = (version != 5).then_some(DialFailure::VersionMismatch(version));
         assert_eq!(result.err(), expected);
     }
 }

@@ -1,6 +1,6 @@
 //! Closing an engine whose group has lost a member.
 
-use crate::{Config, Delivery, Engine, Event, FailureReason, MessageKind, Nanos};
+use crate::{Config, Delivery, Engine, Event, FailureReason, Nanos};
 
 impl Engine {
     /// Closes the engine at once, because another of its group will never run again and may have any of its
@@ -12,23 +12,22 @@ impl Engine {
             ..Config::clone(&self.config)
         };
         let mut previous = std::mem::replace(self, Self::create_group(config, now).remove(0));
-        let build_failure = |tag, delivery| Event::Failed {
-            tag,
-            reason: FailureReason::Closed,
-            delivery,
-        };
         previous.set_delivery_paused(true);
         while let Some(mut event) = previous.poll_event_deferred(now) {
             // No engine is left to confirm a reply.
             if let Event::Message(message) = &event
-                && let MessageKind::Reply { tag } = message.kind
+                && let Some(failure) = message.kind.build_failure(FailureReason::Closed)
             {
-                event = build_failure(tag, Delivery::Yes);
+                event = failure;
             }
             self.delivery.events.push_outcome(event, None);
         }
         for (tag, _) in previous.delivery.send_budget.iter_open_sends() {
-            let event = build_failure(tag, Delivery::Unknown);
+            let event = Event::Failed {
+                tag,
+                reason: FailureReason::Closed,
+                delivery: Delivery::Unknown,
+            };
             self.delivery.events.push_outcome(event, None);
         }
         self.counters = previous.counters;

@@ -23,8 +23,6 @@ mod shutdown;
 
 use std::net::SocketAddr;
 
-use crate::wire::checksum::compute_record_checksum;
-use crate::wire::{record, starts_with_offer};
 use crate::{
     Action, CloseMode, Config, Destination, Engine, Event, MICROSECOND, Nanos, Output, Packet,
     SendOptions, StreamId, TcpParameters,
@@ -79,17 +77,6 @@ fn drop_packets_of(side: u8) -> impl Fn(Vec<u8>) -> Vec<Vec<u8>> {
     move |packet| Vec::from_iter((packet[LAST_SOURCE_BYTE_OFFSET] != 1 + side).then_some(packet))
 }
 
-/// Replaces the highest version of the offer that `bytes` starts with.
-fn rewrite_offer(bytes: &mut [u8], highest_version: u8) {
-    const HIGHEST_VERSION_OFFSET: usize = 6;
-    let length = record::read_length(bytes).unwrap();
-    let (covered, checksum) = bytes[..length].split_last_chunk_mut().unwrap();
-    // The key and the position enter the checksum by XOR.
-    let mask = u64::from_be_bytes(*checksum) ^ compute_record_checksum(covered, 0, 0);
-    covered[HIGHEST_VERSION_OFFSET] = highest_version;
-    *checksum = (compute_record_checksum(covered, 0, 0) ^ mask).to_be_bytes();
-}
-
 struct Pair {
     now: Nanos,
     engines: [Engine; 2],
@@ -101,8 +88,6 @@ struct Pair {
     is_device_full: [bool; 2],
     /// Whether a dequeue sends no receipt.
     defers_receipts: bool,
-    /// Replaces the highest version in the offers of both sides.
-    offered_version: Option<u8>,
 }
 
 impl Pair {
@@ -115,7 +100,6 @@ impl Pair {
             is_disconnected: false,
             is_device_full: [false; 2],
             defers_receipts: false,
-            offered_version: None,
             events: [Vec::new(), Vec::new()],
         }
     }
@@ -167,10 +151,7 @@ impl Pair {
 
     /// Delivers what `side` has written to its streams, and carries out its actions.
     fn run_streams(&mut self, side: usize, writes: Vec<(StreamId, Vec<u8>)>) {
-        for (stream, mut bytes) in writes {
-            if let Some(version) = self.offered_version.filter(|_| starts_with_offer(&bytes)) {
-                rewrite_offer(&mut bytes, version);
-            }
+        for (stream, bytes) in writes {
             if let Some((other_side, other)) = self.find_other_end(side, stream) {
                 self.engines[other_side].handle_stream_data(self.now, other, &bytes);
             }

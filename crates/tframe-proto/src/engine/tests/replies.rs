@@ -242,21 +242,18 @@ fn count_call_orders(requests: impl Iterator<Item = crate::MessageId>) -> usize 
 }
 
 #[test]
-fn call_order_is_sent_only_to_a_peer_of_version_4() {
-    for (version, expected_count) in [(3, 0), (4, 2)] {
-        for (length, is_forced_tcp) in [1, 5000, 500_000]
-            .into_iter()
-            .flat_map(|length| [(length, false), (length, true)])
-        {
-            let mut pair = Pair::new();
-            pair.offered_version = Some(version);
-            pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
-            // The first calls are queued before the handshake shows the version.
-            for call_times in [[3, 1, 2], [6, 4, 5]] {
-                let requests = make_timed_calls(&mut pair, &call_times, length);
-                let order_count = count_call_orders(requests.iter().map(|request| request.1));
-                assert_eq!((requests.len(), order_count), (3, expected_count));
-            }
+fn overtaken_calls_have_a_call_order() {
+    for (length, is_forced_tcp) in [1, 5000, 500_000]
+        .into_iter()
+        .flat_map(|length| [(length, false), (length, true)])
+    {
+        let mut pair = Pair::new();
+        pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
+        // The first calls are queued before the handshake.
+        for call_times in [[3, 1, 2], [6, 4, 5]] {
+            let requests = make_timed_calls(&mut pair, &call_times, length);
+            let order_count = count_call_orders(requests.iter().map(|request| request.1));
+            assert_eq!((requests.len(), order_count), (3, 2));
         }
     }
 }

@@ -121,7 +121,9 @@ impl BorrowedRunner {
             let has_input = runner.poller.get_counters().packets_received - packet_count
                 >= MIN_FULL_BATCH_PACKETS;
             let has_messages = runner.adapter.reporter.count_undequeued() > message_count;
-            if matches!(&runner.poller.0, PollerKind::Attached(poller) if !poller.suits_wait_set())
+            // Only the engine's thread closes the endpoint.
+            if runner.poller.is_superseded()
+                || matches!(&runner.poller.0, PollerKind::Attached(poller) if !poller.suits_wait_set())
             {
                 return None;
             }

@@ -42,6 +42,10 @@ impl Streams {
         Ok(epoll::delete(&self.epoll, &*self.ports)?)
     }
 
+    pub(crate) fn is_delegated(&self) -> bool {
+        self.delegated.is_some()
+    }
+
     /// Returns the dials that the application has not been asked for.
     pub(crate) fn get_dial_requests(&mut self) -> &mut VecDeque<DialRequest> {
         &mut self.delegated.get_or_insert_default().unsent
