@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::hmac;
 use quinn_proto::congestion::CubicConfig;
-use quinn_proto::rustls::RootCertStore;
-use quinn_proto::rustls::pki_types::PrivatePkcs8KeyDer;
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, EndpointConfig, RandomConnectionIdGenerator, ServerConfig,
 };
+use rustls::RootCertStore;
+use rustls::pki_types::PrivatePkcs8KeyDer;
 
 use crate::transport::TransportConfig;
 use crate::transport::baseline::KEEPALIVE_INTERVAL;
@@ -46,7 +47,7 @@ impl Settings {
 
         // A restarted host can reset its old connections only with the same reset key, and with
         // connection IDs that carry no signature.
-        let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, PUBLIC_SEED);
+        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, PUBLIC_SEED);
         let mut endpoint = EndpointConfig::new(Arc::new(reset_key));
         endpoint
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)))
