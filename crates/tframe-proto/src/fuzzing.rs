@@ -6,10 +6,13 @@ use std::net::SocketAddr;
 use crate::path::pair::FlowPair;
 use crate::path::{FlowKey, Stream};
 use crate::wire::PlainSegment;
+use crate::wire::cipher::{CipherSuite, PathSecrets};
 use crate::wire::frame::{Frame, Reader};
 use crate::wire::offer::{Offer, starts_with_offer};
 use crate::wire::packet::{self, IpHeader, Segment, Timestamps};
 use crate::wire::record::{self, AckPolicy};
+use crate::wire::sealed::{self, SegmentRun};
+use crate::wire::tag::{self, OffsetResolver};
 use crate::{Ipv4Key, MICROSECOND, MILLISECOND, Nanos, SECOND, StreamId};
 
 /// Parses an IP packet. The same fields must result when it is written and parsed again.
@@ -107,7 +110,7 @@ pub fn check_record(input: &[u8]) -> bool {
     let mut bytes = Vec::new();
     record::begin(&mut bytes);
     bytes.extend_from_slice(frames);
-    record::seal(&mut bytes, 0, AckPolicy::Delayed, 7, index as u64);
+    record::append_checksum(&mut bytes, 0, AckPolicy::Delayed, 7, index as u64);
     assert_eq!(record::read_length(&bytes), Some(bytes.len()));
     assert_eq!(
         record::verify(&bytes, 7, index as u64).map(|record| record.frames),
@@ -117,6 +120,67 @@ pub fn check_record(input: &[u8]) -> bool {
     let length = bytes.len();
     bytes[index % length] ^= mask;
     assert_eq!(record::verify(&bytes, 7, index as u64).is_some(), mask == 0);
+    true
+}
+
+/// Seals `input` as a flow's record, a stream's record or tagged segments. The unit must open only
+/// while it is unchanged and at its position, and `input` itself must never open.
+pub fn check_sealed(input: &[u8]) -> bool {
+    const SEGMENT_BYTES: usize = 48;
+    let Some((&[kind, high, low, mask], data)) =
+        (input.split_first_chunk()).filter(|(_, data)| (1..20_000).contains(&data.len()))
+    else {
+        return false;
+    };
+    let (kind, index) = (kind % 3, usize::from(u16::from_be_bytes([high, low])));
+    let [mut sender, mut receiver] = [true, false].map(|is_initiator| {
+        let secrets = PathSecrets::create_example(CipherSuite::Aes128Gcm);
+        let [ciphers, _] = secrets.with_generation_bits(14).into_ciphers(is_initiator);
+        ciphers
+    });
+    let create_run = |position| SegmentRun {
+        number: 7,
+        position,
+        segment_size: SEGMENT_BYTES,
+    };
+    let write_record = |buffer: &mut Vec<u8>| {
+        record::begin(buffer);
+        buffer.extend_from_slice(data);
+    };
+    let (sealer, position) = (&mut sender.sealer, index as u64);
+    let (mut unit, mut stored) = (Vec::new(), Vec::new());
+    match kind {
+        0 => {
+            write_record(&mut stored);
+            sealed::seal_flow_record(sealer, position, AckPolicy::Delayed, &mut stored, &mut unit);
+        }
+        1 => sealed::seal_stream_record(sealer, position, &mut unit, write_record),
+        _ => unit = create_run(position).seal(sealer, 0, data),
+    }
+    let mut open_unit = |position, bytes: &[u8]| {
+        let (opener, mut buffer) = (&mut receiver.opener, vec![0; bytes.len()]);
+        let header_lengths = [record::HEADER_BYTES, sealed::STREAM_HEADER_BYTES];
+        if let Some(&header_length) = header_lengths.get(usize::from(kind)) {
+            let record = sealed::open_record(opener, position, (bytes, header_length), &mut buffer);
+            return Some(record?.frames.to_vec());
+        }
+        let segments = (tag::encode(1, position, 0, SEGMENT_BYTES), bytes);
+        let range = create_run(position).open(
+            opener,
+            segments,
+            &mut OffsetResolver::default(),
+            |range| buffer.get_mut(range),
+        )?;
+        Some(buffer[range].to_vec())
+    };
+    assert_eq!(open_unit(position, input), None);
+    assert_eq!(open_unit(position + 1, &unit), None);
+    assert_eq!(open_unit(position, &unit).as_deref(), Some(data));
+    let length = 1 + index % unit.len();
+    let is_whole = length == unit.len() || (kind == 2 && length.is_multiple_of(SEGMENT_BYTES));
+    assert_eq!(open_unit(position, &unit[..length]).is_some(), is_whole);
+    unit[length - 1] ^= mask;
+    assert_eq!(open_unit(position, &unit).is_some(), mask == 0);
     true
 }
 
@@ -164,7 +228,8 @@ pub fn check_stream(input: &[u8]) -> bool {
     !joined.is_empty()
 }
 
-/// Runs a flow over a network that drops, delays, marks and corrupts segments as `input` says.
+/// Runs a flow over a network that drops, delays, marks and corrupts segments as `input` says,
+/// with checksums or sealed.
 /// Without corruption every segment must be delivered once. With it, the flow may end instead.
 pub fn check_flow(input: &[u8]) -> bool {
     let Some((&[short_count, long_count, options], actions)) = input.split_first_chunk() else {
@@ -174,6 +239,9 @@ pub fn check_flow(input: &[u8]) -> bool {
     let mut pair = FlowPair::new(50 * MICROSECOND, options & 1 == 0);
     let (mut actions, mut is_corrupted) = (actions.iter().copied(), false);
     pair.unsent_counts = counts;
+    if options & 2 != 0 {
+        pair.begin_sealing();
+    }
     let outcome = pair.run_until(100 * MILLISECOND, |_, _, segment| {
         match actions.next().unwrap_or(0) {
             0..128 => {}
@@ -256,6 +324,18 @@ mod tests {
         for check in [check_record, check_frames, check_stream] {
             run_mutations(check, &[0; 200], 100_000);
         }
+    }
+
+    #[test]
+    fn mutated_sealed_units_keep_the_invariants() {
+        for kind in 0..3 {
+            run_mutations(check_sealed, &[kind; 200], 5000);
+        }
+    }
+
+    #[test]
+    fn sealed_flows_survive_any_network() {
+        run_mutations(check_flow, &[22; 120], 3000);
     }
 
     #[test]

@@ -48,6 +48,7 @@ impl Totals {
         self.sums.delivered_count += result.delivered_count;
         self.sums.failed_count += result.failed_count;
         self.sums.fault_count += result.fault_count;
+        self.sums.sealed_count += result.sealed_count;
         self.sums.log.append(&mut result.log);
         result.violations.truncate(1);
         if let Some(violation) = result.violations.first() {
@@ -75,6 +76,9 @@ fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
     command += &format_list_option("--traffic", &options.traffic);
     if options.no_operation_mix {
         command += " --no-operation-mix";
+    }
+    if options.sealed {
+        command += " --sealed";
     }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");
@@ -129,6 +133,9 @@ pub fn run(args: Args) -> Result<()> {
         "{} seeds, {} faults; {} messages accepted, {} delivered, {} failed",
         args.count, sums.fault_count, sums.accepted_count, sums.delivered_count, sums.failed_count
     )?;
+    if args.options.sealed {
+        writeln!(output, "{} nonces audited", sums.sealed_count)?;
+    }
     ensure!(
         failure_count == 0,
         "{failure_count} of {} seeds break a promise",

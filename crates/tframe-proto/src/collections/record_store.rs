@@ -3,7 +3,7 @@
 //! A short message is copied once, into the record that carries it. The record lives until TCP has
 //! acknowledged it and each of its messages has an outcome.
 //!
-//! A record is checksummed when it is sent, so the peer could not detect that a stale handle had
+//! A record is checksummed or sealed when it is sent, so the peer could not detect that a stale handle had
 //! selected another record's bytes. Every access therefore checks the handle, in every build.
 
 use std::num::NonZeroU32;
@@ -58,20 +58,20 @@ impl StoredRecord {
         }
     }
 
-    /// Returns the record's length on the wire if it is sealed now.
-    pub fn get_sealed_length(&self) -> usize {
+    /// Returns the record's length on the wire if it got its checksum now.
+    pub fn get_checksummed_length(&self) -> usize {
         self.bytes.len() + record::CHECKSUM_BYTES
     }
 
-    /// Appends padding, so that the sealed record has at least `sealed_length` bytes.
-    pub fn pad_to(&mut self, sealed_length: usize) {
-        let length = sealed_length.saturating_sub(record::CHECKSUM_BYTES);
+    /// Appends padding, so that the record has at least `checksummed_length` bytes with a checksum.
+    pub fn pad_to(&mut self, checksummed_length: usize) {
+        let length = checksummed_length.saturating_sub(record::CHECKSUM_BYTES);
         self.bytes.resize(length.max(self.bytes.len()), 0);
     }
 
     /// Returns whether `length` more bytes fit in a record of at most `capacity` bytes.
     pub fn has_room(&self, length: usize, capacity: usize) -> bool {
-        self.is_open && self.get_sealed_length() + length <= capacity
+        self.is_open && self.get_checksummed_length() + length <= capacity
     }
 }
 
@@ -271,7 +271,7 @@ mod tests {
         let stale_id = store.allocate(AckPolicy::Prompt);
         store.release(stale_id);
         store.allocate(AckPolicy::Prompt);
-        let _ = store[stale_id].get_sealed_length();
+        let _ = store[stale_id].get_checksummed_length();
     }
 
     #[test]

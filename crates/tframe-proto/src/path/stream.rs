@@ -7,8 +7,10 @@ use super::writer::{ETHERNET_OVERHEAD_BYTES, PacketWriter};
 use super::{Cursor, FlowKey, PathLoss};
 use crate::stats::Counters;
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, MISSING_LIFETIME_NS};
+use crate::wire::cipher::Ciphers;
 use crate::wire::frame::{Frame, is_partial_chunk};
 use crate::wire::record::{self, AckPolicy, Record};
+use crate::wire::sealed;
 use crate::{Nanos, Output, StreamId};
 
 /// Unwritten bytes above which no more messages are added. Control frames wait behind them.
@@ -27,6 +29,10 @@ pub struct Stream {
     rtt_ns: Nanos,
     read_position: u64,
     write_position: u64,
+    /// Present once the peer's records are sealed.
+    ciphers: Option<Box<Ciphers>>,
+    /// Records that were queued before `ciphers` was set, and so are still written with a checksum.
+    unsealed_record_count: usize,
     /// The start of a record whose end has not arrived.
     partial_record: Vec<u8>,
     unwritten: Vec<u8>,
@@ -65,6 +71,8 @@ impl Stream {
             rtt_ns: 0,
             read_position: 0,
             write_position: 0,
+            ciphers: None,
+            unsealed_record_count: 0,
             partial_record: Vec::new(),
             unwritten: Vec::new(),
             drain_rate: DrainRate::new(),
@@ -80,6 +88,17 @@ impl Stream {
             is_loopback: false,
             missing_at: None,
         }
+    }
+
+    /// Requires a MAC on every further record that is read, and on those that are written after the
+    /// next `queued_record_count`.
+    pub(super) fn begin_sealing(&mut self, ciphers: Box<Ciphers>, queued_record_count: usize) {
+        (self.ciphers, self.unsealed_record_count) = (Some(ciphers), queued_record_count);
+    }
+
+    #[inline(always)]
+    pub fn is_sealed(&self) -> bool {
+        self.ciphers.is_some()
     }
 
     pub fn get_write_position(&self) -> u64 {
@@ -207,7 +226,7 @@ impl Stream {
         self.unwritten.is_empty()
     }
 
-    /// Appends and seals one record. `write_record` begins it and adds its frames.
+    /// Appends one record, with its checksum or sealed. `write_record` begins it and adds its frames.
     pub fn append_record(
         &mut self,
         key: u64,
@@ -219,14 +238,20 @@ impl Stream {
         }
         (self.unreported_since, self.is_report_due) = (None, false);
         let start = self.unwritten.len();
-        write_record(&mut self.unwritten);
-        record::seal(
-            &mut self.unwritten,
-            start,
-            AckPolicy::Immediate,
-            key,
-            self.write_position,
-        );
+        let position = self.write_position;
+        match &mut self.ciphers {
+            Some(ciphers) if self.unsealed_record_count == 0 => {
+                ciphers.sealer.discard_keys_below(position);
+                let (sealer, output) = (&mut ciphers.sealer, &mut self.unwritten);
+                sealed::seal_stream_record(sealer, position, output, write_record);
+            }
+            _ => {
+                self.unsealed_record_count = self.unsealed_record_count.saturating_sub(1);
+                write_record(&mut self.unwritten);
+                let ack_policy = AckPolicy::Immediate;
+                record::append_checksum(&mut self.unwritten, start, ack_policy, key, position);
+            }
+        }
         self.write_position += (self.unwritten.len() - start) as u64;
     }
 
@@ -297,24 +322,36 @@ impl Stream {
         (completed, &bytes[..end])
     }
 
-    /// Returns whether a chunk's length confirms that the last record is incomplete. The record's own
-    /// length may be corrupted, so that it absorbs all later records.
-    pub(super) fn has_partial_chunk(&self) -> bool {
+    /// Returns whether a second length, a chunk's or the inverted one, confirms that the last record is
+    /// incomplete. The record's own length may be corrupted, so that it absorbs all later records.
+    pub(super) fn has_partial_record(&self) -> bool {
+        if self.is_sealed() {
+            return sealed::has_consistent_length(&self.partial_record);
+        }
         (self.partial_record.get(record::HEADER_BYTES..)).is_some_and(is_partial_chunk)
     }
 
-    /// Returns the next record. One that fails its checksum ends the stream.
+    /// Returns the next record, which is decrypted into `buffer` if the stream is sealed. One that
+    /// fails its checksum or its MAC ends the stream.
     #[inline(always)]
-    pub(super) fn read_record<'a>(
+    pub(super) fn read_record<'a: 'b, 'b>(
         &mut self,
         cursor: &mut Cursor<'a>,
-        key: u64,
+        (key, buffer): (u64, &'b mut Vec<u8>),
         counters: &mut Counters,
-    ) -> Result<Option<Record<'a>>, PathLoss> {
+    ) -> Result<Option<Record<'b>>, PathLoss> {
         let Some((range, bytes)) = cursor.split_record() else {
             return Ok(None);
         };
-        let Some(record) = record::verify(bytes, key, range.start) else {
+        let record = match &mut self.ciphers {
+            None => record::verify(bytes, key, range.start),
+            Some(ciphers) => {
+                ciphers.opener.discard_keys_below(range.start);
+                let bytes = (bytes, sealed::STREAM_HEADER_BYTES);
+                sealed::open_record(&mut ciphers.opener, range.start, bytes, buffer)
+            }
+        };
+        let Some(record) = record else {
             counters.dropped_bad_record += 1;
             return Err(PathLoss::ProtocolError);
         };

@@ -1,6 +1,7 @@
 //! The wire format.
 
 pub(crate) mod checksum;
+pub(crate) mod cipher;
 pub(crate) mod claim;
 mod field;
 pub(crate) mod frame;
@@ -10,6 +11,7 @@ pub(crate) mod offer;
 pub(crate) mod packet;
 mod plain;
 pub(crate) mod record;
+pub(crate) mod sealed;
 pub(crate) mod tag;
 
 pub use offer::{OFFER_PREFIX, starts_with_offer};

@@ -10,10 +10,14 @@ mod operations;
 mod plan;
 mod processes;
 mod program;
+mod sealing;
 mod traffic;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use tframe_proto::TestSecrets;
 
 use super::endpoint::{Endpoint, EndpointSetup, create_link};
 use super::host::Host;
@@ -24,6 +28,7 @@ pub use checker::{Promise, Violation};
 pub use kind::FaultKind;
 use plan::Plan;
 use program::{FaultProgram, Record};
+use sealing::{NonceAudit, ScheduleSecrets};
 pub use traffic::TrafficKind;
 
 /// What is done with each seed.
@@ -56,6 +61,9 @@ pub struct FaultOptions {
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
+    /// Seal records and segments with public test secrets, and check that no nonce is reused
+    #[arg(long)]
+    pub sealed: bool,
     /// Print the schedule and what each application saw
     #[arg(long)]
     pub verbose: bool,
@@ -79,6 +87,8 @@ pub struct SeedResult {
     pub failed_count: u64,
     /// Episodes of faults.
     pub fault_count: u64,
+    /// Distinct records and segments that were sealed.
+    pub sealed_count: u64,
     /// With `verbose`, the schedule and the history, line by line.
     pub log: Vec<String>,
 }
@@ -86,8 +96,13 @@ pub struct SeedResult {
 /// Runs and checks the schedule of `seed`. A panic in the engine is a violation.
 pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
     let plan = Plan::generate(seed, options);
+    let audit = Arc::<NonceAudit>::default();
+    let secrets = options.sealed.then(|| {
+        let audit = audit.clone();
+        Arc::new(ScheduleSecrets { seed, audit }) as Arc<dyn TestSecrets>
+    });
     let mut result = catch_unwind(AssertUnwindSafe(|| {
-        let (history, log) = run_plan(&plan, options);
+        let (history, log) = run_plan(&plan, options, secrets);
         SeedResult {
             log,
             ..checker::check_history(&plan, &history)
@@ -104,6 +119,7 @@ pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
             ..SeedResult::default()
         }
     });
+    audit.report_findings(&mut result);
     if options.verbose {
         result.log.splice(0..0, plan.describe_setup());
     }
@@ -113,7 +129,11 @@ pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
 }
 
 /// Returns what the applications saw, in causal order, and the log.
-fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
+fn run_plan(
+    plan: &Plan,
+    options: &FaultOptions,
+    secrets: Option<Arc<dyn TestSecrets>>,
+) -> (Vec<Record>, Vec<String>) {
     let hosts = plan.endpoints.iter().enumerate().map(|(index, endpoint)| {
         let link = create_link(&plan.network);
         let mut setup = EndpointSetup::new(&plan.network, index, 0, String::new(), link);
@@ -125,6 +145,7 @@ fn run_plan(plan: &Plan, options: &FaultOptions) -> (Vec<Record>, Vec<String>) {
         setup.config.engine_count = endpoint.engine_count;
         setup.config.limits = endpoint.limits.clone();
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
+        setup.config.test_secrets = secrets.clone();
         setup.costs = CostTable::new(endpoint.device);
         setup.clock_offset_ns = endpoint.clock_offset_ns;
         if let Some(count) = endpoint.subflow_count {

@@ -105,7 +105,35 @@ impl Engine {
         &mut self,
         now: Nanos,
         index: u32,
+        cursor: Cursor<'_>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        self.run_record_loop::<IS_FAST_PATH>(now, index, cursor, None, recipient)
+    }
+
+    /// A separate copy of the loop, so that the one for checksums has no cipher and no buffer.
+    #[inline(never)]
+    fn read_sealed_records<const IS_FAST_PATH: bool>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        cursor: Cursor<'_>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        let mut buffer = std::mem::take(&mut self.data.plaintext_buffer);
+        let result =
+            self.run_record_loop::<IS_FAST_PATH>(now, index, cursor, Some(&mut buffer), recipient);
+        self.data.plaintext_buffer = buffer;
+        result
+    }
+
+    #[inline(always)]
+    fn run_record_loop<const IS_FAST_PATH: bool>(
+        &mut self,
+        now: Nanos,
+        index: u32,
         mut cursor: Cursor<'_>,
+        mut plaintext_buffer: Option<&mut Vec<u8>>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
         while !cursor.bytes.is_empty()
@@ -114,8 +142,19 @@ impl Engine {
                 .subflows
                 .get_mut(index)
                 .and_then(|subflow| subflow.session.get_path_mut())
-            && let Some(mut reader) = path.read_record(now, &mut cursor, &mut self.counters)?
         {
+            let buffer = match &mut plaintext_buffer {
+                Some(buffer) => &mut **buffer,
+                None if path.is_sealed() => {
+                    return self.read_sealed_records::<IS_FAST_PATH>(now, index, cursor, recipient);
+                }
+                None => &mut Vec::new(),
+            };
+            let Some(mut reader) =
+                path.read_record(now, &mut cursor, buffer, &mut self.counters)?
+            else {
+                break;
+            };
             self.counters.records_fast_path += u64::from(IS_FAST_PATH);
             self.counters.records_general_path += u64::from(!IS_FAST_PATH);
             while let Some(&frame_type) = reader.0.split_off_first() {

@@ -19,6 +19,7 @@ mod open_work;
 mod overload;
 mod receipts;
 mod replies;
+mod sealing;
 mod shutdown;
 
 use std::net::SocketAddr;
@@ -86,6 +87,8 @@ struct Pair {
     /// Whether connection attempts get no answer.
     is_disconnected: bool,
     is_device_full: [bool; 2],
+    /// If present, gets the side and the bytes of each write to a stream.
+    stream_capture: Option<Vec<(usize, Vec<u8>)>>,
     /// Whether a dequeue sends no receipt.
     defers_receipts: bool,
 }
@@ -99,6 +102,7 @@ impl Pair {
             connections: Vec::new(),
             is_disconnected: false,
             is_device_full: [false; 2],
+            stream_capture: None,
             defers_receipts: false,
             events: [Vec::new(), Vec::new()],
         }
@@ -152,6 +156,9 @@ impl Pair {
     /// Delivers what `side` has written to its streams, and carries out its actions.
     fn run_streams(&mut self, side: usize, writes: Vec<(StreamId, Vec<u8>)>) {
         for (stream, bytes) in writes {
+            if let Some(capture) = &mut self.stream_capture {
+                capture.push((side, bytes.clone()));
+            }
             if let Some((other_side, other)) = self.find_other_end(side, stream) {
                 self.engines[other_side].handle_stream_data(self.now, other, &bytes);
             }

@@ -10,9 +10,11 @@ use crate::collections::RecordStore;
 use crate::driver::{Class, Output, Packet, StreamId};
 use crate::path::{Cursor, FlowKey, PacketWriter, PathLoss, WriterSettings};
 use crate::stats::Counters;
+use crate::wire::cipher::{CipherSuite, PathSecrets};
 use crate::wire::packet::{Segment, Timestamps};
 use crate::wire::record::AckPolicy;
-use crate::wire::tag;
+use crate::wire::sealed::SegmentRun;
+use crate::wire::tag::{self, OffsetResolver};
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 pub const SEGMENT_BYTES: usize = 1000;
@@ -95,7 +97,7 @@ impl FlowPair {
                 probe_allowance_ns: MILLISECOND,
                 arrival_engine: 0,
             };
-            let mut flow = Flow::new(0, &setup);
+            let mut flow = Flow::new(0, &setup, None);
             flow.sender.set_peer_window(4 << 20);
             flow
         });
@@ -108,6 +110,15 @@ impl FlowPair {
             counters: Counters::default(),
             records: RecordStore::new(0),
             in_transit: BTreeMap::new(),
+        }
+    }
+
+    /// Seals both flows, with keys that last for about two segments. Call it before they send.
+    pub fn begin_sealing(&mut self) {
+        for (side, flow) in self.flows.iter_mut().enumerate() {
+            let secrets = PathSecrets::create_example(CipherSuite::Aes128Gcm);
+            let [_, ciphers] = secrets.with_generation_bits(11).into_ciphers(side == 0);
+            flow.ciphers = Some(ciphers);
         }
     }
 
@@ -173,15 +184,36 @@ impl FlowPair {
         };
         if tag::get_slot(segment.header.window) == 0 {
             while flow
-                .read_record(now, &mut cursor, 0, PROMPT_DELAY_NS, counters)
+                .read_record(
+                    now,
+                    &mut cursor,
+                    (0, &mut Vec::new()),
+                    PROMPT_DELAY_NS,
+                    counters,
+                )
                 .is_some()
             {
                 self.delivered_counts[Class::Short as usize] += 1;
             }
         } else {
-            flow.receive_tagged(&cursor, now + PROMPT_DELAY_NS, counters, |run| {
-                self.delivered_counts[Class::Long as usize] += run.bytes.len() / SEGMENT_BYTES;
-                true
+            flow.receive_tagged(&cursor, now + PROMPT_DELAY_NS, counters, |run, opener| {
+                let is_valid = opener.is_none_or(|opener| {
+                    let location = SegmentRun {
+                        number: 0,
+                        position: run.position,
+                        segment_size: SEGMENT_BYTES,
+                    };
+                    let (segments, mut buffer) =
+                        ((segment.header.window, run.bytes), [0; SEGMENT_BYTES]);
+                    location
+                        .open(opener, segments, &mut OffsetResolver::default(), |range| {
+                            buffer.get_mut(..range.len())
+                        })
+                        .is_some()
+                });
+                self.delivered_counts[Class::Long as usize] +=
+                    usize::from(is_valid) * run.bytes.len() / SEGMENT_BYTES;
+                is_valid
             });
         }
         Ok(())
@@ -202,7 +234,7 @@ impl FlowPair {
             while side == 0 && *unsent_count > 0 && flow.get_room(class) >= SEGMENT_BYTES {
                 if class == Class::Short {
                     let id = records.allocate(AckPolicy::Prompt);
-                    records[id].pad_to(SEGMENT_BYTES);
+                    records[id].pad_to(SEGMENT_BYTES - flow.get_extra_record_bytes());
                     flow.send_record(now, id, class, 0, records, writer);
                     *unsent_count -= 1;
                 } else {
@@ -211,9 +243,12 @@ impl FlowPair {
                         .min(flow.get_room(class) / SEGMENT_BYTES);
                     flow.send_tagged(
                         now,
-                        1,
+                        (0, 1),
                         0,
-                        Bytes::from(vec![0; count * SEGMENT_BYTES]),
+                        Bytes::from(vec![
+                            0;
+                            count * (SEGMENT_BYTES - flow.get_tagged_overhead())
+                        ]),
                         writer,
                     );
                     *unsent_count -= count;

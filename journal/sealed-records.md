@@ -1,0 +1,60 @@
+# Sealed records and segments
+
+**Problem.** Every payload is in clear text, so no service that uses mutual TLS can move. TLS over the flow
+would make it a byte stream again: a lost segment would block every later record, and a segment could not name
+its own offset. This entry covers the record layer. The key exchange is separate, so only tests can turn it on
+(`Config::test_secrets`).
+
+## The unit
+
+| Option | Result |
+| --- | --- |
+| TLS records over the flow | Head-of-line blocking |
+| A nonce from the message number and a record index, as in SMT | Message numbers survive a change of path, and a restarted message has other boundaries |
+| 8 KiB blocks of long messages | About 0.05 core less at 9 Gb/s each way, but a segment is acknowledged before it is authenticated, and a receiver never reneges |
+| **Each record and each segment, with its position as nonce** | No nonce, counter or key-phase bit on the wire. The set of received positions is the replay window |
+
+A segment's associated data is its message number and offset, and not its window field. The window would
+do if the tag's arithmetic is right. But a sealed message has no whole-message checksum, and this way a
+misplaced segment fails its MAC instead of corrupting a message.
+
+## The library
+
+Nanoseconds to seal/open out of place with AES-128-GCM and one key, on a busy 2.1 GHz Xeon with VAES (medians of five):
+
+| Bytes | 64 | 600 | 1,448 | 16,384 |
+| --- | --- | --- | --- | --- |
+| XXH3 and a copy | 9/11 | 46/49 | 68/68 | 630/608 |
+| **aws-lc-rs 1.20** | 107/111 | 189/198 | 240/245 | 1,225/1,210 |
+| ring 0.17, after a copy | 103/112 | 230/208 | 344/317 | 2,431/2,299 |
+| graviola 0.4, after a copy | 145/146 | 257/238 | 409/383 | 2,089/1,782 |
+| OpenSSL 4.0 | 134/127 | 209/200 | 261/251 | 1,244/1,225 |
+| ipsec-mb 1.3 | 53/35 | 92/85 | 147/144 | 1,137/1,120 |
+
+ipsec-mb halves the cost of short records, but needs `unsafe` and x86. `wire/cipher.rs` is the only file that
+would change. aws-lc-rs adds 67 CPU-seconds of C to each profile's first build. The QUIC baseline moved to it
+from ring, so there is one provider; QUIC's published rates were measured with ring.
+
+## Where the first design was wrong
+
+| First design | Problem | Now |
+| --- | --- | --- |
+| A retransmission whose MAC differs ends the path | The next path resends the message from the same changed plaintext, and it is delivered corrupted | A panic, as for a stale record handle. `Sealer` also refuses a position that is not above all earlier ones |
+| Payload for a draining slot is acknowledged and discarded | A forged segment acknowledges a lost record. It was the one exception to "authenticated first" | The slot keeps the message's number and offsets, and authenticates |
+| The sender keeps a key until the acknowledged position passes it | A resegmenting middlebox or a forged ACK puts that position inside a record, which is still retransmitted whole | The oldest unacknowledged span decides |
+| The receiver holds two keys | Tests could then update keys only every 8 MiB, which no fault schedule's flow reaches | A queue of later keys. It has at most one entry at the real interval, and fault schedules update every 4 KiB |
+| 2^32 failed MACs end the path | A new path-ending state in three readers | The opener refuses everything, and the existing stall replaces the path |
+| A failed open only overwrites its destination | It may also have extended the buffer, which a later chunk would index past its end | Placement compares the end of a range with the buffer, not its start |
+
+Keeping each record's ciphertext for retransmissions would need neither old keys nor the comparison. It was not
+built: it doubles the bytes that a record in flight keeps in the cache, and rules out sealing straight into a
+device's buffer. Tagged bursts do keep their ciphertext, because a message's memory may be shared with an application.
+
+A record's length is still counted with a checksum everywhere above `path/`, and a sealed flow reports a capacity
+that is 8 bytes lower. Records are built before their path is known, and their descriptor's cache line is full.
+
+## The interface to a key exchange
+
+A handshake calls `Handshake::begin_sealing` with a `PathSecrets`. `PathSecrets::export_with` lends its
+zeroizing buffer to the TLS exporter. The type is not `Clone`, is consumed, and prints nothing. Frames that are
+already queued stay unsealed, so a TLS `Finished` and a sealed `Hello` can share a flight.
