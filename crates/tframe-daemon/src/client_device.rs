@@ -231,6 +231,12 @@ impl Device for ClientDevice {
         }
     }
 
+    fn confirm_neighbours(&mut self, is_acknowledged: tframe_io::AcknowledgmentCheck<'_>) {
+        if let Some(device) = self.borrow_device() {
+            device.confirm_neighbours(is_acknowledged);
+        }
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         let worker_index = engine.and(Some(self.queue.worker_index));
         if self.ports.contains(&local_port)

@@ -154,6 +154,12 @@ impl Device for SlotDevice {
         }
     }
 
+    fn confirm_neighbours(&mut self, is_acknowledged: tframe_io::AcknowledgmentCheck<'_>) {
+        if let Some(device) = self.get_device() {
+            device.confirm_neighbours(is_acknowledged);
+        }
+    }
+
     fn steer_flow(&mut self, remote: SocketAddr, local_port: u16, engine: Option<usize>) {
         if let Some(device) = self.get_device() {
             device.steer_flow(remote, local_port, engine);

@@ -50,6 +50,11 @@ pub(crate) fn open_socket(address: SocketAddr) -> io::Result<Socket> {
     )?;
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    if address.is_ipv6() {
+        // Framed packets have flow label 0, and a router that hashes the label must send them where it
+        // sent their handshake.
+        sys::set_option(&socket, libc::IPPROTO_IPV6, libc::IPV6_AUTOFLOWLABEL, 0)?;
+    }
     // The first window is small in case the scale is refused. Unlocking the buffer makes the
     // kernel offer its usual scale regardless. Before Linux 5.15 it cannot be unlocked.
     let unlock_buffer = || sys::set_option(&socket, libc::SOL_SOCKET, SO_BUF_LOCK, 0);

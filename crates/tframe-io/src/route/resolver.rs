@@ -19,6 +19,7 @@ use netlink_packet_route::neighbour::{
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
+use super::confirmation::{ScheduledConfirmations, confirm_neighbour};
 use super::query::{NeighbourKey, Route, RouteQuery, SocketOwner};
 use super::rules::Rules;
 use super::{
@@ -80,6 +81,7 @@ pub(super) struct Resolver {
     concurrent_changes: Option<HashMap<NeighbourKey, Option<Neighbour>>>,
     /// `None` for a destination that has no route, or a route that only the kernel can use.
     routes: HashMap<Destination, Option<NeighbourKey>>,
+    confirmations: ScheduledConfirmations,
     is_outdated: bool,
     /// Whether the thread is applying the changes that had set `is_outdated`.
     is_reloading: bool,
@@ -114,6 +116,7 @@ pub(super) fn start_thread(
         tables: Tables::dump(&dump_socket, source)?,
         concurrent_changes: None,
         routes: HashMap::new(),
+        confirmations: ScheduledConfirmations::default(),
         is_outdated: false,
         is_reloading: false,
         interface_observer: None,
@@ -139,18 +142,23 @@ fn follow_changes(shared: &Mutex<Resolver>, notifications: &OwnedFd, dump_socket
         resolver.read_notifications();
         let is_outdated = std::mem::take(&mut resolver.is_outdated);
         resolver.is_reloading = is_outdated;
+        let (neighbours, mut timeout) = resolver.confirmations.take_due_neighbours();
         drop(resolver);
-        let mut retry_timeout = None;
+        for neighbour in neighbours {
+            // After a failure the kernel probes the neighbour instead.
+            let _ = confirm_neighbour(neighbour);
+        }
         if is_outdated && reload_tables(shared, || Tables::dump(dump_socket, source)).is_err() {
             lock_resolver(shared).is_outdated = true;
-            retry_timeout = RETRY_INTERVAL.try_into().ok();
+            timeout = Some(RETRY_INTERVAL);
         }
         lock_resolver(shared).is_reloading = false;
         let mut descriptors = [
             PollFd::new(&signals.wake_event, PollFlags::IN),
             PollFd::new(notifications, PollFlags::IN),
         ];
-        let _ = poll(&mut descriptors, retry_timeout.as_ref());
+        let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+        let _ = poll(&mut descriptors, timeout.as_ref());
         let _ = rustix::io::read(&signals.wake_event, &mut [0; 8]);
     }
 }
@@ -179,6 +187,11 @@ impl Resolver {
         if let Some(observer) = &mut self.interface_observer {
             observer(&self.tables.interfaces, self.owner.vrf_index);
         }
+    }
+
+    pub(super) fn request_confirmation(&mut self, neighbour: NeighbourKey) {
+        self.confirmations.add_neighbour(neighbour);
+        self.signals.wake_thread();
     }
 
     /// See [`RouteQuery::find_raw_destination`].
@@ -313,7 +326,7 @@ impl Resolver {
                 return Some(NextHop {
                     interface_index,
                     ethernet_header: None,
-                    is_stale: false,
+                    stale_neighbour: None,
                 });
             }
             LinkLayer::Unsupported => return None,
@@ -336,7 +349,7 @@ impl Resolver {
         Some(NextHop {
             interface_index,
             ethernet_header: header.try_into().ok(),
-            is_stale: neighbour.is_stale,
+            stale_neighbour: neighbour.is_stale.then_some(key),
         })
     }
 }

@@ -47,6 +47,13 @@ impl FlowTable {
         }
     }
 
+    pub fn get(&self, key: FlowKey) -> Option<Route> {
+        match pack_ipv4_key(key) {
+            Some(packed) => self.ipv4.get(packed),
+            None => self.ipv6.get(&key).copied(),
+        }
+    }
+
     pub fn insert(&mut self, key: FlowKey, route: Route) -> Option<Route> {
         match pack_ipv4_key(key) {
             Some(packed) => self.ipv4.insert(packed, route),

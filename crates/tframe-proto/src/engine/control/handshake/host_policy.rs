@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use super::table::Entry;
 use crate::connection::{build_flow_tracker_close, build_outgoing_close, build_tracker_close};
 use crate::engine::Engine;
-use crate::path::{FlowSetup, Path, Stream};
+use crate::engine::data::flow_table::Route;
+use crate::path::{FlowKey, FlowSetup, Path, Stream};
 use crate::{Action, FlowOrigin, Nanos, TrackerClose};
 
 impl Engine {
@@ -31,6 +32,17 @@ impl Engine {
             describe_path(entry.get_path(), future_origin)
         });
         flows.chain(handshakes).collect()
+    }
+
+    /// Returns whether this engine has a flow with these addresses whose byte at `sequence` has been
+    /// acknowledged.
+    pub fn is_acknowledged(&self, local_port: u16, remote: SocketAddr, sequence: u32) -> bool {
+        let Some(Route::Peer(index)) = self.data.flows.get(FlowKey::new(remote, local_port)) else {
+            return false;
+        };
+        (self.data.subflows.get(index))
+            .and_then(|subflow| subflow.session.get_path()?.get_flow())
+            .is_some_and(|flow| flow.is_sequence_acknowledged(sequence))
     }
 
     /// Ends the entry that a flow has in the host's connection tracker if one of its packets has passed
