@@ -53,6 +53,6 @@ pub use packet::{
     Checksum, Header, MAX_HEADER_LEN, Packet, ParseError, Payload, Protocol, Stage, flags,
 };
 pub use partition::Partition;
-pub use star::{MiddleboxPath, SharedLink};
+pub use star::{LinkCursor, MiddleboxPath, SharedLink};
 pub use stats::{DropCount, DropReason, Stats};
 pub use validation::ConfigError;

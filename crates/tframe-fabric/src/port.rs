@@ -30,6 +30,11 @@ impl Rate {
     pub(crate) fn get_duration_ps(self, wire_len: u64) -> u64 {
         (wire_len * self.scaled_ps_per_byte) >> 12
     }
+
+    #[inline]
+    pub(crate) fn count_bytes(self, duration_ps: u64) -> u64 {
+        ((u128::from(duration_ps) * u128::from(self.scaled_bytes_per_ps)) >> 64) as u64
+    }
 }
 
 pub(crate) struct Port<P> {
@@ -67,7 +72,7 @@ impl<P> Port<P> {
     #[inline]
     fn get_committed_bytes(&self, now: u64) -> u64 {
         let remaining_ps = self.busy_until_ps.saturating_sub(now * PS_PER_NS);
-        ((u128::from(remaining_ps) * u128::from(self.rate.scaled_bytes_per_ps)) >> 64) as u64
+        self.rate.count_bytes(remaining_ps)
     }
 
     /// Returns the bytes of both classes that have not left at `now`.

@@ -3,13 +3,13 @@
 //! Only that host's link can be congested, so a packet needs no events: it crosses the
 //! [`MiddleboxPath`] of its peer, waits for a [`SharedLink`], and takes a fixed delay.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
 use crate::faults::Faults;
 use crate::middlebox::Middleboxes;
-use crate::packet::get_wire_len;
+use crate::packet::{ETHERNET_OVERHEAD, get_wire_len};
 use crate::port::{PS_PER_NS, Rate};
 use crate::{FaultConfig, Header, Network, NetworkConfig, Packet, Scope, Stats, SwitchKind};
 
@@ -97,6 +97,8 @@ pub struct SharedLink {
     /// The transmission time of a full queue.
     max_backlog_ps: u64,
     busy_until_ps: AtomicU64,
+    /// The time before `busy_until_ps` that no packet has taken.
+    idle_ps: AtomicI64,
 }
 
 impl SharedLink {
@@ -119,6 +121,7 @@ impl SharedLink {
             rate,
             max_backlog_ps: rate.get_duration_ps(queue_bytes),
             busy_until_ps: AtomicU64::new(0),
+            idle_ps: AtomicI64::new(0),
         }
     }
 
@@ -130,21 +133,54 @@ impl SharedLink {
         payload_len: usize,
         segment_count: usize,
     ) -> u64 {
-        let header_bytes = segment_count as u64 * get_wire_len(header_len as u64);
-        self.rate.get_duration_ps(header_bytes + payload_len as u64)
+        let packet_bytes = get_wire_len((header_len + payload_len) as u64);
+        let extra_bytes = (segment_count as u64 - 1) * (header_len as u64 + ETHERNET_OVERHEAD);
+        self.rate.get_duration_ps(packet_bytes + extra_bytes)
     }
 
-    /// Appends packets that arrive at `arrival_ns` and take `duration_ps` to the queue. Returns the
-    /// time in picoseconds at which their transmission starts, or `None` if the queue is full.
-    #[inline]
-    pub fn reserve_time(&self, arrival_ns: u64, duration_ps: u64) -> Option<u64> {
-        let arrival_ps = arrival_ns * PS_PER_NS;
-        let append = |busy_until_ps: u64| {
-            (busy_until_ps < arrival_ps + self.max_backlog_ps)
-                .then(|| busy_until_ps.max(arrival_ps) + duration_ps)
-        };
-        let previous =
-            (self.busy_until_ps).fetch_update(Ordering::Relaxed, Ordering::Relaxed, append);
-        Some(previous.ok()?.max(arrival_ps))
+    /// Returns the bytes that the link carries in `duration_ps`.
+    pub fn count_bytes(&self, duration_ps: u64) -> u64 {
+        self.rate.count_bytes(duration_ps)
     }
+
+    /// Appends packets that take `duration_ps` to the queue. Returns the time in picoseconds at which
+    /// their transmission starts, or `None` if the queue is full at `now_ns`.
+    ///
+    /// They arrived at `arrival_ns`, which is earlier if the calling thread is late. They then take
+    /// the time for which the link has been idle since, so that the lateness does not look like a burst.
+    #[inline]
+    pub fn reserve_time(
+        &self,
+        cursor: &mut LinkCursor,
+        arrival_ns: u64,
+        now_ns: u64,
+        duration_ps: u64,
+    ) -> Option<u64> {
+        let (arrival_ps, now_ps) = (arrival_ns * PS_PER_NS, now_ns * PS_PER_NS);
+        // A read-modify-write takes the cache line once, where a load and then a store take it twice.
+        let idle_ps = self.idle_ps.fetch_add(0, Ordering::Relaxed);
+        let usable_ps = (idle_ps.saturating_sub(cursor.idle_ps).max(0) as u64)
+            .min(now_ps.saturating_sub(arrival_ps))
+            .min(duration_ps);
+        let get_start =
+            |busy_until_ps: u64| busy_until_ps.saturating_sub(usable_ps).max(arrival_ps);
+        let append = |busy_until_ps| {
+            (busy_until_ps < now_ps + self.max_backlog_ps)
+                .then(|| get_start(busy_until_ps) + duration_ps)
+        };
+        let previous_ps = (self.busy_until_ps)
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, append)
+            .ok()?;
+        let start_ps = get_start(previous_ps);
+        let change_ps = start_ps as i64 - previous_ps as i64;
+        cursor.idle_ps = self.idle_ps.fetch_add(change_ps, Ordering::Relaxed) + change_ps;
+        Some(start_ps)
+    }
+}
+
+/// One thread's state at a [`SharedLink`].
+#[derive(Default)]
+pub struct LinkCursor {
+    /// The link's idle time after the thread's previous reservation.
+    idle_ps: i64,
 }

@@ -10,4 +10,5 @@ mod offloads;
 mod parsing;
 mod partitions;
 mod queueing;
+mod star;
 mod translation;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tframe_fabric::{Checksum, DropReason, Header, SharedLink};
+use tframe_fabric::{Checksum, DropReason, Header, LinkCursor};
 
 use super::channel::{Consumer, Descriptor, Producer};
 use super::{BATCH_PACKETS, Shared};
@@ -13,17 +13,6 @@ const PS_PER_NS: u64 = 1000;
 /// How many frames ahead the uplink loads a payload into the cache, and how much of it.
 const PREFETCH_DISTANCE: usize = 2;
 const PREFETCH_BYTES: usize = 1536;
-
-/// Appends a batch to the queue of `link`, and returns the start of its transmission in picoseconds.
-#[inline]
-fn reserve_link(
-    shared: &Shared,
-    link: &SharedLink,
-    arrival_ns: u64,
-    duration_ps: u64,
-) -> Option<u64> {
-    link.reserve_time(arrival_ns - shared.epoch_ns, duration_ps)
-}
 
 /// Returns when a packet is due whose batch ends with it at `end_ps`, and which was sent at `sent_ns`.
 #[inline]
@@ -48,6 +37,7 @@ pub(super) struct Uplink {
     frames: Vec<TakenFrame>,
     /// When the queues were last found empty.
     empty_ns: u64,
+    cursor: LinkCursor,
 }
 
 impl Uplink {
@@ -83,7 +73,11 @@ impl Uplink {
         (0..PREFETCH_DISTANCE).for_each(|index| self.prefetch_frame(index));
         let duration_ps = self.parse_frames(shared, result);
         // The frames may have used the link since the last pass, but none arrives early.
-        let mut end_ps = reserve_link(shared, &shared.uplink, empty_ns, duration_ps);
+        let (arrival_ns, link_ns) = (empty_ns - shared.epoch_ns, now_ns - shared.epoch_ns);
+        let mut end_ps =
+            shared
+                .uplink
+                .reserve_time(&mut self.cursor, arrival_ns, link_ns, duration_ps);
         for (index, taken) in self.frames.iter().enumerate() {
             self.prefetch_frame(index + PREFETCH_DISTANCE);
             let queue = &mut self.queues[taken.queue];
@@ -166,6 +160,7 @@ pub(super) struct Downlink {
     pub consumers: Vec<Consumer>,
     /// In the switch or on the wire. Their bytes stay in the channels.
     packets: VecDeque<QueuedPacket>,
+    cursor: LinkCursor,
 }
 
 impl Downlink {
@@ -178,7 +173,7 @@ impl Downlink {
     ) -> bool {
         self.consumers.iter().for_each(Consumer::prefetch_position);
         self.queues.iter_mut().for_each(ReceiveQueue::notify_host);
-        self.deliver_packets(shared, now_ns, result) | self.queue_packets(shared, result)
+        self.deliver_packets(shared, now_ns, result) | self.queue_packets(shared, now_ns, result)
     }
 
     fn deliver_packets(
@@ -220,7 +215,7 @@ impl Downlink {
         self.packets.len() < initial_count
     }
 
-    fn queue_packets(&mut self, shared: &Shared, result: &mut EmulatorResult) -> bool {
+    fn queue_packets(&mut self, shared: &Shared, now_ns: u64, result: &mut EmulatorResult) -> bool {
         let (initial_count, mut total_ps, mut arrival_ns) = (self.packets.len(), 0, u64::MAX);
         for (shard, consumer) in self.consumers.iter_mut().enumerate() {
             consumer.refresh();
@@ -245,12 +240,18 @@ impl Downlink {
         }
         result.stats.sent_packets += (self.packets.len() - initial_count) as u64;
         let batch = self.packets.range_mut(initial_count..);
-        let Some(mut end_ps) = reserve_link(shared, &shared.downlink, arrival_ns, total_ps) else {
+        let (arrival_ns, link_ns) = (arrival_ns - shared.epoch_ns, now_ns - shared.epoch_ns);
+        let Some(mut end_ps) =
+            shared
+                .downlink
+                .reserve_time(&mut self.cursor, arrival_ns, link_ns, total_ps)
+        else {
             batch.for_each(|queued| queued.is_dropped = true);
             return true;
         };
-        let wait_ns = shared.epoch_ns + end_ps / PS_PER_NS - arrival_ns;
-        let queue_bytes = (wait_ns as f64 * shared.network.get_config().link_gbps / 8.0) as u64;
+        let queue_bytes = shared
+            .downlink
+            .count_bytes(end_ps.saturating_sub(link_ns * PS_PER_NS));
         result.stats.peak_queue_bytes = result.stats.peak_queue_bytes.max(queue_bytes);
         for queued in batch {
             end_ps += queued.duration_ps;
