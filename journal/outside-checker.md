@@ -202,3 +202,17 @@ showed a needless failure in fallback within 3,000 seeds. The duplicates appeare
 Left open: that regression; the two late deliveries and the second connection that `docs/guarantees.md` lists;
 and, at four runnable threads per core, timeouts without faults in the handler runs, refused 4 MB messages
 under a closed-loop load, and `unknown` outcomes in a rolling restart. The soak has not been run on version 2.
+
+## The history check
+
+`pipe` and Python record about 10,000 messages a second, which was too few for the races between engines. The
+history check in `checker/history/` runs library programs that write fixed-size records into a file mapping, so it
+reaches 2 to 5 million sends a minute on three cores. It shares the checker's network, daemon and test runner. It is
+model-written, by a model that wrote none of the transport.
+
+It can fail. On f4fef28, a run of 60 s found both wrong answers of that release: thousands of deliveries after a
+supersession, and 2 of 4.8 million sends that failed as `cancelled` with a reused tag. One test also plants 33
+violations in a clean history, and each rule reports its own.
+
+A reply is delivered when it arrives, which the caller's application cannot observe. So the rules bound that time by
+the reply's submission and its receipt, and require that a call whose reply was confirmed never fails.

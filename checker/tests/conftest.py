@@ -14,6 +14,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full", action="store_true", help="run every test at its full size")
     parser.addoption("--benchmark", action="store_true", help="run the benchmarks and enforce their targets")
     parser.addoption("--soak-minutes", type=float, default=0, help="run the soak test alone for this long")
+    parser.addoption("--history", action="store_true", help="run the history check alone")
     parser.addoption("--capture-router", action="store_true", help="write router.pcapng for each test")
     parser.addoption(
         "--device", choices=["auto", "packet", "xdp"], default="auto", help="the endpoints' device"
@@ -27,6 +28,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     def is_selected(item: pytest.Item) -> bool:
         if (item.get_closest_marker("guest") is None) != (config.option.guests is None):
+            return False
+        if (item.get_closest_marker("history") is not None) != config.option.history:
             return False
         is_soak = item.get_closest_marker("soak") is not None
         if is_soak or config.option.soak_minutes:
@@ -98,5 +101,7 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
     mode = "full" if terminalreporter.config.option.full else "quick"
     if terminalreporter.config.option.guests:
         mode = "guests --full"
+    if terminalreporter.config.option.history:
+        mode = "history"
     for report in terminalreporter.stats.get("failed", []):
         terminalreporter.line(f"replay: checker/run {mode} --seed {seed} --device {device} '{report.nodeid}'")

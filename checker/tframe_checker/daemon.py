@@ -66,11 +66,11 @@ class Daemon:
         self.child.kill()
         self.child.wait()
 
-    def drain(self) -> None:
+    def drain(self, timeout_s: float = 10) -> None:
         self.check_log()
         self.is_running = False
         self.child.terminate()
-        assert self.child.wait(10) == 0
+        assert self.child.wait(timeout_s) == 0
 
     def stop(self) -> None:
         self.is_running = False

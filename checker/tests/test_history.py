@@ -1,0 +1,94 @@
+"""The history check. Only `checker/run history` runs it."""
+
+import os
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import orjson
+import pytest
+
+from tframe_checker.history.fleet import Fleet
+from tframe_checker.history.injector import inject_faults
+from tframe_checker.history.scenario import PARTITIONS, Scenario
+from tframe_checker.lab import Lab
+
+pytestmark = pytest.mark.history
+
+NO_FAULTS = Scenario(process_faults=(), network_faults=(), has_client_faults=False, forbids_fallback=True)
+REPLACEMENTS = ("overlap", "stale_resume", "stale_resume", "pause")
+SCENARIOS = {
+    "faults": Scenario(messages_per_second=6000, has_variety=False),
+    "outages": replace(
+        NO_FAULTS,
+        messages_per_second=2500,
+        timeout_ms=60_000,
+        slow_reply_ms=3000,
+        cancellation_period=0,
+        process_faults=("pause",),
+        network_faults=PARTITIONS,
+        long_outage_s=14,
+    ),
+    "drains": replace(
+        NO_FAULTS, timeout_ms=8000, cancellation_period=0, process_faults=("drain",), forbids_unknown=True
+    ),
+    "fencing": Scenario(process_faults=REPLACEMENTS, network_faults=PARTITIONS, has_fencing_tokens=True),
+    "fencing_without_tokens": Scenario(
+        process_faults=(*REPLACEMENTS, "kill"), network_faults=PARTITIONS, rotation=3
+    ),
+    "cancellations": replace(
+        NO_FAULTS,
+        messages_per_second=6000,
+        slow_reply_ms=2000,
+        cancellation_period=3,
+        scales_engines=True,
+        host_faults=("reconnect",),
+        fault_gap_s=0.5,
+        forbids_fallback=False,
+    ),
+    "late_reads": Scenario(slow_reply_ms=1000, late_read_ms=6000, long_per_100k=200, rotation=2),
+    "daemons": Scenario(daemon_hosts=(0, 1, 3, 4), dpdk_hosts=(1,), late_read_ms=6000, fault_gap_s=6),
+    "paths": Scenario(
+        host_faults=("reconnect", "force_tcp", "lower_mtu", "flap_link", "send_burst", "raise_rate"),
+        has_balancer=True,
+        scales_engines=True,
+        rotation=1,
+        fault_gap_s=6,
+    ),
+    "overload": Scenario(
+        host_faults=("slow_reader", "slow_reader", "send_burst"),
+        anonymous_host=2,
+        tcp_only_host=5,
+        fault_gap_s=6,
+    ),
+}
+
+
+def run_scenario(lab: Lab, scenario: Scenario) -> tuple[Fleet, dict[str, Any]]:
+    fleet = Fleet(lab, Path(os.environ["TFRAME_HISTORY"]), scenario)
+    inject_faults(fleet)
+    # The rules on stalls and failures require that every pair recovers in this time.
+    time.sleep(8 if scenario.process_faults else 1)
+    fleet.stop()
+    *violations, last_line = fleet.run_program("check").splitlines()
+    summary: dict[str, Any] = orjson.loads(last_line)
+    lab.figures |= summary | fleet.sum_counters()
+    assert not violations, "\n".join([*violations, f"the run is in {fleet.directory}"])
+    assert summary["dequeued"] > summary["sent"] / 4
+    return fleet, summary
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_history_keeps_every_promise(lab: Lab, name: str) -> None:
+    fleet, summary = run_scenario(lab, SCENARIOS[name])
+    assert summary["superseded"] > 0 or "fencing" not in name
+    for path in fleet.directory.glob("*.history"):
+        path.unlink()
+
+
+def test_history_check_reports_planted_violations(lab: Lab) -> None:
+    fleet, _ = run_scenario(
+        lab, replace(NO_FAULTS, duration_s=2, messages_per_second=1000, forbids_unknown=True)
+    )
+    lab.figures["planted"] = fleet.run_program("plant").strip()
