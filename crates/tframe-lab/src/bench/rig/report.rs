@@ -15,7 +15,8 @@ use crate::report::{Distribution, Report};
 
 /// A run holds if its utilization is this near to its load.
 const MAX_UTILIZATION_ERROR: f64 = 0.02;
-/// The median lateness of a thread of the rig that keeps up.
+/// A thread of the rig does not keep up if it is busier than this, and its median lateness is higher than this.
+const MAX_THREAD_LOAD: f64 = 0.9;
 const MAX_MEDIAN_LATENESS_US: f64 = 5.0;
 
 /// What the threads counted in one interval of the timeline, or in the drain that follows it.
@@ -201,9 +202,10 @@ pub(super) fn create_report(
         emulator.lateness_us,
         peer_lateness_us,
     ];
+    let is_saturated = emulator.busiest_thread_load > MAX_THREAD_LOAD;
     emulator.is_bottleneck = emulator.overload_drops > 0
         || delays.into_iter().any(|delay| {
-            delay.p50 > MAX_MEDIAN_LATENESS_US
+            is_saturated && delay.p50 > MAX_MEDIAN_LATENESS_US
                 || report::dominates_latency(delay, idle_latency_us, &totals.measurements)
         });
     let violations = list_violations(&report);

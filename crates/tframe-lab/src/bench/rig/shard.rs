@@ -19,7 +19,7 @@ use crate::bench::load::{SEND_BATCH, TimedResponder, VERIFY_BYTES};
 use crate::emulator::EmulatorResult;
 use crate::rate::PeerStreams;
 use crate::report::Distribution;
-use crate::transport::framed::ResponderAdapter;
+use crate::transport::framed::{ResponderAdapter, SourceCache};
 use crate::workload::{Application, Arrival, Role};
 
 /// About the limit of the DPDK device.
@@ -32,9 +32,16 @@ struct Peer {
     host: u32,
     engine: Engine,
     streams: PeerStreams,
-    /// Host 0, once it has connected.
-    partner: Option<PeerId>,
+    partner: Partner,
     is_active: bool,
+}
+
+/// What a peer knows about host 0.
+#[derive(Default)]
+struct Partner {
+    /// Known once it has connected.
+    id: Option<PeerId>,
+    sources: SourceCache,
 }
 
 impl Peer {
@@ -62,7 +69,7 @@ impl Peer {
             // The address has had no previous incarnation, so the start-up silence is put in the past.
             engine: Engine::create_group(config, get_time() - 2 * LEASE_NS).remove(0),
             streams: PeerStreams::default(),
-            partner: None,
+            partner: Partner::default(),
             is_active: false,
         }
     }
@@ -72,7 +79,7 @@ impl Peer {
 struct PeerHandler<'a> {
     responder: TimedResponder<'a>,
     options: SendOptions,
-    partner: &'a mut Option<PeerId>,
+    partner: &'a mut Partner,
 }
 
 impl PeerHandler<'_> {
@@ -81,6 +88,7 @@ impl PeerHandler<'_> {
         ResponderAdapter {
             responder: &mut self.responder,
             reply_options: self.options,
+            sources: &mut self.partner.sources,
         }
     }
 }
@@ -94,7 +102,7 @@ impl Handler for PeerHandler<'_> {
     #[inline]
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Peer { peer, .. } => *self.partner = Some(peer),
+            Event::Peer { peer, .. } => self.partner.id = Some(peer),
             event => self.get_adapter().handle_event(event),
         }
     }
@@ -122,7 +130,7 @@ impl PeerLoad {
         &'a mut self,
         shared: &Shared,
         host: u32,
-        partner: &'a mut Option<PeerId>,
+        partner: &'a mut Partner,
     ) -> PeerHandler<'a> {
         self.application.select_peer(host);
         PeerHandler {
@@ -254,6 +262,7 @@ impl<'a> Shard<'a> {
             let message = application.create_message(&arrival);
             let destination = peer
                 .partner
+                .id
                 .map_or(Destination::Name("0"), Destination::Peer);
             let payload = message.body.as_payload();
             let result = match message.role {
