@@ -1,4 +1,4 @@
-# The last drop does not wait for replies (partly open)
+# The last drop does not wait for replies
 
 **Found by** a model-run comparison of the documents with their history. Until 9947064, dropping the last `Endpoint` waited for "every send and reply" whose receipt had been dropped. After that a reply got only the 100 ms
 of the shutdown, so a server that replies and returns from `main` failed a call that was awaited later. The caller got an explicit failure.
@@ -14,3 +14,5 @@ awaits the call now blocks for 5 s and loses the reply, in 13 of 13 runs. At aa6
 whole timeout and lose the reply, and the endpoint cannot tell that caller from a late one. Letting the engines outlive the drop would keep the port bound. Such a server calls `shut_down` first.
 
 **Tests.** `server_that_exits_delivers_a_reply_that_another_process_reads_late`. `dropping_the_last_handle_delivers_a_reply_that_its_caller_reads_late` is the expected failure.
+
+[Confirming replies on arrival](replies-confirmed-on-arrival.md) has since fixed the case of a caller in the same process.

@@ -1,4 +1,4 @@
-# Several callers that await their calls in order deadlock a server (partly open)
+# Several callers that await their calls in order deadlock a server 
 
 - **Found by** a model-run test of calls, on real processes.
 - **Symptom.** Three callers made 70 calls each with 4 MiB replies, and each first handler took 1 s. All 210 calls failed, in 3 of 3 runs with the default limits. None did with two callers, or when the calls were awaited concurrently. Of eight callers' 17,000 calls each with short replies, 13 and 20% failed. aa69945 stalls too.
@@ -17,7 +17,9 @@ Runs with failed calls, for that workload in separate processes on four cores:
 
 The last variant was rejected by reasoning: two callers that read nothing and are answered in descending order would take the whole total and block every other caller. An overloaded server answers in that order.
 
-## Still open
+## What remained
+
+[Confirming replies on arrival](replies-confirmed-on-arrival.md) has since ended these cases, and replaced the fix above.
 
 | Case | Why | Expected failure |
 | --- | --- | --- |

@@ -56,7 +56,6 @@ local frame_layouts = {
     },
     [129] = { "ResolvedRange", "body_length", "number", "count" },
     [130] = { "DialBack", "body_length", "step" },
-    [131] = { "CallOrder", "body_length", "number", "call_position", "call_time" },
 }
 local extension_layout = { "Extension", "data" }
 

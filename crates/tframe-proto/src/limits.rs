@@ -19,7 +19,7 @@ pub struct Limits {
     pub long_bytes: usize,
     /// Short messages received and not yet dequeued.
     pub receive_short_messages: usize,
-    /// Bytes of long messages in reassembly or not yet dequeued.
+    /// Bytes of long messages in reassembly or not yet dequeued. All engines together have as many again for replies.
     pub receive_long_bytes: usize,
     /// Open paths of the endpoint. At the limit, the least recently used idle path is closed.
     pub flow_budget: usize,

@@ -1,10 +1,22 @@
 //! The semantics of calls.
 
-use tframe::block_on;
+use tframe::{Call, Failure, Receipt, block_on};
 
 use super::*;
 
-test_back_ends!(request_and_reply_name_their_senders);
+test_back_ends!(
+    request_and_reply_name_their_senders,
+    confirmed_reply_outlasts_its_timeout_and_its_server,
+    unread_replies_fill_a_bounded_budget,
+    calls_awaited_in_order_exceed_the_reply_budget,
+);
+
+const REPLY_FAILURE: Failure = Failure {
+    reason: FailureReason::ReplyFailed,
+    delivery: Delivery::Yes,
+};
+const REPLY_BYTES: usize = 300_000;
+const BUDGETED_REPLY_COUNT: usize = 4;
 
 fn request_and_reply_name_their_senders(back_end: &BackEnd) {
     let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
@@ -22,4 +34,80 @@ fn request_and_reply_name_their_senders(back_end: &BackEnd) {
     }
     client.send(reply.get_peer(), b"pinned").unwrap();
     assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "pinned");
+}
+
+fn confirmed_reply_outlasts_its_timeout_and_its_server(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let (timeout, address) = (Duration::from_secs(2), server.get_info().address);
+    let calls = [100, REPLY_BYTES].map(|length| {
+        let call = client.with_timeout(timeout).call(address, b"").unwrap();
+        let request = wait_for_message(&mut server);
+        (server.reply(request.id, &vec![7; length][..], SendOptions::default())).unwrap();
+        assert!(matches!(
+            wait_for_event(&mut server),
+            Event::Confirmed { .. }
+        ));
+        (call, length)
+    });
+    drop(server);
+    sleep(timeout + Duration::from_millis(100));
+    client.shut_down_blocking(Duration::ZERO);
+    for (call, length) in calls {
+        call.cancel();
+        assert!(call.wait().unwrap() == vec![7; length]);
+    }
+}
+
+/// Returns a client with a small reply budget, and its `call_count` calls, of which the server has answered
+/// the last one first.
+fn answer_calls_in_reverse(
+    back_end: &BackEnd,
+    server: &Endpoint,
+    call_count: usize,
+) -> (Endpoint, Vec<Call>, Vec<Receipt>) {
+    let mut config = Config::default();
+    config.limits.max_message_bytes = REPLY_BYTES;
+    config.limits.receive_long_bytes = BUDGETED_REPLY_COUNT * REPLY_BYTES;
+    let client = Endpoint::start(vec![back_end.bind_poller_with(config)])
+        .unwrap()
+        .with_timeout(TIMEOUT);
+    let (calls, requests): (Vec<_>, Vec<_>) = (0..call_count)
+        .map(|_| {
+            let call = client.call(server.get_info().address, b"").unwrap();
+            (call, server.recv_timeout(TIMEOUT).unwrap())
+        })
+        .unzip();
+    let replies = requests.iter().enumerate().rev();
+    let receipts = replies
+        .map(|(index, request)| {
+            server
+                .reply(request, &vec![index as u8; REPLY_BYTES][..])
+                .unwrap()
+        })
+        .collect();
+    (client, calls, receipts)
+}
+
+fn unread_replies_fill_a_bounded_budget(back_end: &BackEnd) {
+    let server = back_end.bind_endpoint();
+    let (_client, calls, receipts) = answer_calls_in_reverse(back_end, &server, 10);
+    let are_confirmed = Vec::from_iter(receipts.into_iter().map(|receipt| receipt.wait().is_ok()));
+    assert_eq!(
+        are_confirmed
+            .iter()
+            .filter(|&&is_confirmed| is_confirmed)
+            .count(),
+        BUDGETED_REPLY_COUNT
+    );
+    for (call, is_confirmed) in calls.into_iter().rev().zip(are_confirmed) {
+        assert_eq!(call.wait().err(), (!is_confirmed).then_some(REPLY_FAILURE));
+    }
+}
+
+fn calls_awaited_in_order_exceed_the_reply_budget(back_end: &BackEnd) {
+    let server = back_end.bind_endpoint();
+    let (_client, calls, _) = answer_calls_in_reverse(back_end, &server, 40);
+    for (index, call) in calls.into_iter().enumerate() {
+        assert!(call.wait().unwrap() == vec![index as u8; REPLY_BYTES]);
+    }
 }

@@ -47,17 +47,27 @@ impl BackEnd {
     }
 
     fn bind_poller(&self) -> Poller {
+        self.bind_poller_with(Config::default())
+    }
+
+    fn bind_poller_with(&self, config: Config) -> Poller {
         let pollers = match self {
             Self::Framed(network, next_byte) => {
                 let byte = next_byte.fetch_add(1, Ordering::Relaxed);
                 let address = SocketAddr::from(([192, 0, 2, byte], 7000));
-                network.bind(address, &Config::default())
+                network.bind(address, &config)
             }
-            Self::Tcp => Poller::bind("127.0.0.1:0", &create_tcp_config()),
+            Self::Tcp => Poller::bind(
+                "127.0.0.1:0",
+                &Config {
+                    tcp_only: true,
+                    ..config
+                },
+            ),
             Self::Attached { directory, .. } => {
                 let config = Config {
                     daemon: Some(directory.path().join("socket")),
-                    ..Config::default()
+                    ..config
                 };
                 Poller::bind("127.0.0.1:0", &config)
             }
@@ -122,8 +132,7 @@ test_back_ends!(
     cancel_spares_a_reply_with_the_same_tag,
     cancelled_reply_ends_its_call,
     status_counts_each_refusal,
-    status_counts_a_renewed_reply_once,
-    cancellation_ends_a_call_whose_reply_waits_for_a_paused_server,
+    status_counts_a_reply_that_is_read_late_once,
     long_request_never_follows_its_cancellation,
 );
 
@@ -150,27 +159,6 @@ fn wait_for_message(poller: &mut Poller) -> Message {
         Event::Message(message) => message,
         event => panic!("expected a message, got {event:?}"),
     }
-}
-
-fn cancellation_ends_a_call_whose_reply_waits_for_a_paused_server(back_end: &BackEnd) {
-    let (client, mut server) = back_end.connect_to_poller();
-    let (address, client) = (server.get_info().address, client.with_timeout(TIMEOUT / 4));
-    let calls = [100, 100_000, 100, 100_000].map(|length| {
-        let call = client.call(address, b"request").unwrap();
-        let request = wait_for_message(&mut server);
-        (server.reply(request.id, &vec![7; length][..], SendOptions::default())).unwrap();
-        call
-    });
-    let pause_time = Instant::now() + Duration::from_millis(100);
-    while Instant::now() < pause_time {
-        server.wait(Some(Duration::from_millis(1)));
-    }
-    // Two calls are cancelled while their replies are valid, and two after the lease has ended.
-    calls[..2].iter().for_each(tframe::Call::cancel);
-    sleep(Duration::from_millis(1000));
-    calls[2..].iter().for_each(tframe::Call::cancel);
-    let results = calls.map(|call| call.wait().map(drop).map_err(|failure| failure.reason));
-    assert_eq!(results, [Err(FailureReason::Cancelled); 4]);
 }
 
 fn status_counts_each_refusal(back_end: &BackEnd) {
@@ -212,7 +200,7 @@ fn wait_for_counter(endpoint: &Endpoint, name: &str, expected: u64) {
     }
 }
 
-fn status_counts_a_renewed_reply_once(back_end: &BackEnd) {
+fn status_counts_a_reply_that_is_read_late_once(back_end: &BackEnd) {
     let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
     let call = client.call(server.get_info().address, b"request").unwrap();
     let request = server.recv_timeout(TIMEOUT).unwrap();
@@ -345,47 +333,27 @@ fn start_refuses_a_poller_with_an_undequeued_outcome(back_end: &BackEnd) {
 }
 
 fn reply_is_not_delivered_after_the_timeout_of_its_call(back_end: &BackEnd) {
-    const CALL_TIMEOUT: Duration = Duration::from_millis(150);
-    let (endpoint, mut poller) = back_end.connect_to_poller();
+    let (server, mut caller) = back_end.connect_to_poller();
     let options = SendOptions {
         tag: 1,
-        timeout_ns: CALL_TIMEOUT.as_nanos() as Nanos,
+        timeout_ns: 1_000_000_000,
     };
-    let is_late = |start: Instant| start.elapsed() > CALL_TIMEOUT;
-
-    let caller = endpoint.with_timeout(CALL_TIMEOUT);
-    let call = caller.call(poller.get_info().address, b"request").unwrap();
-    let start = Instant::now();
-    while !is_late(start) {
-        poller.wait(Some(Duration::from_millis(1)));
-        while let Some(event) = poller.poll_event() {
-            if let Event::Message(request) = event {
-                poller
-                    .reply(request.id, b"reply", SendOptions::default())
-                    .unwrap();
-            }
+    (caller.call(server.get_info().address, b"request", options)).unwrap();
+    let request = loop {
+        caller.wait(Some(Duration::from_millis(1)));
+        if let Some(request) = server.try_recv() {
+            break request;
         }
-    }
-    call.wait()
-        .expect_err("the reply follows the timeout of its call");
-
-    poller
-        .call(endpoint.get_info().address, b"request", options)
-        .unwrap();
-    let start = Instant::now();
-    while !is_late(start) {
-        poller.poll();
-        if let Some(request) = endpoint.recv_timeout(Duration::from_millis(1)) {
-            endpoint.reply(&request, b"reply").unwrap();
-        }
-    }
-    loop {
-        match wait_for_event(&mut poller) {
-            Event::Message(reply) => panic!("{reply:?} follows the timeout of its call"),
-            Event::Failed { tag: 1, .. } => break,
-            _ => {}
-        }
-    }
+    };
+    // The reply is sent in time, to a caller that runs again only after the timeout. By then its daemon
+    // has suspended its engine.
+    sleep(Duration::from_millis(300));
+    let receipt = server.reply(&request, b"reply").unwrap();
+    sleep(Duration::from_millis(800));
+    let event = wait_for_event(&mut caller);
+    assert!(matches!(event, Event::Failed { tag: 1, .. }), "{event:?}");
+    let _caller = Endpoint::start(vec![caller]).unwrap();
+    receipt.wait().unwrap_err();
 }
 
 fn cancel_spares_a_reply_with_the_same_tag(back_end: &BackEnd) {

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::budget::{CallOrder, Charge};
+use super::budget::Charge;
 use super::long_message::LongMessage;
 use crate::Nanos;
 use crate::collections::{RecordId, RecordStore};
 use crate::event::{Delivery, FailureReason};
 use crate::limits::SHORT_MESSAGE_BYTES;
-use crate::wire::frame::{RequestOrder, Role};
+use crate::wire::frame::Role;
 
 /// A prompt transmission is within one part in this many of the message's timeout.
 const PROMPT_DIVISOR: u64 = 8;
@@ -36,30 +36,18 @@ pub struct Submission {
     /// Whether the message is for whoever answers at its subflow's address, and not for the peer.
     pub is_for_address: bool,
     pub accepted_at: Nanos,
-    /// See `Engine::set_call_time`.
-    pub called_at: Nanos,
-    /// For a reply, that of its request. For a call that later ones have overtaken, its own.
-    pub order: RequestOrder,
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
     /// Whether a throttled session refuses the message.
     pub is_refusable: bool,
+    /// See `Engine::await_reply`.
+    pub is_awaited: bool,
 }
 
 impl Submission {
     pub fn is_call(&self) -> bool {
         matches!(self.role, Role::Request { .. })
-    }
-
-    pub fn get_call_order(&self) -> Option<CallOrder> {
-        self.is_call().then_some((self.called_at, self.ticket.tag))
-    }
-
-    /// Returns the order of a call, unless its number implies it.
-    #[inline(always)]
-    pub fn get_overtaken_order(&self) -> Option<RequestOrder> {
-        (self.is_call() && self.order.time > 0).then_some(self.order)
     }
 
     /// Returns whether the message has used only a small part of its timeout at `time`.

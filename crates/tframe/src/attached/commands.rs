@@ -24,7 +24,7 @@ const MAX_WAITING_COMMANDS: usize = 1 << 16;
 const MIN_REQUEUE_LIMIT_BYTES: usize = 128 << 20;
 
 /// The long payload of a [`Command::Requeue`], counted for as long as the daemon holds it. The engine's
-/// budgets depend on the message's kind and reservation, which the client can misstate.
+/// budgets limit only what arrives from the network.
 struct RequeuedPayload {
     bytes: Bytes,
     total_bytes: Arc<AtomicUsize>,
@@ -119,10 +119,11 @@ impl ClientQueues {
         let mut cost = 0;
         while cost < BATCH_COST
             && self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
-            && let Some((mut command, content)) = read_record(&mut commands.queue)?
+            && let Some((command, content)) = read_record(&mut commands.queue)?
         {
             cost += match command {
                 Command::Cancel(..)
+                | Command::AwaitReply(..)
                 | Command::SetSenderBlocked(..)
                 | Command::Connect(_)
                 | Command::RestoreDialled { .. } => SEARCH_COST,
@@ -131,18 +132,14 @@ impl ClientQueues {
                 }
                 _ => 1,
             };
-            if let Command::Submit { operation, .. } = &mut command {
-                // Short calls pass one that waits for its payload.
-                *operation = operation.with_call_time(now);
-            }
             let has_waiting = self.long_commands.get_waiting_count() > 0;
             match (content, &command) {
                 (Content::Long(length), _) if length > self.limits.max_message_bytes => {
                     return Err(CorruptQueue);
                 }
                 (Content::Long(length), _) => self.long_commands.expect_payload(command, length),
-                // These two must follow the earlier submissions.
-                (_, Command::ShutDown { .. }) if has_waiting => {
+                // These must follow the earlier submissions.
+                (_, Command::ShutDown { .. } | Command::AwaitReply(..)) if has_waiting => {
                     self.long_commands.expect_payload(command, 0)
                 }
                 (_, Command::Cancel(target, tag)) if has_waiting => {
@@ -221,7 +218,6 @@ fn apply_command(
             ..
         }
         | Command::Dequeue { id, .. }
-        | Command::DiscardReply(id)
         | Command::Confirm(id)
         | Command::Refuse(id)
         | Command::Renew(id)
@@ -230,7 +226,8 @@ fn apply_command(
         Command::Requeue(header, sender) => {
             let (short_messages, _) = engine.get_receive_usage();
             !engine.is_forged(header.id)
-                && header.id.is_reply() == matches!(header.kind, MessageKind::Reply { .. })
+                && !header.id.is_reply()
+                && !matches!(header.kind, MessageKind::Reply { .. })
                 && sender.name.len() <= MAX_NAME_BYTES
                 && short_messages / 2
                     <= limits.receive_short_messages + limits.short_messages + MAX_WAITING_COMMANDS

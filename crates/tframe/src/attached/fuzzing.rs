@@ -80,7 +80,8 @@ fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHe
             is_confirmed: flag,
         },
         (3, Some(header)) => Command::Requeue(header, Default::default()),
-        (4, Some(header)) => Command::DiscardReply(header.id),
+        (4, _) if flag => Command::ReleaseReply((tag << 8) as u32),
+        (4, _) => Command::AwaitReply(target, tag),
         (5, Some(header)) => Command::Confirm(header.id),
         (6, Some(header)) => Command::SetSenderBlocked(header.id, flag),
         (7, Some(header)) => Command::ReportOversizedReply(header.id),
@@ -166,8 +167,8 @@ mod tests {
     use crate::attached::bulk::BulkSender;
     use crate::interface::Sender;
 
-    /// Returns the reply to a call of `engine` to itself, with no receipt.
-    fn receive_reply(now: u64, engine: &mut Engine, address: SocketAddr) -> MessageHeader {
+    /// Returns the request of a call of `engine` to itself, with no receipt.
+    fn receive_request(now: u64, engine: &mut Engine, address: SocketAddr) -> MessageHeader {
         let (payload, mut streams) = (Bytes::from_static(b"data"), OwnStreams::default());
         let options = SendOptions::default();
         let destination = Destination::Address(address);
@@ -176,29 +177,23 @@ mod tests {
             engine.transmit(now, &mut streams);
             engine.handle_timers(now);
             streams.serve_engine(now, engine, address);
-            match engine.poll_event_deferred(now) {
-                Some(Event::Message(reply)) if reply.id.is_reply() => {
-                    return MessageHeader {
-                        id: reply.id,
-                        kind: reply.kind,
-                        valid_until: reply.valid_until,
-                    };
-                }
-                Some(Event::Message(request)) => {
-                    (engine.reply(now, request.id, Payload::Shared(&payload), options)).unwrap()
-                }
-                _ => {}
+            if let Some(Event::Message(request)) = engine.poll_event_deferred(now) {
+                return MessageHeader {
+                    id: request.id,
+                    kind: request.kind,
+                    valid_until: request.valid_until,
+                };
             }
         }
-        panic!("no reply within 100 passes");
+        panic!("no request within 100 passes");
     }
 
     #[test]
-    fn requeued_replies_count_against_the_limits() {
+    fn requeued_requests_count_against_the_limits() {
         let address = ([192, 0, 2, 1], 7000).into();
         let config = tframe_proto::Config::new("client".into(), address, 1, 1);
         let mut engine = Engine::create_group(config, 0).remove(0);
-        let header = receive_reply(engine.get_ready_time(), &mut engine, address);
+        let header = receive_request(engine.get_ready_time(), &mut engine, address);
         let files = [(); 4].map(|()| QueueMemory::create_file().unwrap());
         let [commands, payloads, ..] = map_queues(&files).unwrap();
         let (mut commands, mut payloads) = (

@@ -11,6 +11,8 @@ use crate::sends::{Charge, SendEntry, SendTable};
 
 /// How long after a deadline the daemon's more exact outcome is awaited: about one timer tick.
 const OUTCOME_GRACE_NS: Nanos = 2_000_000;
+/// A confirmed reply fails its call only if its copy stalls for this long, and the timeout has passed.
+const COPY_TIMEOUT_NS: Nanos = 200_000_000;
 /// The interval between scans is this, plus ten times the cost of a scan.
 const MIN_SCAN_INTERVAL_NS: Nanos = 1_000_000;
 const SCAN_INTERVAL_PER_SEND_NS: Nanos = 30;
@@ -25,8 +27,8 @@ pub(super) enum SendState {
     Submitted,
     /// A draining engine has it as a fail-fast send. If it reaches no peer, it is `Unsent` again.
     Released(Box<(Operation, bool, Bytes)>),
-    /// A call whose reply went back to the daemon.
-    Requeued,
+    /// A call whose long reply the daemon has confirmed, and is passing on.
+    Copying,
     /// The application has been told of the timeout. The send keeps its charge while the daemon has it.
     Expired,
 }
@@ -46,7 +48,7 @@ impl OpenSend {
         let delivery = match self.state {
             SendState::Unsent(_) => Delivery::No,
             SendState::Submitted | SendState::Released(_) => Delivery::Unknown,
-            SendState::Requeued => Delivery::Yes,
+            SendState::Copying => Delivery::Yes,
             SendState::Expired => return None,
         };
         Some(Event::Failed {
@@ -66,6 +68,8 @@ struct TagIndex {
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
     scan_at: Nanos,
+    /// No `Copying` call expires before this time.
+    copy_deadline: Nanos,
     /// How many sends are `Expired`.
     expired_count: usize,
     /// Whether sends are `Unsent` until the daemon has released those.
@@ -84,6 +88,7 @@ impl OpenSends {
             table: SendTable::new(limits),
             scan_at: Nanos::MAX,
             expired_count: 0,
+            copy_deadline: 0,
             has_deferred: false,
             tag_index: None,
             awaited_names: FxHashSet::default(),
@@ -199,6 +204,20 @@ impl OpenSends {
             .build_failure(FailureReason::Cancelled)
     }
 
+    /// Records that the payload of the reply to the call with `tag` follows.
+    pub(super) fn begin_copy(&mut self, tag: u64) {
+        if let Some(SendEntry { state: send, .. }) = self.table.get_mut(tag)
+            && !matches!(send.state, SendState::Expired)
+        {
+            send.state = SendState::Copying;
+            self.record_copy_progress();
+        }
+    }
+
+    pub(super) fn record_copy_progress(&mut self) {
+        self.copy_deadline = crate::read_clock() + COPY_TIMEOUT_NS;
+    }
+
     /// Removes a send at the daemon's outcome. Returns the application's tag unless it has an outcome already.
     #[inline(always)]
     pub(super) fn resolve_send(&mut self, tag: u64) -> Option<u64> {
@@ -268,7 +287,10 @@ impl OpenSends {
         let (mut next_expiry_time, mut interval_ns) = (Nanos::MAX, MIN_SCAN_INTERVAL_NS);
         for SendEntry { state: send, .. } in self.table.iter_mut() {
             interval_ns += SCAN_INTERVAL_PER_SEND_NS;
-            let expiry_time = send.deadline.saturating_add(OUTCOME_GRACE_NS);
+            let mut expiry_time = send.deadline.saturating_add(OUTCOME_GRACE_NS);
+            if matches!(send.state, SendState::Copying) {
+                expiry_time = expiry_time.max(self.copy_deadline);
+            }
             if now < expiry_time {
                 next_expiry_time = next_expiry_time.min(expiry_time);
             } else if let Some(failure) = send.build_failure(FailureReason::Timeout) {

@@ -67,31 +67,14 @@ impl Received {
     }
 }
 
-/// A sender whose requests stay in the engine.
-struct BlockedSender {
-    /// The earliest of its requests that could not be answered.
-    request: MessageId,
-    /// See [`Slots::can_answer`].
-    earlier_tag: Option<u64>,
-}
-
-/// Returns whether `id` precedes `other` in the same session.
-fn is_before(id: MessageId, other: MessageId) -> bool {
-    id.get_sender_index() == other.get_sender_index()
-        && id.get_session_key() == other.get_session_key()
-        && id.get_order() < other.get_order()
-}
-
 #[derive(Default)]
 pub(super) struct Inbox {
     messages: VecDeque<Received>,
     /// How many of the leading messages are their sender's first.
     first_count: usize,
     overtake_count: usize,
-    blocked_senders: Vec<BlockedSender>,
-    /// The indices of the senders that have been blocked, until the engine starts over with their oldest
-    /// message. Their messages go back meanwhile, so that none overtakes one that has gone back.
-    returning_senders: Vec<u32>,
+    /// A request of each sender whose requests stay in the engine.
+    blocked_senders: Vec<MessageId>,
     /// Whether the engine has more messages.
     pub(super) has_backlog: bool,
     renewal_deadline: Nanos,
@@ -109,11 +92,6 @@ impl Inbox {
     #[inline(always)]
     pub(super) fn push(&mut self, message: Received, is_first: bool) {
         self.renewal_count = self.renewal_count.saturating_sub(1);
-        if is_first {
-            let sender_index = message.header.id.get_sender_index();
-            self.returning_senders
-                .retain(|&index| index != sender_index);
-        }
         let overtakes = is_first && self.first_count < self.messages.len();
         if overtakes && self.overtake_count < MAX_OVERTAKE_COUNT {
             self.messages.insert(self.first_count, message);
@@ -141,24 +119,14 @@ impl Inbox {
                 _ => self.first_count -= 1,
             }
             let id = message.header.id;
-            if now < message.header.valid_until && !self.must_return(id) {
-                if !message.is_request() || slots.can_answer(id, &mut None) {
+            if now < message.header.valid_until {
+                if !message.is_request() || slots.can_answer(id) {
                     return Some(message);
                 }
                 self.block_sender(id, commands);
             }
             self.requeue_message(now, message, commands);
         }
-    }
-
-    /// Returns whether a message could overtake one that has gone back to the engine.
-    #[inline(always)]
-    fn must_return(&self, id: MessageId) -> bool {
-        self.returning_senders.contains(&id.get_sender_index())
-            && !self
-                .blocked_senders
-                .iter()
-                .any(|sender| is_before(id, sender.request))
     }
 
     /// Requeues the messages whose lease has ended, and returns when the next one's does.
@@ -200,18 +168,9 @@ impl Inbox {
 
     #[cold]
     fn block_sender(&mut self, id: MessageId, commands: &mut Sender<Command>) {
-        self.returning_senders.push(id.get_sender_index());
-        let is_same_sender =
-            |sender: &mut BlockedSender| sender.request.get_sender_index() == id.get_sender_index();
-        let previous = self.blocked_senders.extract_if(.., is_same_sender).next();
-        let sender = previous
-            .filter(|sender| is_before(sender.request, id))
-            .unwrap_or(BlockedSender {
-                request: id,
-                earlier_tag: None,
-            });
-        commands.push(Command::SetSenderBlocked(sender.request, true));
-        self.blocked_senders.push(sender);
+        (self.blocked_senders).retain(|other| other.get_sender_index() != id.get_sender_index());
+        self.blocked_senders.push(id);
+        commands.push(Command::SetSenderBlocked(id, true));
     }
 
     /// Asks for the requests of the senders that can be answered again, and returns whether there are any.
@@ -221,10 +180,8 @@ impl Inbox {
         commands: &mut Sender<Command>,
     ) -> bool {
         let blocked_count = self.blocked_senders.len();
-        let has_capacity =
-            |sender: &mut BlockedSender| slots.can_answer(sender.request, &mut sender.earlier_tag);
-        for sender in self.blocked_senders.extract_if(.., has_capacity) {
-            commands.push(Command::SetSenderBlocked(sender.request, false));
+        for request in (self.blocked_senders).extract_if(.., |request| slots.can_answer(*request)) {
+            commands.push(Command::SetSenderBlocked(request, false));
         }
         self.blocked_senders.len() < blocked_count
     }

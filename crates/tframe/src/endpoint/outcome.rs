@@ -3,13 +3,13 @@
 use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tframe_proto::{Delivery, FailureReason, PathKind, PeerId, PeerIdentity, SendError};
 
-use super::channel::{Channel, Success};
+use super::channel::Channel;
+use super::slots::Success;
 use crate::block_on;
 
 /// The outcome of a message that was not confirmed, or of a call that got no reply.
@@ -35,8 +35,6 @@ impl From<SendError> for Failure {
 pub(super) struct Ticket {
     channel: Arc<Channel>,
     tag: Option<u64>,
-    /// Whether [`Call::cancel`] has been called.
-    is_call_cancelled: AtomicBool,
 }
 
 impl Ticket {
@@ -44,7 +42,6 @@ impl Ticket {
         Self {
             channel,
             tag: Some(tag),
-            is_call_cancelled: false.into(),
         }
     }
 
@@ -53,9 +50,6 @@ impl Ticket {
         let outcome = self.channel.poll_outcome(tag, context);
         if outcome.is_ready() {
             self.tag = None;
-        } else if *self.is_call_cancelled.get_mut() {
-            // A reply that preceded the cancellation may have gone back to the engine for a lease renewal.
-            self.cancel();
         }
         outcome
     }
@@ -153,9 +147,8 @@ impl Call {
         })
     }
 
-    /// Cancels the call. The outcome says whether the request may have been delivered.
+    /// Cancels the call, unless its reply has arrived. The outcome says whether the request may have been delivered.
     pub fn cancel(&self) {
-        self.0.is_call_cancelled.store(true, Ordering::Relaxed);
         self.0.cancel();
     }
 }

@@ -12,7 +12,7 @@ use tframe_proto::{Nanos, PeerEvent, PeerId, PeerIdentity};
 
 use super::Received;
 use super::cancellation::Cancellations;
-use super::channel::Channel;
+use super::channel::{Channel, UnreadReplies};
 use crate::interface::{Adapter, Command, Target, create_queue};
 use crate::{Monitor, Poller};
 
@@ -40,6 +40,7 @@ pub(super) struct Notifications {
     pub(super) arrival: Event,
     pub(super) cancellations: Cancellations,
     pub(super) monitor: Monitor,
+    pub(super) unread_replies: CachePadded<UnreadReplies>,
     pub(super) peer_changes: async_broadcast::Sender<PeerChange>,
     /// Keeps `peer_changes` open while nobody has subscribed.
     _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
@@ -85,6 +86,7 @@ impl Shared {
             arrival: Event::new(),
             cancellations: Cancellations::new(pollers.len()),
             monitor: pollers[0].get_monitor(),
+            unread_replies: CachePadded::default(),
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
         });
@@ -101,6 +103,7 @@ impl Shared {
                 poller.get_waker(),
             )));
         }
+        notifications.unread_replies.set_channels(&channels);
         let shared = Self {
             channels,
             notifications,

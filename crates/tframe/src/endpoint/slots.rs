@@ -1,28 +1,19 @@
 //! The accepted sends of one channel, from their submission until the application has their outcome.
 
 use std::mem;
-use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use bytes::Bytes;
-use tframe_proto::{
-    Delivery, FailureReason, MessageId, MessageKind, Nanos, PathKind, Payload, PeerIdentity,
-};
+use tframe_proto::{Delivery, FailureReason, PathKind};
 
-use super::outcome::Failure;
-use crate::interface::{Command, MessageHeader, Sender, Target};
+use super::outcome::{Failure, Reply};
+use crate::interface::Target;
 use crate::sends::SendTable;
 
-pub(super) enum Outcome {
+pub(super) type Outcome = Result<Success, Failure>;
+
+pub(super) enum Success {
     Confirmed(PathKind),
-    /// A reply whose receipt has not been sent.
-    Replied {
-        id: MessageId,
-        valid_until: Nanos,
-        data: Bytes,
-        from: Arc<PeerIdentity>,
-    },
-    Failed(Failure),
+    Replied(Reply),
 }
 
 pub(super) enum Progress {
@@ -34,56 +25,7 @@ pub(super) enum Progress {
 
 pub(super) type Slots = SendTable<Progress>;
 
-/// Gives a reply back to the engine for a lease renewal. Its slot must be pending.
-#[cold]
-pub(super) fn requeue_reply(
-    tag: u64,
-    id: MessageId,
-    valid_until: Nanos,
-    data: &Bytes,
-    commands: &mut Sender<Command>,
-) {
-    let header = MessageHeader {
-        id,
-        kind: MessageKind::Reply { tag },
-        valid_until,
-    };
-    // The engine restores the sender.
-    commands.push_with_payload(
-        Command::Requeue(header, Arc::default()),
-        Payload::Shared(data),
-    );
-}
-
 impl Slots {
-    /// Requeues the replies whose lease has ended, and returns when the next one's does. Their futures
-    /// have been woken, so they store a waker at their next poll.
-    pub(super) fn requeue_expired_replies(
-        &mut self,
-        now: Nanos,
-        commands: &mut Sender<Command>,
-    ) -> Nanos {
-        let mut expiry_time = Nanos::MAX;
-        for slot in self.iter_mut() {
-            let Progress::Complete(Outcome::Replied {
-                id,
-                valid_until,
-                data,
-                ..
-            }) = &slot.state
-            else {
-                continue;
-            };
-            if now < *valid_until {
-                expiry_time = expiry_time.min(*valid_until);
-            } else {
-                requeue_reply(slot.tag, *id, *valid_until, data, commands);
-                slot.state = Progress::Pending(None);
-            }
-        }
-        expiry_time
-    }
-
     #[inline(always)]
     fn get_progress(&mut self, tag: u64) -> &mut Progress {
         &mut self.get_mut(tag).expect("a future owns its slot").state
@@ -113,7 +55,7 @@ impl Slots {
         }
     }
 
-    /// Takes the outcome and leaves the slot pending. Without an outcome it stores `waker`, and moves
+    /// Takes the outcome and frees the slot. Without an outcome it stores `waker`, and moves
     /// the one that this replaces to `replaced`.
     #[inline(always)]
     pub(super) fn poll_outcome(
@@ -132,8 +74,8 @@ impl Slots {
             }
             return Poll::Pending;
         }
-        match mem::replace(progress, Progress::Pending(None)) {
-            Progress::Complete(outcome) => Poll::Ready(outcome),
+        match self.remove(tag) {
+            Some(Progress::Complete(outcome)) => Poll::Ready(outcome),
             _ => unreachable!("the abandoned send with tag {tag} was polled"),
         }
     }
@@ -156,7 +98,7 @@ impl Slots {
 
     /// Returns whether a send has no outcome. One that still has its future counts if `includes_awaited`.
     ///
-    /// A reply does not count if its sender index `is_local_caller`: the waiting thread may be the one to read it.
+    /// A reply does not count if its sender index `is_local_caller`: the waiting thread may be the one that polls its caller.
     pub(super) fn has_open_sends(
         &self,
         includes_awaited: bool,
@@ -173,22 +115,12 @@ impl Slots {
 
     /// Fails every send that has no outcome, and returns the wakers.
     pub(super) fn fail_pending(&mut self, reason: FailureReason) -> Vec<Waker> {
-        let pending: Vec<_> = self
-            .iter()
-            .filter(|slot| !matches!(slot.state, Progress::Complete(_)))
-            // A pending slot without a charge had a reply, which was requeued.
-            .map(|slot| {
-                (
-                    slot.tag,
-                    slot.get_charge()
-                        .map_or(Delivery::Yes, |_| Delivery::Unknown),
-                )
-            })
-            .collect();
+        let pending = self.list_tags(|slot| !matches!(slot.state, Progress::Complete(_)));
+        let delivery = Delivery::Unknown;
         pending
             .into_iter()
-            .filter_map(|(tag, delivery)| {
-                self.store_outcome(tag, Outcome::Failed(Failure { reason, delivery }))
+            .filter_map(|tag| {
+                self.store_outcome(tag, Err(Failure { reason, delivery }))
                     .ok()?
             })
             .collect()

@@ -136,15 +136,7 @@ impl Worker {
         let deadline = self.get_next_deadline();
         let Runner { poller, adapter } = get_runner(&mut self.runner);
         drain_completions(adapter, &self.channel);
-        // The receipt of a reply waits for other traffic anyway.
-        let wakes_in_time = matches!(&poller.0, PollerKind::Embedded(poller)
-            if poller.get_wake_time() <= poller.driver.get_pass_time() + poller.engine.get_reply_receipt_delay());
-        let urgency = if wakes_in_time {
-            Urgency::Immediate
-        } else {
-            Urgency::Deferrable
-        };
-        if adapter.commands.queue.begin_wait(urgency) {
+        if adapter.commands.queue.begin_wait(Urgency::Immediate) {
             poller.0.sleep_until(deadline);
         }
         adapter.commands.queue.end_wait();
@@ -205,7 +197,7 @@ impl Worker {
 
     fn get_renewal_time(&self) -> Nanos {
         match &self.runner {
-            Some(runner) if runner.adapter.reporter.count_undequeued() == 0 => Nanos::MAX,
+            Some(runner) if !runner.adapter.reporter.has_undequeued_messages() => Nanos::MAX,
             _ => self.renew_at,
         }
     }

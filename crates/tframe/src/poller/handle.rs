@@ -181,7 +181,7 @@ impl Poller {
         dispatch!(&mut self.0, poll_event())
     }
 
-    /// Like [`poll_event`](Self::poll_event), but a message's receipt waits for
+    /// Like [`poll_event`](Self::poll_event), but the receipt of a one-way message or a request waits for
     /// [`confirm`](Self::confirm) or for the reply.
     #[inline]
     pub fn poll_event_deferred(&mut self) -> Option<Event> {

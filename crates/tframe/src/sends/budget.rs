@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Limits, RequestOrder, SHORT_MESSAGE_BYTES, SendError, SendUsage};
+use tframe_proto::{Limits, SHORT_MESSAGE_BYTES, SendError, SendUsage};
 
 use crate::interface::{Operation, Target};
 
@@ -12,25 +12,21 @@ use crate::interface::{Operation, Target};
 pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
-    /// Of a reply's request: the low bits of its subflow index, and its order.
+    /// The low bits of the subflow index of a reply's request.
     pub(crate) sender_index: u16,
-    request_order: RequestOrder,
 }
 
 impl Charge {
     #[inline(always)]
     pub(crate) fn new(operation: Operation, length: usize) -> Self {
-        let (is_reply, sender_index, request_order) = match operation {
-            Operation::Reply(request) => {
-                (true, request.get_sender_index() as u16, request.get_order())
-            }
-            _ => (false, 0, RequestOrder::default()),
+        let (is_reply, sender_index) = match operation {
+            Operation::Reply(request) => (true, request.get_sender_index() as u16),
+            _ => (false, 0),
         };
         Self {
             length,
             is_reply,
             sender_index,
-            request_order,
         }
     }
 
@@ -38,13 +34,6 @@ impl Charge {
     #[inline(always)]
     pub(crate) fn is_long_send(self) -> bool {
         self.length > SHORT_MESSAGE_BYTES && !self.is_reply
-    }
-
-    /// Returns whether this is a reply to the request of `reply`, or to an earlier one of its subflow.
-    pub(super) fn is_reply_up_to(self, reply: Self) -> bool {
-        self.is_reply
-            && self.sender_index == reply.sender_index
-            && self.request_order <= reply.request_order
     }
 }
 
@@ -73,7 +62,7 @@ impl Budget {
         &mut self,
         target: &Target,
         charge: Charge,
-        list_charges: impl Fn() -> Charges,
+        list_charges: impl FnOnce() -> Charges,
     ) -> Result<(), SendError> {
         let (length, limit) = (charge.length, self.limits.max_message_bytes);
         if length > limit {
@@ -82,15 +71,8 @@ impl Budget {
         if self.has_capacity(self.total, charge) {
             return Ok(());
         }
-        let usage = self.get_usage(target, &list_charges);
-        let is_earliest_reply = || {
-            charge.is_reply
-                && usage.has_room_for_earliest_reply(&self.total, &self.limits, length)
-                && !list_charges().any(|(other_target, other)| {
-                    other.is_reply_up_to(charge) && other_target == target
-                })
-        };
-        (self.has_capacity(usage, charge) || is_earliest_reply())
+        let usage = self.get_usage(target, list_charges);
+        self.has_capacity(usage, charge)
             .then_some(())
             .ok_or(SendError::Backpressure)
     }
@@ -126,18 +108,6 @@ impl Budget {
         }
         let usage = self.get_usage(target, list_charges);
         !self.accepts_any_reply(usage)
-    }
-
-    /// Returns whether `target` has room for any reply that precedes all of its open ones.
-    pub(super) fn accepts_earliest_reply<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
-        &mut self,
-        target: &Target,
-        list_charges: impl FnOnce() -> Charges,
-    ) -> bool {
-        let usage = self.get_usage(target, list_charges);
-        [0, self.limits.max_message_bytes]
-            .into_iter()
-            .all(|length| usage.has_room_for_earliest_reply(&self.total, &self.limits, length))
     }
 
     #[inline(always)]
@@ -208,33 +178,4 @@ fn add_target_charge(targets: &mut FxHashMap<Target, SendUsage>, target: &Target
         .entry(target.clone())
         .or_default()
         .add_message(charge.length, charge.is_reply);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_reply_on_the_same_subflow_counts_as_earlier() {
-        let target = Target::Address(([192, 0, 2, 1], 7000).into());
-        let create_reply = |sender_index, request_number| Charge {
-            length: 0,
-            is_reply: true,
-            sender_index,
-            request_order: RequestOrder::from_number(request_number),
-        };
-        let mut budget = Budget::new(&Limits {
-            short_messages_per_peer: 1,
-            ..Limits::default()
-        });
-        let open_replies = [create_reply(0, 6), create_reply(1, 0)];
-        open_replies
-            .iter()
-            .for_each(|&charge| budget.add_charge(&target, charge));
-        let are_accepted = [create_reply(0, 5), create_reply(0, 7)].map(|reply| {
-            let list_charges = || open_replies.iter().map(|&charge| (&target, charge));
-            budget.check_capacity(&target, reply, list_charges).is_ok()
-        });
-        assert_eq!(are_accepted, [true, false]);
-    }
 }

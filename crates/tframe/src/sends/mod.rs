@@ -7,7 +7,7 @@ use tframe_proto::{Limits, MessageId, SendError};
 
 use self::budget::Budget;
 pub(crate) use self::budget::Charge;
-use crate::interface::{Operation, Target};
+use crate::interface::Target;
 
 pub(crate) struct SendEntry<State> {
     /// A serial number above the entry's 32-bit index. A cancellation or an outcome can arrive after the
@@ -86,42 +86,12 @@ impl<State> SendTable<State> {
     }
 
     /// Returns whether a reply of any length to `request` would be accepted.
-    ///
-    /// `earlier_tag` caches the open reply that has last been found to precede it, which saves a search.
     #[inline(always)]
-    pub(crate) fn can_answer(&mut self, request: MessageId, earlier_tag: &mut Option<u64>) -> bool {
+    pub(crate) fn can_answer(&mut self, request: MessageId) -> bool {
         let target = Target::Peer(request.get_peer());
         !self
             .budget
             .is_full_of_replies(&target, || list_charges(&self.entries))
-            || self.can_answer_as_earliest(request, earlier_tag)
-    }
-
-    #[cold]
-    fn can_answer_as_earliest(
-        &mut self,
-        request: MessageId,
-        earlier_tag: &mut Option<u64>,
-    ) -> bool {
-        let target = Target::Peer(request.get_peer());
-        if earlier_tag
-            .and_then(|tag| self.get_mut(tag)?.charge)
-            .is_some()
-            || !self
-                .budget
-                .accepts_earliest_reply(&target, || list_charges(&self.entries))
-        {
-            return false;
-        }
-        let reply = Charge::new(Operation::Reply(request), 0);
-        let is_earlier = |entry: &&SendEntry<State>| {
-            entry
-                .charge
-                .is_some_and(|charge| charge.is_reply_up_to(reply))
-                && entry.target == target
-        };
-        *earlier_tag = self.iter().find(is_earlier).map(|entry| entry.tag);
-        earlier_tag.is_none()
     }
 
     /// Adds a send and returns its tag.

@@ -82,7 +82,7 @@ fn rare_try_recv_does_not_starve() {
 }
 
 #[test]
-fn reply_that_outlived_its_lease_is_renewed_or_fails() {
+fn reply_outlives_the_lease_of_its_server() {
     let network = MemoryNetwork::new();
     let Pair {
         client,
@@ -94,9 +94,8 @@ fn reply_that_outlived_its_lease_is_renewed_or_fails() {
             .with_timeout(timeout)
             .call(address, b"request")
             .unwrap();
-        server
-            .reply(&server.recv_timeout(TIMEOUT).unwrap(), b"reply")
-            .unwrap();
+        let receipt = server.reply(&server.recv_timeout(TIMEOUT).unwrap(), b"reply");
+        receipt.unwrap().wait().unwrap();
         thread::sleep(LONGER_THAN_LEASE);
         call
     };
@@ -104,9 +103,8 @@ fn reply_that_outlived_its_lease_is_renewed_or_fails() {
 
     let call = call_and_reply(Duration::from_secs(2));
     network.set_connected(address.ip(), false);
-    // The server's queries renewed its lease until it was disconnected.
     thread::sleep(LONGER_THAN_LEASE);
-    assert_eq!(call.wait().unwrap_err().delivery, Delivery::Yes);
+    assert_eq!(call.wait().unwrap(), "reply");
 }
 
 #[test]

@@ -262,7 +262,7 @@ fn reply_to_the_oldest_call_passes_the_replies_of_other_servers() {
 }
 
 #[test]
-fn requests_of_a_blocked_caller_stay_in_order() {
+fn calls_beyond_the_reply_budget_of_their_server_complete_in_order() {
     const CALL_COUNT: u16 = 2000;
     let mut config = Config::default();
     (
@@ -279,7 +279,6 @@ fn requests_of_a_blocked_caller_stay_in_order() {
     );
     wait_until_received(&server, 1 + u64::from(CALL_COUNT));
     let reply = create_payload(0, 10_000);
-    // Four replies fill the budget, so one that overtakes four others would stop the caller.
     let _server_thread = thread::spawn(move || {
         for _ in 0..CALL_COUNT {
             let request = server.recv_blocking().unwrap();
@@ -317,37 +316,6 @@ fn many_callers_with_unread_replies_do_not_block_a_server() {
         std::iter::from_fn(|| server.recv_timeout(TIMEOUT)).find(|request| request.data == "other");
     server.reply(&request.unwrap(), &reply).unwrap();
     assert!(call.wait().unwrap() == reply);
-}
-
-/// Returns endpoints whose server has room for four replies of 10,000 bytes.
-fn connect_with_small_reply_budget() -> Pair {
-    let mut config = Config {
-        max_engines: Some(1),
-        ..Config::default()
-    };
-    (
-        config.limits.max_message_bytes,
-        config.limits.long_bytes_per_peer,
-    ) = (10_000, 20_000);
-    connect_in_memory(&MemoryNetwork::new(), &config)
-}
-
-#[test]
-fn reply_to_the_first_call_passes_a_budget_that_later_replies_fill() {
-    let Pair {
-        client,
-        server,
-        address,
-    } = connect_with_small_reply_budget();
-    let calls = start_calls(&client, address, 6);
-    let requests = [(); 6].map(|()| server.recv_timeout(TIMEOUT).unwrap());
-    let reply = create_payload(0, 10_000);
-    let are_accepted =
-        [1, 2, 3, 4, 5, 0].map(|index| server.reply(&requests[index], &reply).is_ok());
-    assert_eq!(are_accepted, [true, true, true, true, false, true]);
-    for call in calls.into_iter().take(5) {
-        assert!(call.wait().unwrap() == reply);
-    }
 }
 
 #[test]

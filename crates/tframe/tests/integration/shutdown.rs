@@ -335,7 +335,6 @@ fn blocking_shutdown_works_in_a_thread_local_destructor() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-drop-abandons-replies.md")]
 fn dropping_the_last_handle_delivers_a_reply_that_its_caller_reads_late() {
     let Pair {
         client,
@@ -356,7 +355,7 @@ fn dropping_the_last_handle_delivers_a_reply_that_its_caller_reads_late() {
     _ = receiver.recv_timeout(Duration::from_secs(2));
     // The reply's lease ends meanwhile.
     std::thread::sleep(Duration::from_millis(400));
-    call.wait().expect("journal/bug-drop-abandons-replies.md");
+    assert_eq!(call.wait().unwrap(), "pong");
 }
 
 #[test]

@@ -277,11 +277,11 @@ impl Engine {
                 .send_budget
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
-            if !handler.defers_receipts() {
-                subflow.confirm_message(now, id, &mut self.delivery.receive_budget);
+            if ticket.is_some() || !handler.defers_receipts() {
+                subflow.confirm_message(now, id);
             }
             handler.handle_message(MessageView {
-                valid_until,
+                valid_until: ticket.map_or(valid_until, |_| Nanos::MAX),
                 id,
                 kind,
                 data,
@@ -291,7 +291,10 @@ impl Engine {
             });
         } else {
             let data = self.data.arena.copy_bytes(data);
-            self.queue_message(now, id, ticket, data);
+            match ticket {
+                Some(ticket) => self.queue_reply(now, (recipient.read_clock)(), id, ticket, data),
+                None => self.queue_message(now, id, None, data),
+            }
         }
     }
 
@@ -336,10 +339,7 @@ impl Engine {
                     None,
                 ),
                 Arrival::Request { deadline_us } => (
-                    MessageId {
-                        order: subflow.session.take_request_order(number),
-                        ..subflow.build_message_id(number, AckPolicy::Prompt, deadline_us)
-                    },
+                    subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
                     None,
                 ),
                 Arrival::Reply { call, deadline_us } => {
@@ -473,12 +473,6 @@ impl Engine {
                 self.accept_message(now, index, message.number, message.role)
         {
             self.bulk.admission.record_completion(message.data.len());
-            if let Some(subflow) = self.data.subflows.get_mut(index).filter(|_| id.is_reply()) {
-                self.delivery
-                    .receive_budget
-                    .add_reservation(message.reservation);
-                subflow.unread_replies.insert(number, message.reservation);
-            }
             self.queue_message(now, id, ticket, message.data);
         }
         Ok(())
@@ -569,11 +563,10 @@ impl Engine {
                     length,
                     is_unscheduled: unscheduled,
                 };
-                let dropped_copy = subflow.held.get_dropped_reservation(number);
                 session.handle_announcement(
                     now,
                     announcement,
-                    dropped_copy,
+                    subflow.held.is_dropped_reply(number),
                     budget,
                     &mut self.counters,
                 )?;
@@ -612,7 +605,7 @@ impl Engine {
                 session.record_grant_arrival(&self.bulk.link_state);
                 session.handle_grant(now, number, slot, limit);
             }
-            Some(Frame::CallOrder { number, order }) => session.handle_call_order(number, order),
+
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Throttle(duration)) => session.handle_throttle(now, duration),
             Some(Frame::Cancel { number }) => {

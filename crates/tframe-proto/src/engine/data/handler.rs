@@ -19,9 +19,16 @@ pub trait Handler {
     /// Receives any event other than [`Event::Message`].
     fn handle_event(&mut self, event: Event);
 
-    /// Returns whether a message's receipt waits for `confirm` or for the reply.
+    /// Returns whether the receipt of a one-way message or a request waits for `confirm` or for the reply.
     #[inline(always)]
     fn defers_receipts(&self) -> bool {
+        false
+    }
+
+    /// Returns whether a reply counts as unread until `Engine::release_reply`.
+    #[doc(hidden)]
+    #[inline(always)]
+    fn retains_replies(&self) -> bool {
         false
     }
 }
@@ -40,6 +47,11 @@ impl<H: Handler + ?Sized> Handler for &mut H {
     #[inline(always)]
     fn defers_receipts(&self) -> bool {
         (**self).defers_receipts()
+    }
+
+    #[inline(always)]
+    fn retains_replies(&self) -> bool {
+        (**self).retains_replies()
     }
 }
 

@@ -13,14 +13,11 @@ impl Engine {
         };
         let mut previous = std::mem::replace(self, Self::create_group(config, now).remove(0));
         previous.set_delivery_paused(true);
-        while let Some(mut event) = previous.poll_event_deferred(now) {
-            // No engine is left to confirm a reply.
-            if let Event::Message(message) = &event
-                && let Some(failure) = message.kind.build_failure(FailureReason::Closed)
-            {
-                event = failure;
+        while let Some(event) = previous.poll_event_deferred(now) {
+            match event {
+                Event::Message(reply) => self.requeue_reply(reply),
+                event => self.delivery.events.push_outcome(event, None),
             }
-            self.delivery.events.push_outcome(event, None);
         }
         for (tag, _) in previous.delivery.send_budget.iter_open_sends() {
             let event = Event::Failed {

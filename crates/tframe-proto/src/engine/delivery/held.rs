@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::event::{Delivery, FailureReason, Message};
 use crate::limits::SHORT_MESSAGE_BYTES;
-use crate::session::{Failure, ReceiveBudget, Reservation, Ticket};
+use crate::session::{Failure, Purpose, ReceiveBudget, Reservation, Ticket};
 use crate::timeouts::{LEASE_NS, MAX_HOLD_NS, SCARCE_HOLD_NS};
 use crate::{MICROSECOND, Nanos};
 
@@ -31,8 +31,6 @@ pub struct HeldMessage {
     pub is_dropped: bool,
     /// Whether this is a reply whose call has been cancelled. `HeldMessages::take_all` sets it.
     pub is_call_cancelled: bool,
-    /// What a dropped reply had reserved. Its repetition has the same precedence.
-    dropped_reservation: Option<Reservation>,
 }
 
 impl HeldMessage {
@@ -44,7 +42,6 @@ impl HeldMessage {
             drop_at: Nanos::MAX,
             is_dropped: false,
             is_call_cancelled: false,
-            dropped_reservation: None,
             message,
             ticket,
         }
@@ -71,18 +68,15 @@ impl HeldMessage {
         self.drop_at = self.drop_at.min(now + hold_ns);
     }
 
-    pub fn drop_payload(&mut self, reservation: Option<Reservation>) {
-        self.dropped_reservation = reservation;
+    pub fn drop_payload(&mut self) {
         self.message.data = Bytes::new();
         (self.drop_at, self.is_dropped) = (Nanos::MAX, true);
     }
 
-    /// A long reply keeps the reservation of its reassembly.
-    fn get_charged_length(&self) -> usize {
-        if self.ticket.is_some() {
-            0
-        } else {
-            self.message.data.len()
+    fn get_reservation(&self) -> Reservation {
+        Reservation {
+            length: self.message.data.len(),
+            purpose: self.ticket.map_or(Purpose::Other, |_| Purpose::Reply),
         }
     }
 
@@ -136,14 +130,8 @@ impl HeldMessages {
         !self.dropped_replies.is_empty()
     }
 
-    pub fn get_dropped_reservation(&self, number: u64) -> Option<Reservation> {
-        self.dropped_replies.get(&number)?.dropped_reservation
-    }
-
-    pub fn iter_dropped_reservations(&self) -> impl Iterator<Item = Reservation> {
-        self.dropped_replies
-            .values()
-            .filter_map(|held| held.dropped_reservation)
+    pub fn is_dropped_reply(&self, number: u64) -> bool {
+        self.dropped_replies.contains_key(&number)
     }
 
     pub fn take_dropped_reply(
@@ -153,7 +141,7 @@ impl HeldMessages {
     ) -> Option<HeldMessage> {
         self.dropped_replies
             .remove(&number)
-            .inspect(|held| budget.remove_held_message(held.get_charged_length()))
+            .inspect(|held| budget.remove_held_message(held.get_reservation()))
     }
 
     #[inline]
@@ -161,9 +149,9 @@ impl HeldMessages {
         self.expiry_at
     }
 
-    pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
+    pub fn iter_reservations(&self) -> impl Iterator<Item = Reservation> {
         let messages = self.messages.iter().chain(self.dropped_replies.values());
-        messages.map(HeldMessage::get_charged_length)
+        messages.map(HeldMessage::get_reservation)
     }
 
     /// `deadline` is the message's own on this endpoint's clock, if the sender's is known.
@@ -174,19 +162,19 @@ impl HeldMessages {
         deadline: Option<Nanos>,
         budget: &mut ReceiveBudget,
     ) {
-        budget.add_held_message(held.get_charged_length());
+        budget.add_held_message(held.get_reservation());
         held.schedule_end(now, deadline, budget);
         self.expiry_at = self.expiry_at.min(held.expires_at).min(held.drop_at);
         if !held.is_dropped {
             self.messages.push(held);
         } else if let Some(copy) = self.dropped_replies.insert(held.message.id.number, held) {
-            budget.remove_held_message(copy.get_charged_length());
+            budget.remove_held_message(copy.get_reservation());
         }
     }
 
     pub fn take_all(&mut self, budget: &mut ReceiveBudget) -> Vec<HeldMessage> {
-        self.iter_lengths()
-            .for_each(|length| budget.remove_held_message(length));
+        self.iter_reservations()
+            .for_each(|reservation| budget.remove_held_message(reservation));
         self.expiry_at = Nanos::MAX;
         let mut messages = std::mem::take(&mut self.messages);
         messages.extend(std::mem::take(&mut self.dropped_replies).into_values());

@@ -5,8 +5,9 @@ mod dequeue;
 pub(super) mod events;
 pub(super) mod held;
 mod queued_requests;
+mod replies;
 
-use crate::session::{ReceiveBudget, SendBudget};
+use crate::session::{ReceiveBudget, ReplyBudget, SendBudget};
 use crate::{Config, Nanos};
 
 /// The events that the application has not dequeued, and the budgets that bound them.
@@ -17,36 +18,20 @@ pub(super) struct DeliveryQueue {
     pub receive_budget: ReceiveBudget,
     /// See `Engine::set_accepts_delay`.
     pub accepts_delay: bool,
-    /// See `Engine::set_call_time`.
-    pub call_time: Option<Nanos>,
-    /// The last result of `allocate_call_time` without a `call_time`.
-    last_call_time: Nanos,
     /// Whether a dequeued cancellation may have passed its request in the queue.
     may_have_cancelled_requests: bool,
 }
 
 impl DeliveryQueue {
-    pub fn new(engine_index: usize, config: &Config) -> Self {
+    pub fn new(engine_index: usize, config: &Config, replies: ReplyBudget) -> Self {
         Self {
             accepts_delay: false,
-            call_time: None,
-            last_call_time: 0,
             may_have_cancelled_requests: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),
             send_budget: SendBudget::new(config.limits.clone(), config.engine_count > 1),
-            receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone()),
+            receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone(), replies),
         }
-    }
-
-    /// Returns the time that orders a call. The calls of a batch share `now`, and with equal times their
-    /// tags would order them.
-    #[inline(always)]
-    pub fn allocate_call_time(&mut self, now: Nanos) -> Nanos {
-        self.call_time.unwrap_or_else(|| {
-            self.last_call_time = now.max(self.last_call_time + 1);
-            self.last_call_time
-        })
     }
 
     /// Returns 0 if an event is ready, and otherwise when a queued message becomes late.

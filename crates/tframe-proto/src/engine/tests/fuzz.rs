@@ -87,13 +87,6 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
             refusal: Refusal::TooLarge,
         },
         31 if random.bool() => Frame::Resolved(number),
-        31 if random.bool() => Frame::CallOrder {
-            number,
-            order: crate::wire::frame::RequestOrder {
-                position: range.start,
-                time: value,
-            },
-        },
         31 => Frame::ResolvedRange(range),
         32 | 33 => Frame::Token {
             value,

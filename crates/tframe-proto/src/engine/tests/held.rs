@@ -1,5 +1,6 @@
 //! Messages that wait for a lease renewal.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use super::deadlines::list_failures;
@@ -10,6 +11,11 @@ use crate::{
 };
 
 const LONG_BYTES: usize = 100_000;
+
+thread_local! {
+/// What the engines of `create_small_pair` read as the current time, if it is after their `now`.
+static CLOCK: Cell<Nanos> = const { Cell::new(0) };
+}
 
 /// Returns a pair whose receive limits are more than half full with six messages.
 fn create_small_pair() -> Pair {
@@ -22,6 +28,7 @@ fn create_small_pair() -> Pair {
             receive_short_messages: 10,
             ..config.limits
         };
+        config.read_clock = || CLOCK.get();
         *engine = Engine::create_group(config, 0).remove(0);
     }
     pair
@@ -41,8 +48,8 @@ fn queue_messages(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos)
     assert_eq!(pair.engines[1].count_queued_messages() as u64, count);
 }
 
-/// Returns the replies to `count` calls of side 0, which has dequeued them without a receipt.
-fn dequeue_replies(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos) -> Vec<Message> {
+/// Lets the replies to `count` calls of side 0 arrive without a valid lease, and starts an outage of 400 ms.
+fn hold_replies(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos) {
     for tag in 0..count {
         let options = SendOptions {
             tag,
@@ -61,12 +68,11 @@ fn dequeue_replies(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos
             .reply(pair.now, request.id, payload[..].into(), options)
             .unwrap();
     }
-    pair.defers_receipts = true;
+    CLOCK.set(pair.now + SECOND);
     pair.run(100 * MILLISECOND);
-    pair.defers_receipts = false;
-    let replies = take_messages(pair, 0);
-    assert_eq!(replies.len() as u64, count);
-    replies
+    pair.run_disconnected(400 * MILLISECOND);
+    CLOCK.set(0);
+    assert!(take_messages(pair, 0).is_empty() && pair.engines[0].has_held_messages());
 }
 
 fn take_messages(pair: &mut Pair, side: usize) -> Vec<Message> {
@@ -123,13 +129,10 @@ fn held_message_soon_frees_the_memory_that_the_largest_message_needs() {
 
 #[test]
 fn outage_fails_no_held_reply() {
-    for (count, length, outage_s) in [(2, 100, 12), (2, LONG_BYTES, 12), (6, LONG_BYTES, 3)] {
+    for (count, length, outage_s) in [(2, 100, 12), (2, LONG_BYTES, 12), (6, LONG_BYTES, 12)] {
         let mut pair = create_small_pair();
-        let replies = dequeue_replies(&mut pair, count, length, 60 * SECOND);
-        pair.run_disconnected(400 * MILLISECOND);
-        for reply in replies {
-            pair.engines[0].requeue(pair.now, reply);
-        }
+        hold_replies(&mut pair, count, length, 60 * SECOND);
+
         pair.run_disconnected(outage_s * SECOND);
         assert_eq!(pair.engines[0].get_receive_usage().1, 0);
         pair.run(3 * SECOND);
@@ -152,14 +155,21 @@ fn outage_fails_no_held_reply() {
 }
 
 #[test]
+fn held_replies_soon_leave_half_of_the_budget() {
+    let mut pair = create_small_pair();
+    hold_replies(&mut pair, 6, LONG_BYTES, 60 * SECOND);
+    pair.run_disconnected(3 * SECOND);
+    assert!(pair.engines[0].get_receive_usage().1 <= 5 * LONG_BYTES);
+    pair.run(3 * SECOND);
+    assert_eq!(take_messages(&mut pair, 0).len(), 6);
+}
+
+#[test]
 fn held_reply_fails_its_call_when_it_expires() {
     for (count, length) in [(1, 100), (6, LONG_BYTES)] {
         let mut pair = create_small_pair();
-        let replies = dequeue_replies(&mut pair, count, length, 4 * SECOND);
-        pair.run_disconnected(400 * MILLISECOND);
-        for reply in replies {
-            pair.engines[0].requeue(pair.now, reply);
-        }
+        hold_replies(&mut pair, count, length, 4 * SECOND);
+
         let count_failures = |pair: &Pair| {
             let is_failure = |event: &&Event| {
                 matches!(
@@ -183,14 +193,11 @@ fn held_reply_fails_its_call_when_it_expires() {
 
 #[test]
 fn cancellation_ends_a_call_whose_reply_is_held() {
-    // The long replies have been dropped by the time of the cancellation.
+    // Some long replies have been dropped by the time of the cancellation.
     for (count, length) in [(2, 100), (10, 100), (6, LONG_BYTES)] {
         let mut pair = create_small_pair();
-        let replies = dequeue_replies(&mut pair, count, length, 60 * SECOND);
-        pair.run_disconnected(400 * MILLISECOND);
-        for reply in replies {
-            pair.engines[0].requeue(pair.now, reply);
-        }
+        hold_replies(&mut pair, count, length, 60 * SECOND);
+
         pair.run_disconnected(3 * SECOND);
         for tag in 1..count {
             pair.engines[0].cancel(pair.now, get_address(1).into(), tag);
@@ -227,11 +234,14 @@ fn held_message_leaves_the_queue_when_it_expires() {
 #[test]
 fn requeued_message_names_the_sender_of_its_session() {
     let mut pair = Pair::new();
-    let mut reply = dequeue_replies(&mut pair, 1, 100, SECOND).remove(0);
-    reply.from = Arc::default();
-    pair.engines[0].requeue(pair.now, reply);
+    pair.defers_receipts = true;
+    pair.send_to(1, 0, 100);
     pair.run(10 * MILLISECOND);
-    assert_eq!(take_messages(&mut pair, 0)[0].from.name, "side1");
+    let mut message = take_messages(&mut pair, 1).remove(0);
+    message.from = Arc::default();
+    pair.engines[1].requeue(pair.now, message);
+    pair.run(10 * MILLISECOND);
+    assert_eq!(take_messages(&mut pair, 1)[0].from.name, "side0");
 }
 
 #[test]
@@ -240,123 +250,16 @@ fn repeated_reply_passes_unread_requests() {
     pair.send_to(0, 0, 10);
     pair.run(10 * MILLISECOND);
     take_messages(&mut pair, 0);
-    let replies = dequeue_replies(&mut pair, 6, LONG_BYTES, 60 * SECOND);
-    pair.run_disconnected(400 * MILLISECOND);
-    for reply in replies {
-        pair.engines[0].requeue(pair.now, reply);
-    }
+    hold_replies(&mut pair, 6, LONG_BYTES, 60 * SECOND);
+
     pair.run_disconnected(3 * SECOND);
-    // Unread messages of the caller to itself take the memory of the dropped replies.
+    // Three replies have been dropped, and unread messages of the caller to itself fill their budget.
     pair.engines[0].set_delivery_paused(true);
     (0..10).for_each(|tag| pair.send_to(0, tag, LONG_BYTES));
     pair.run_disconnected(100 * MILLISECOND);
-    assert_eq!(pair.engines[0].get_receive_usage().1, 10 * LONG_BYTES);
+    assert_eq!(pair.engines[0].get_receive_usage().1, 13 * LONG_BYTES);
     pair.run(2 * SECOND);
     assert_eq!(take_messages(&mut pair, 0).len(), 6);
-}
-
-/// Awaits 200 calls in the order of their tags, with receive memory for 64 replies. Side 1 serves the
-/// first 40, and the caller itself stands in for a second server.
-///
-/// The engine accepts the first two calls in the order of `first_tags`. `[1, 0]` models calls that reach
-/// their session through different engines. If `has_pause`, side 1 is silent for 3.5 s once the memory is full.
-fn await_calls_in_order(first_tags: [u64; 2], has_pause: bool) {
-    const CALL_COUNT: u64 = 200;
-    const LIMIT_BYTES: usize = 64 * LONG_BYTES;
-    let mut pair = Pair::new();
-    let mut config = Config::clone(&pair.engines[0].config);
-    config.limits.receive_long_bytes = LIMIT_BYTES;
-    pair.engines[0] = Engine::create_group(config, 0).remove(0);
-    let timeout_ns = 14 * SECOND;
-    let deadline = pair.now + timeout_ns;
-    for tag in first_tags.into_iter().chain(2..CALL_COUNT) {
-        let server = get_address(usize::from(tag < 40)).into();
-        let options = SendOptions { tag, timeout_ns };
-        (pair.engines[0].call(pair.now, server, b"call".into(), options)).unwrap();
-        pair.run(MILLISECOND);
-    }
-    let requests = [1, 0].map(|side| (side, take_messages(&mut pair, side)));
-    let payload = create_payload(0, LONG_BYTES);
-    pair.defers_receipts = true;
-    for (side, requests) in requests {
-        for request in requests {
-            let options = SendOptions { tag: 0, timeout_ns };
-            (pair.engines[side].reply(pair.now, request.id, payload[..].into(), options)).unwrap();
-        }
-        pair.run(50 * MILLISECOND);
-    }
-    let mut unread = take_messages(&mut pair, 0);
-    assert!(pair.engines[0].get_receive_usage().1 >= LIMIT_BYTES);
-
-    if has_pause {
-        pair.run_disconnected(400 * MILLISECOND);
-        for reply in unread.extract_if(.., |reply| reply.from.name == "side1") {
-            pair.engines[0].requeue(pair.now, reply);
-        }
-        pair.run_disconnected(3100 * MILLISECOND);
-    }
-
-    let mut next_tag = 0;
-    while next_tag < CALL_COUNT && pair.now + SECOND < deadline {
-        pair.run(MILLISECOND);
-        unread.extend(take_messages(&mut pair, 0));
-        let kind = MessageKind::Reply { tag: next_tag };
-        for reply in unread.extract_if(.., |reply| reply.kind == kind) {
-            pair.engines[0].confirm(pair.now, reply.id);
-            next_tag += 1;
-        }
-    }
-    assert!(
-        next_tag == CALL_COUNT,
-        "call {next_tag} has no reply 1 s before its timeout"
-    );
-}
-
-#[test]
-fn calls_awaited_in_order_complete_after_a_server_pause() {
-    await_calls_in_order([0, 1], true);
-}
-
-#[test]
-fn calls_accepted_out_of_order_complete_without_a_server_pause() {
-    await_calls_in_order([1, 0], false);
-}
-
-#[test]
-fn calls_accepted_out_of_order_complete_after_a_server_pause() {
-    await_calls_in_order([1, 0], true);
-}
-
-/// The application makes 100 calls in the order of their tags, and the engine accepts them in reverse.
-#[test]
-fn reply_to_the_applications_first_call_passes_those_accepted_before_it() {
-    let mut pair = create_small_pair();
-    for tag in (0..100).rev() {
-        let options = SendOptions {
-            tag,
-            ..SendOptions::default()
-        };
-        pair.engines[0].set_call_time(Some(tag));
-        (pair.engines[0].call(pair.now, get_address(1).into(), b"call".into(), options)).unwrap();
-        pair.run(MILLISECOND);
-    }
-    pair.defers_receipts = true;
-    let payload = create_payload(0, LONG_BYTES);
-    for request in take_messages(&mut pair, 1) {
-        let options = SendOptions::default();
-        (pair.engines[1].reply(pair.now, request.id, payload[..].into(), options)).unwrap();
-        pair.run(MILLISECOND);
-    }
-    let mut unread = Vec::new();
-    for tag in 0..100 {
-        pair.run(10 * MILLISECOND);
-        unread.extend(take_messages(&mut pair, 0));
-        let reply = unread
-            .iter()
-            .find(|reply| reply.kind == MessageKind::Reply { tag });
-        let reply = reply.unwrap_or_else(|| panic!("call {tag} has no reply"));
-        pair.engines[0].confirm(pair.now, reply.id);
-    }
 }
 
 #[test]

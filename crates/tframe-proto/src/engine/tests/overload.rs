@@ -375,64 +375,6 @@ fn twenty_peers_can_use_nine_tenths_of_the_total_limit() {
 }
 
 #[test]
-fn replies_to_ever_earlier_requests_have_twice_the_peers_limit() {
-    let mut pair = Pair::new();
-    let mut config = (*pair.engines[1].config).clone();
-    config.limits.short_messages_per_peer = 10;
-    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
-    start_calls(&mut pair, 0..100, 10);
-    pair.run(10 * MILLISECOND);
-    let accepted = list_requests(&pair).into_iter().rev().filter(|&request| {
-        (pair.engines[1].reply(pair.now, request, b"".into(), SendOptions::default())).is_ok()
-    });
-    assert_eq!(accepted.count(), 40);
-}
-
-/// Engine 1 of the server has moved its peer to engine 0. Each engine answers four of ten calls, which fills
-/// its limit, and then `engine_index` answers an earlier call than its four.
-fn check_earliest_reply_after_a_move(engine_index: usize) {
-    let mut pair = Pair::new();
-    let mut config = (*pair.engines[1].config).clone();
-    (config.engine_count, config.limits.short_messages_per_peer) = (2, 2);
-    let mut engines = crate::Engine::create_group(config, 0);
-    let run_engines = |pair: &mut Pair, engines: &mut [crate::Engine]| {
-        for step in 0..20 {
-            std::mem::swap(&mut pair.engines[1], &mut engines[step % 2]);
-            pair.run(MILLISECOND);
-            std::mem::swap(&mut pair.engines[1], &mut engines[step % 2]);
-        }
-    };
-    start_calls(&mut pair, 0..10, 10);
-    for owner in [1, 0] {
-        run_engines(&mut pair, &mut engines);
-        engines[1 - owner].move_all_peers(owner);
-    }
-    run_engines(&mut pair, &mut engines);
-    assert_eq!(engines[0].list_peers().len(), 1);
-    let requests = list_requests(&pair);
-    pair.defers_receipts = true;
-    let reply = |engine: &mut crate::Engine, now, index: usize| {
-        engine.reply(now, requests[index], b"".into(), SendOptions::default())
-    };
-    for (engine, indices) in engines.iter_mut().zip([6..10, 1..5]) {
-        indices.for_each(|index| reply(engine, pair.now, index).unwrap());
-    }
-    run_engines(&mut pair, &mut engines);
-    let result = reply(&mut engines[engine_index], pair.now, [5, 0][engine_index]);
-    assert_eq!(result, Ok(()));
-}
-
-#[test]
-fn earliest_reply_passes_the_limit_of_an_engine_that_has_moved_its_peer() {
-    check_earliest_reply_after_a_move(1);
-}
-
-#[test]
-fn earliest_reply_of_an_engine_ignores_the_replies_of_another() {
-    check_earliest_reply_after_a_move(0);
-}
-
-#[test]
 fn replies_and_other_sends_have_separate_budgets() {
     for are_replies_first in [true, false] {
         let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; 4 << 20]));
@@ -509,31 +451,31 @@ fn burst_of_long_messages_loses_no_announcement() {
 }
 
 #[test]
-fn reply_to_the_oldest_call_passes_a_full_announcement_window() {
+fn reply_passes_an_announcement_window_that_unread_messages_fill() {
     let mut pair = Pair::new();
     let mut config = (*pair.engines[0].config).clone();
     (
         config.limits.max_message_bytes,
         config.limits.receive_long_bytes,
-    ) = (40_000, 400_000);
+    ) = (20_000, 200_000);
     pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
-    start_calls(&mut pair, 0..5000, 10);
+    start_calls(&mut pair, 0..1, 10);
     pair.run(50 * MILLISECOND);
-    // Unconfirmed replies keep their receive memory.
-    pair.defers_receipts = true;
-    let (requests, data) = (list_requests(&pair), Bytes::from(vec![0; 40_000]));
-    for batch in [&requests[1..], &requests[..1]] {
-        for &request in batch {
-            (pair.engines[1].reply(pair.now, request, (&data).into(), SendOptions::default()))
-                .unwrap();
-        }
-        pair.run(50 * MILLISECOND);
+    pair.engines[0].set_delivery_paused(true);
+    let (request, data) = (list_requests(&pair)[0], Bytes::from(vec![0; 20_000]));
+    for _ in 0..5000 {
+        (pair.engines[1].send(
+            pair.now,
+            request.get_peer().into(),
+            (&data).into(),
+            SendOptions::default(),
+        ))
+        .unwrap();
     }
-    assert!(pair.list_payloads(0).len() < 20);
-    let first_reply = crate::MessageKind::Reply { tag: 0 };
-    assert!(pair.events[0].iter().any(
-        |event| matches!(event, crate::Event::Message(message) if message.kind == first_reply)
-    ));
+    pair.run(50 * MILLISECOND);
+    (pair.engines[1].reply(pair.now, request, (&data).into(), SendOptions::default())).unwrap();
+    pair.run(50 * MILLISECOND);
+    assert_eq!(pair.list_payloads(0), [&data]);
 }
 
 /// Side 0 is its own greedy sender, and each dequeue frees too little memory for side 1's message.

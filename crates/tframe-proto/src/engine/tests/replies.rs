@@ -5,8 +5,8 @@ use bytes::Bytes;
 use super::deadlines::{create_connected_pair, list_failures, start_call};
 use super::{Packets, Pair, drop_packets_of, get_address};
 use crate::{
-    Delivery, Engine, Event, FailureReason, MICROSECOND, MILLISECOND, Message, MessageKind, Nanos,
-    RequestOrder, SECOND, SendOptions,
+    Delivery, Engine, Event, FailureReason, Handler, MICROSECOND, MILLISECOND, Message,
+    MessageKind, MessageView, Nanos, SECOND, SendOptions,
 };
 
 fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<Item = Message> {
@@ -67,17 +67,17 @@ fn assert_reply_failed(pair: &Pair) {
 }
 
 #[test]
-fn reply_is_not_dequeued_after_its_timeout() {
-    for (length, unread_ms) in [(100, 110), (100, 2000), (100_000, 110)] {
-        let mut pair = create_pair_with_request(60 * SECOND);
+fn reply_is_confirmed_on_arrival_and_readable_after_every_timeout() {
+    for length in [100, 100_000] {
+        let mut pair = create_pair_with_request(100 * MILLISECOND);
         reply_to_all(&mut pair, length, 100 * MILLISECOND);
-        run_with_reader(&mut pair, unread_ms * MILLISECOND, |_, _| {});
-        assert_eq!(
-            list_failures(&pair.events[1]),
-            [(FailureReason::Timeout, Delivery::Unknown)]
-        );
-        pair.run(10 * MILLISECOND);
-        assert_reply_failed(&pair);
+        run_with_reader(&mut pair, 20 * MILLISECOND, |_, _| {});
+        assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
+        // The lease ends too, and the server is gone.
+        pair.now += 2 * SECOND;
+        pair.run_disconnected(MILLISECOND);
+        assert_eq!(pair.list_payloads(0), [vec![0; length]]);
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
     }
 }
 
@@ -103,12 +103,12 @@ fn reply_that_expires_during_an_outage_fails_its_call_on_the_next_path() {
 }
 
 #[test]
-fn held_reply_does_not_time_out_with_its_call() {
+fn reply_that_waits_for_its_lease_is_refused_after_the_timeout_of_its_call() {
     let mut pair = create_pair_with_request(380 * MILLISECOND);
+    pair.now += 370 * MILLISECOND;
     reply_to_all(&mut pair, 100, 5 * SECOND);
-    run_with_reader(&mut pair, 370 * MILLISECOND, |_, _| {});
-    pair.now += 330 * MILLISECOND;
-    pair.run(100 * MILLISECOND);
+    pair.run_with(20 * MILLISECOND, drop_packets_of(0));
+    pair.run(SECOND);
     assert_eq!(
         pair.events.each_ref().map(|events| list_failures(events)),
         [
@@ -129,164 +129,125 @@ fn reply_to_a_one_way_message_does_not_delay_its_receipt() {
     assert_eq!(pair.list_confirmed_tags(), [7]);
 }
 
-#[test]
-fn unread_replies_are_bounded_and_can_be_read_in_the_order_of_their_calls() {
-    const LIMIT_BYTES: usize = 4 << 20;
-    const REPLY_BYTES: usize = LIMIT_BYTES / 64;
-    const CALL_COUNT: u64 = 800;
+const BUDGETED_REPLY_COUNT: usize = 64;
+const CALL_COUNT: usize = 200;
+
+/// Returns a pair whose side 1 has answered `CALL_COUNT` calls, the last one first.
+fn create_pair_with_replies(length: usize) -> Pair {
     let mut pair = Pair::new();
     let mut config = (*pair.engines[0].config).clone();
-    config.limits.receive_long_bytes = LIMIT_BYTES;
+    config.limits.max_message_bytes = length;
+    config.limits.receive_long_bytes = BUDGETED_REPLY_COUNT * length;
     pair.engines[0] = Engine::create_group(config, 0).remove(0);
-    for tag in 0..CALL_COUNT {
+    for tag in 0..CALL_COUNT as u64 {
         let options = SendOptions {
             tag,
-            ..SendOptions::default()
+            timeout_ns: 60 * SECOND,
         };
-        pair.engines[0]
-            .call(pair.now, get_address(1).into(), b"call".into(), options)
-            .unwrap();
+        (pair.engines[0].call(pair.now, get_address(1).into(), b"call".into(), options)).unwrap();
     }
     pair.run(20 * MILLISECOND);
-    reply_to_all(&mut pair, REPLY_BYTES, 5 * SECOND);
-    let (mut unread, mut next_tag) = (Vec::new(), 0);
-    for is_reading in [false, true] {
-        run_with_reader(&mut pair, SECOND, |engine, now| {
-            unread.extend(extract_messages(std::iter::from_fn(|| {
-                engine.poll_event_deferred(now)
-            })));
-            assert!(unread.len() * REPLY_BYTES <= LIMIT_BYTES + LIMIT_BYTES / 8);
-            let kind = MessageKind::Reply { tag: next_tag };
-            for reply in unread.extract_if(.., |reply| is_reading && reply.kind == kind) {
-                engine.confirm(now, reply.id);
-                next_tag += 1;
-            }
-        });
-    }
-    assert_eq!(
-        (next_tag, pair.engines[0].get_receive_usage()),
-        (CALL_COUNT, (0, 0))
-    );
+    pair.events[0].clear();
+    reply_to_all(&mut pair, length, 60 * SECOND);
+    pair
 }
 
-/// Makes calls that the engine accepts in the order of `call_times`, and returns their requests with those times.
-fn make_timed_calls(
-    pair: &mut Pair,
-    call_times: &[u8],
-    length: usize,
-) -> Vec<(u8, crate::MessageId)> {
-    for &time in call_times {
-        let (destination, payload) = (super::get_address(1).into(), vec![time; length]);
-        pair.engines[0].set_call_time(Some(time.into()));
-        (pair.engines[0].call(
-            pair.now,
-            destination,
-            payload[..].into(),
-            Default::default(),
-        ))
-        .unwrap();
+/// Keeps the tags of replies unread, as the queue of an `Endpoint` does.
+#[derive(Default)]
+struct UnreadTags(Vec<u64>);
+
+impl Handler for UnreadTags {
+    fn handle_message(&mut self, reply: MessageView<'_>) {
+        let MessageKind::Reply { tag } = reply.kind else {
+            panic!("{:?} is not a reply", reply.kind)
+        };
+        self.0.push(tag);
     }
-    pair.run(500 * MILLISECOND);
-    let find_request = |event| match event {
-        Event::Message(request) => Some((request.data[0], request.id)),
-        _ => None,
-    };
-    pair.events[1].drain(..).filter_map(find_request).collect()
+
+    fn handle_event(&mut self, event: Event) {
+        panic!("expected a reply, got {event:?}");
+    }
+
+    fn retains_replies(&self) -> bool {
+        true
+    }
 }
 
 #[test]
-fn requests_have_the_order_in_which_their_calls_were_made() {
-    for (length, is_forced_tcp) in [
-        (1, false),
-        (5000, false),
-        (500_000, false),
-        (1, true),
-        (5000, true),
-        (500_000, true),
-    ] {
-        let mut pair = Pair::new();
-        pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
-        let expected = Vec::from_iter(1..=40);
-        let mut call_times = expected.clone();
-        let mut random = fastrand::Rng::with_seed(length as u64);
-        call_times
-            .chunks_mut(10)
-            .for_each(|times| random.shuffle(times));
-        let mut requests = make_timed_calls(&mut pair, &call_times, length);
-        requests.sort_by_key(|(_, id)| id.get_order());
+fn replies_beyond_a_budget_of_unread_ones_fail_their_calls() {
+    // The shorter reply needs no grant.
+    for length in [4000, 65_536] {
+        let mut pair = create_pair_with_replies(length);
+        run_with_reader(&mut pair, 2 * SECOND, |engine, _| {
+            assert!(engine.get_receive_usage().1 <= BUDGETED_REPLY_COUNT * length);
+        });
+        let refused_count = CALL_COUNT - BUDGETED_REPLY_COUNT;
+        assert_eq!(pair.events[1].len(), CALL_COUNT);
         assert_eq!(
-            Vec::from_iter(requests.iter().map(|request| request.0)),
-            expected
+            list_failures(&pair.events[1]),
+            vec![(FailureReason::Backpressure, Delivery::No); refused_count]
+        );
+        pair.run(MILLISECOND);
+        assert_eq!(pair.list_payloads(0).len(), BUDGETED_REPLY_COUNT);
+        assert_eq!(
+            list_failures(&pair.events[0]),
+            vec![(FailureReason::ReplyFailed, Delivery::Yes); refused_count]
+        );
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
+    }
+}
+
+#[test]
+fn slow_reader_loses_no_reply() {
+    let mut pair = create_pair_with_replies(65_536);
+    for _ in 0..6 {
+        run_with_reader(&mut pair, 700 * MILLISECOND, |_, _| {});
+        pair.events[0].extend(pair.engines[0].poll_event(pair.now));
+    }
+    pair.run(SECOND);
+    assert_eq!(pair.list_payloads(0).len(), CALL_COUNT);
+}
+
+#[test]
+fn awaited_replies_pass_unread_ones() {
+    for length in [4000, 65_536] {
+        let mut pair = create_pair_with_replies(length);
+        let (mut unread, mut next_tag) = (UnreadTags::default(), 0);
+        for is_reading in [false, true] {
+            let duration = if is_reading {
+                5 * SECOND
+            } else {
+                500 * MILLISECOND
+            };
+            run_with_reader(&mut pair, duration, |engine, now| {
+                while engine.dispatch_event(now, &mut unread) {}
+                assert!(unread.0.len() <= BUDGETED_REPLY_COUNT + 1);
+                if is_reading && unread.0.extract_if(.., |tag| *tag == next_tag).count() == 1 {
+                    engine.release_reply(length);
+                    next_tag += 1;
+                }
+                engine.await_reply(now, get_address(1).into(), next_tag);
+            });
+        }
+        assert_eq!(
+            (next_tag as usize, pair.engines[0].get_receive_usage()),
+            (CALL_COUNT, (0, 0))
         );
     }
 }
 
 #[test]
-fn serialized_identifier_has_an_order_only_if_its_call_was_overtaken() {
-    let mut requests = make_timed_calls(&mut Pair::new(), &[2, 1], 1);
-    requests[0].1.is_requeued = true;
-    let lengths = requests.iter().map(|(_, id)| {
-        let bytes = borsh::to_vec(id).unwrap();
-        let copy: crate::MessageId = borsh::from_slice(&bytes).unwrap();
-        assert_eq!(format!("{copy:?}"), format!("{id:?}"));
-        bytes.len()
-    });
-    assert_eq!(Vec::from_iter(lengths), [45, 61]);
-}
-
-/// Returns how many of `requests` arrived with a `CallOrder` frame.
-fn count_call_orders(requests: impl Iterator<Item = crate::MessageId>) -> usize {
-    requests
-        .filter(|id| id.get_order() != RequestOrder::from_number(id.number))
-        .count()
-}
-
-#[test]
-fn overtaken_calls_have_a_call_order() {
-    for (length, is_forced_tcp) in [1, 5000, 500_000]
-        .into_iter()
-        .flat_map(|length| [(length, false), (length, true)])
-    {
-        let mut pair = Pair::new();
-        pair.engines[0].set_forced_tcp(pair.now, None, is_forced_tcp);
-        // The first calls are queued before the handshake.
-        for call_times in [[3, 1, 2], [6, 4, 5]] {
-            let requests = make_timed_calls(&mut pair, &call_times, length);
-            let order_count = count_call_orders(requests.iter().map(|request| request.1));
-            assert_eq!((requests.len(), order_count), (3, 2));
-        }
-    }
-}
-
-#[test]
-fn calls_of_a_batch_with_descending_tags_need_no_call_order() {
-    let mut pair = Pair::new();
-    for tag in (0..10).rev() {
-        let options = SendOptions {
-            tag,
-            ..SendOptions::default()
-        };
-        (pair.engines[0].call(pair.now, get_address(1).into(), b"".into(), options)).unwrap();
-    }
-    pair.run(500 * MILLISECOND);
-    let requests = Vec::from_iter(extract_messages(pair.events[1].drain(..)));
-    let order_count = count_call_orders(requests.iter().map(|request| request.id));
-    assert_eq!((requests.len(), order_count), (10, 0));
-}
-
-#[test]
-fn overtaken_call_is_answered_although_later_replies_fill_the_budget() {
-    let mut pair = Pair::new();
-    let mut config = crate::Config::clone(&pair.engines[1].config);
-    config.limits.short_messages_per_peer = 1;
-    pair.engines[1] = crate::Engine::create_group(config, 0).remove(0);
-    pair.defers_receipts = true;
-    // Each reply has arrived, and is unread, before the next call reaches the engine.
-    let are_accepted = [20, 40, 50, 30, 10].map(|time| {
-        let request = make_timed_calls(&mut pair, &[time], 1)[0].1;
-        let result = pair.engines[1].reply(pair.now, request, b"".into(), Default::default());
-        pair.run(MILLISECOND);
-        result.is_ok()
-    });
-    assert_eq!(are_accepted, [true, true, false, true, true]);
+fn unread_replies_keep_no_other_message_out() {
+    let mut pair = create_pair_with_replies(65_536);
+    run_with_reader(&mut pair, 100 * MILLISECOND, |_, _| {});
+    let payload = vec![0; 65_536];
+    (pair.engines[1].send(
+        pair.now,
+        get_address(0).into(),
+        payload[..].into(),
+        Default::default(),
+    ))
+    .unwrap();
+    run_with_reader(&mut pair, 100 * MILLISECOND, |_, _| {});
+    assert_eq!(pair.engines[0].count_queued_messages(), 1);
 }

@@ -9,22 +9,19 @@ use tframe_proto::Nanos;
 use super::{Channel, State};
 
 impl Channel {
-    /// Requeues the expired replies, and the expired messages if a receiver waits. Returns when the
+    /// Requeues the expired messages if a receiver waits. Returns when the
     /// next one expires.
     pub(in crate::endpoint) fn renew_leases(&self, now: Nanos) -> Nanos {
         // The engine would take the requeues of an application that has stopped reading for service.
         let has_receiver = self.notifications.arrival.total_listeners() > 0;
         let mut state = self.lock_updated();
         let State {
-            inbox,
-            slots,
-            commands,
-            ..
+            inbox, commands, ..
         } = &mut *state;
-        let mut expiry_time = slots.requeue_expired_replies(now, commands);
+        let mut expiry_time = Nanos::MAX;
         if has_receiver {
             let length = inbox.get_length();
-            expiry_time = expiry_time.min(inbox.requeue_expired(now, commands));
+            expiry_time = inbox.requeue_expired(now, commands);
             self.record_removals(length - inbox.get_length());
         }
         self.flush_and_unlock(state, Urgency::Immediate);

@@ -21,8 +21,8 @@ const MIN_BATCHING_NS: Nanos = 100_000;
 const MAX_BATCHING_NS: Nanos = 500_000;
 /// A thread that transmits more messages one by one, without a wait, needs the engine's thread to batch them.
 const MAX_SINGLE_TRANSMISSIONS: usize = 8;
-/// The receipt of a reply waits at least this long for other traffic.
-const REPLY_RECEIPT_DELAY_NS: Nanos = 1_000_000;
+/// The release of a short reply frees no memory, so it waits this long for other work.
+const REPLY_RELEASE_DELAY_NS: Nanos = 1_000_000;
 
 /// What can run an engine in place of its thread.
 #[derive(Clone)]
@@ -62,7 +62,7 @@ impl Borrower {
 pub(crate) enum Work {
     Transmission,
     MessageReceipt,
-    ReplyReceipt,
+    ShortReplyRelease,
 }
 
 pub(crate) struct Loan {
@@ -179,8 +179,8 @@ impl Loan {
     /// Records a command, and returns whether the calling thread must run a turn now.
     #[inline(always)]
     pub(crate) fn add_work(&mut self, now: Nanos, work: Work) -> bool {
-        let delay_ns = if work == Work::ReplyReceipt {
-            REPLY_RECEIPT_DELAY_NS
+        let delay_ns = if work == Work::ShortReplyRelease {
+            REPLY_RELEASE_DELAY_NS
         } else {
             0
         };

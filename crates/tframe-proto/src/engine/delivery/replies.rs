@@ -1,0 +1,81 @@
+//! Replies, which are confirmed as soon as the caller's host holds them. Nothing fails one after that.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::Nanos;
+use crate::engine::Engine;
+use crate::engine::group::Command;
+use crate::event::{Destination, Event, Message, MessageId, MessageKind, PeerIdentity};
+use crate::session::Ticket;
+
+impl Engine {
+    /// Like `queue_message`, for a short reply. `time_bound` is the current time or a later one, and usually
+    /// saves a reading of the clock.
+    #[inline(always)]
+    pub(crate) fn queue_reply(
+        &mut self,
+        now: Nanos,
+        time_bound: Nanos,
+        id: MessageId,
+        ticket: Ticket,
+        data: Bytes,
+    ) {
+        if let Some(subflow) = self.data.subflows.get(id.subflow.index)
+            && (subflow.check_lease(time_bound, id, Some(ticket)))
+                .is_some_and(|validity| time_bound < validity.valid_until)
+            && let Some(from) = subflow.identity.clone()
+        {
+            self.deliver_reply(now, id, ticket, from, data);
+        } else {
+            self.queue_message(now, id, Some(ticket), data);
+        }
+    }
+
+    /// Confirms a valid reply of a ready subflow, and queues it as its call's outcome.
+    #[inline(always)]
+    pub(super) fn deliver_reply(
+        &mut self,
+        now: Nanos,
+        id: MessageId,
+        ticket: Ticket,
+        from: Arc<PeerIdentity>,
+        data: Bytes,
+    ) {
+        if let Some(subflow) = self.data.subflows.get_mut(id.subflow.index) {
+            subflow.confirm_message(now, id);
+        }
+        (self.delivery.receive_budget.replies).add_unread_reply(data.len());
+        let reply = Message {
+            id,
+            from,
+            kind: MessageKind::Reply { tag: ticket.tag },
+            data,
+            valid_until: Nanos::MAX,
+        };
+        (self.delivery.events).report_outcome(ticket, Event::Message(reply));
+    }
+
+    /// Queues a dequeued reply again.
+    pub(super) fn requeue_reply(&mut self, mut reply: Message) {
+        reply.id.is_requeued = true;
+        (self.delivery.receive_budget.replies).add_unread_reply(reply.data.len());
+        (self.delivery.events).push_outcome(Event::Message(reply), None);
+    }
+
+    /// Frees the budget of a reply that a handler with [`retains_replies`](crate::Handler::retains_replies) has got.
+    #[inline]
+    pub fn release_reply(&mut self, length: usize) {
+        (self.delivery.receive_budget.replies).remove_unread_reply(length);
+    }
+
+    /// States that the application is waiting for its call with `tag`, and may read no other reply first.
+    /// That reply then passes a budget that is full of unread ones, and is not refused for it.
+    pub fn await_reply(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
+        let engine = self.index as u32;
+        if let Ok(target) = self.convert_destination(destination) {
+            self.broadcast_command(now, target, || Command::AwaitReply { tag, engine });
+        }
+    }
+}
