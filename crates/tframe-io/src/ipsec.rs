@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ipnet::IpNet;
@@ -207,10 +208,15 @@ impl Table {
     }
 }
 
+const UNSETTLED: u64 = u64::MAX;
+
 /// The IPsec policies of a network namespace. The descriptor is readable after a change.
 pub struct IpsecPolicies {
     socket: netlink_sys::Socket,
     table: Mutex<Table>,
+    /// The table's generation while nothing is being read or due, and otherwise `UNSETTLED`. It spares
+    /// the engines the lock, whose holder may have been preempted.
+    settled_generation: AtomicU64,
 }
 
 impl IpsecPolicies {
@@ -228,6 +234,7 @@ impl IpsecPolicies {
         socket.add_membership(EXPIRE_GROUP)?;
         let policies = Self {
             socket,
+            settled_generation: UNSETTLED.into(),
             table: Mutex::new(Table {
                 is_limited: is_in_daemon,
                 ..Table::default()
@@ -265,7 +272,23 @@ impl IpsecPolicies {
 
     /// Applies a bounded batch of the kernel's notifications. Returns a number that increases with each change.
     pub fn read_changes(&self) -> u64 {
+        // In this order, a notification is either still in the socket or has unsettled the generation.
+        if !netlink::is_readable(&self.socket)
+            && let generation = self.settled_generation.load(SeqCst)
+            && generation != UNSETTLED
+        {
+            return generation;
+        }
         let mut table = self.lock_table();
+        self.settled_generation.store(UNSETTLED, SeqCst);
+        let generation = self.apply_notifications(&mut table);
+        if !table.is_behind && !table.is_dump_due {
+            self.settled_generation.store(generation, SeqCst);
+        }
+        generation
+    }
+
+    fn apply_notifications(&self, table: &mut Table) -> u64 {
         table.is_behind = false;
         if !table.is_dump_due && !netlink::is_readable(&self.socket) {
             return table.generation;
@@ -281,9 +304,7 @@ impl IpsecPolicies {
                     table.is_dump_due = true
                 }
                 // After a failure the table stays incomplete.
-                Err(_) if std::mem::take(&mut table.is_dump_due) => {
-                    _ = self.request_dump(&mut table)
-                }
+                Err(_) if std::mem::take(&mut table.is_dump_due) => _ = self.request_dump(table),
                 Err(_) => return table.generation,
             }
         }

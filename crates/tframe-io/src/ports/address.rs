@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
 use netlink_packet_route::RouteNetlinkMessage;
@@ -26,6 +27,9 @@ pub(super) struct AddressWatch {
     netlink: Netlink,
     /// Locked while notifications are read, so that no engine misses one that another has taken.
     state: Mutex<State>,
+    /// Whether the address is local and no query is due. It spares the engines the lock, whose holder
+    /// may have been preempted.
+    is_settled: AtomicBool,
 }
 
 struct State {
@@ -81,6 +85,7 @@ impl AddressWatch {
             query: build_query(address)?,
             notifications,
             netlink: Netlink::open()?,
+            is_settled: true.into(),
             state: Mutex::new(State {
                 is_local: true,
                 notified_at: None,
@@ -89,7 +94,12 @@ impl AddressWatch {
     }
 
     pub(super) fn is_local(&self) -> bool {
+        // In this order, a notification is either still in the socket or has cleared the flag.
+        if !netlink::is_readable(&self.notifications) && self.is_settled.load(SeqCst) {
+            return true;
+        }
         let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        self.is_settled.store(false, SeqCst);
         if netlink::is_readable(&self.notifications) {
             netlink::discard_notifications(&self.notifications);
             state.notified_at = Some(crate::get_time());
@@ -103,6 +113,7 @@ impl AddressWatch {
                     if matches!(route.header.kind, RouteType::Local | RouteType::Broadcast)
             );
         }
+        (self.is_settled).store(state.is_local && state.notified_at.is_none(), SeqCst);
         state.is_local
     }
 }
