@@ -2,6 +2,8 @@
 
 /// Messages of at most this length are short: they have their own budget and are sent first.
 pub const SHORT_MESSAGE_BYTES: usize = 1024;
+/// A packet with one short message is no longer than this.
+pub(crate) const MAX_SHORT_PACKET_BYTES: usize = SHORT_MESSAGE_BYTES + 256;
 
 /// Bounds on queues and tables. Totals apply to each engine unless stated otherwise. A reply is
 /// accepted up to twice the send limits.

@@ -101,6 +101,11 @@ impl Registry {
         self.extras.remove_subflow(id);
     }
 
+    /// Returns whether `list_sets` may name the subflow.
+    pub fn is_set_member(&self, id: SubflowId) -> bool {
+        (self.extras.subflows.iter()).any(|&(extra, primary)| extra == id || primary == Some(id))
+    }
+
     /// Returns each primary subflow that has extra ones.
     pub fn list_sets(&self) -> Vec<(SubflowId, SubflowSet)> {
         let mut sets: Vec<(SubflowId, SubflowSet)> = Vec::new();

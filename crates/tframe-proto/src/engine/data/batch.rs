@@ -54,7 +54,7 @@ impl Engine {
             {
                 new_indices[get_slot(0)] = index;
                 prefetch_value(subflow);
-                self.balancer.prefetch_peer_work(index);
+                self.balancer.meter.prefetch_subflow(index);
                 self.delivery.send_budget.prefetch_usage(index);
             }
             if let Some(subflow) = self.data.subflows.get(new_indices[get_slot(QUEUE_STAGE)]) {

@@ -155,7 +155,8 @@ impl Engine {
             return;
         }
         flow.set_arrival_engine(arrival_engine);
-        self.balancer.add_peer_work(index, segment.payload.len());
+        let length = segment.payload.len();
+        (self.balancer).add_peer_work(index, length, subflow.session.is_long_data(length));
         if let Err(loss) = self.handle_segment(now, index, segment, recipient) {
             self.handle_path_loss(now, index, loss);
         }
