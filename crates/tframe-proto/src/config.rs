@@ -61,7 +61,7 @@ pub struct Config {
     /// Reads the clock for a [`Handler`](crate::Handler)'s reply, which may come long after the `now` of its
     /// message. The default returns 0, for a handler that takes no time.
     pub read_clock: fn() -> crate::Nanos,
-    /// Reassembly buffers. Endpoints in one process may share clones of it.
+    /// The buffers of records and long messages. Endpoints in one process may share clones of it.
     pub buffer_pool: BufferPool,
     /// Number of engines.
     pub engine_count: usize,

@@ -3,15 +3,16 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tframe_io::ring::Side;
 use tframe_io::{DeviceInfo, DeviceKind, Ports};
-use tframe_proto::{BufferPool, Engine, Link, Nanos};
+use tframe_proto::{Engine, Link, Nanos};
 
 use crate::attached::AttachedPoller;
+use crate::buffers::{BUFFER_POOL, PoolThread};
 use crate::metrics::MetricsServer;
 use crate::poller::backend::{Backend, PacketDevice};
 use crate::poller::signal::Signal;
@@ -21,9 +22,6 @@ use crate::supersession::check_name;
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
 pub(crate) const DIAL_PORT_COUNT: usize = tframe_proto::Config::DIAL_PORT_COUNT;
-
-/// The reassembly buffers of all the process's endpoints.
-pub(crate) static BUFFER_POOL: LazyLock<BufferPool> = LazyLock::new(BufferPool::default);
 
 /// Why an endpoint could not be bound.
 #[derive(Debug, thiserror::Error)]
@@ -133,6 +131,7 @@ pub(crate) struct Resources {
     pub(crate) monitor: Monitor,
     _metrics_server: Option<MetricsServer>,
     _link: Arc<Link>,
+    _pool_thread: Option<PoolThread>,
 }
 
 /// What an endpoint keeps across the engines that successive daemons run for it.
@@ -443,6 +442,8 @@ pub(crate) fn create_embedded_pollers(
     if config.drop_capabilities {
         tframe_io::drop_capabilities()?;
     }
+    // In the daemon, the thread would keep the first client's network namespace alive.
+    let pool_thread = history.is_none().then(PoolThread::start);
     let history = history.map_or_else(ProcessHistory::new, Ok)?;
     let incarnation = tframe_proto::derive_incarnation(history.key, history.attach_count);
     let info = EndpointInfo {
@@ -512,6 +513,7 @@ pub(crate) fn create_embedded_pollers(
         monitor,
         _metrics_server: metrics_server.transpose().map_err(BindError::System)?,
         _link: attachment.link,
+        _pool_thread: pool_thread.transpose().map_err(BindError::System)?,
     });
     let engines = Engine::create_group(engine_config, read_clock());
     let create_poller = |(index, (engine, device))| {

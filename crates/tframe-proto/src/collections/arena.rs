@@ -4,24 +4,35 @@ use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
 
+use super::BufferPool;
+
 const BUFFER_BYTES: usize = 16 << 10;
 const PREFETCH_BYTES: usize = 1024;
 const MAX_RETIRED_BUFFERS: usize = 256;
 
 /// Hands out `Bytes` that share buffers, and reuses a buffer once all its users have dropped it.
-#[derive(Default)]
 pub struct Arena {
     current: BytesMut,
     retired: VecDeque<BytesMut>,
+    pool: BufferPool,
 }
 
 impl Arena {
+    /// Returns an arena that takes its buffers from `pool`.
+    pub fn new(pool: BufferPool) -> Self {
+        Self {
+            current: BytesMut::new(),
+            retired: VecDeque::new(),
+            pool,
+        }
+    }
+
     /// Returns a copy of `bytes`.
     #[inline(always)]
     pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
         if bytes.len() > self.current.capacity() {
             if bytes.len() > BUFFER_BYTES {
-                return Bytes::copy_from_slice(bytes);
+                return self.pool.share_payload(bytes.into());
             }
             self.replace_buffer();
         }
@@ -48,7 +59,8 @@ impl Arena {
             self.retired.push_back(oldest);
             None
         });
-        let next = reclaimed.unwrap_or_else(|| BytesMut::with_capacity(BUFFER_BYTES));
+        let next = reclaimed
+            .unwrap_or_else(|| Bytes::from(self.pool.allocate_buffer(BUFFER_BYTES)).into());
         self.retired.truncate(MAX_RETIRED_BUFFERS);
         self.retired
             .push_back(std::mem::replace(&mut self.current, next));

@@ -15,7 +15,7 @@ mod timer_tree;
 pub use arena::Arena;
 pub use ipv4_map::{Ipv4Key, Ipv4Map};
 pub use list_pool::{List, ListPool};
-pub use message_buffer::BufferPool;
+pub use message_buffer::{BufferPool, TRIM_INTERVAL_NS};
 pub use number_set::NumberSet;
 pub use number_table::NumberTable;
 pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_range, prefetch_value};

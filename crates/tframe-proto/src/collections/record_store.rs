@@ -11,12 +11,12 @@ use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
 
+use super::message_buffer::{BufferPool, RECORD_BUFFER_BYTES, TRIM_INTERVAL_NS};
 use crate::Nanos;
 use crate::wire::record::{self, AckPolicy};
 
 /// Bounds how long one trim stalls the engine.
 const MAX_TRIMMED_RECORDS: usize = 8192;
-const BUFFER_BYTES: usize = 1460;
 
 /// The low byte of a generation identifies the store, and is never zero.
 const GENERATION_STEP: u32 = 1 << 8;
@@ -83,6 +83,7 @@ pub struct RecordStore {
     /// How many of the first free records have not been used since the last trim.
     unused_count: usize,
     trim_at: Nanos,
+    pool: BufferPool,
 }
 
 /// Records in transit to another engine's store, by their old identifiers.
@@ -94,12 +95,12 @@ pub struct ExportedRecords {
 #[cfg(test)]
 impl Default for RecordStore {
     fn default() -> Self {
-        Self::new(0)
+        Self::new(0, BufferPool::default())
     }
 }
 
 impl RecordStore {
-    pub fn new(engine_index: usize) -> Self {
+    pub fn new(engine_index: usize, pool: BufferPool) -> Self {
         Self {
             records: Vec::new(),
             free: Vec::new(),
@@ -107,7 +108,12 @@ impl RecordStore {
                 .saturating_add(engine_index as u32 % (GENERATION_STEP - 1)),
             unused_count: 0,
             trim_at: 0,
+            pool,
         }
+    }
+
+    pub fn get_pool(&self) -> &BufferPool {
+        &self.pool
     }
 
     /// Begins a record with one reference.
@@ -122,9 +128,9 @@ impl RecordStore {
         self.unused_count = self.unused_count.min(self.free.len());
 
         let record = &mut self.records[index as usize];
-        if record.bytes.capacity() < BUFFER_BYTES {
+        if record.bytes.capacity() < RECORD_BUFFER_BYTES {
             std::hint::cold_path();
-            record.bytes = Vec::with_capacity(BUFFER_BYTES);
+            record.bytes = self.pool.allocate_record_buffer();
         }
         record.bytes.clear();
         record::begin(&mut record.bytes);
@@ -179,7 +185,8 @@ impl RecordStore {
         if now < self.trim_at {
             return;
         }
-        self.trim_at = now + super::message_buffer::TRIM_INTERVAL_NS;
+        self.trim_at = now + TRIM_INTERVAL_NS;
+        (self.pool).add_record_demand(self.records.len() - self.unused_count);
         let unused = &self.free[..std::mem::replace(&mut self.unused_count, self.free.len())];
         let mut freed_count = 0;
         for &index in unused {
@@ -267,7 +274,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "was freed")]
     fn id_of_a_reused_record_is_rejected() {
-        let mut store = RecordStore::new(0);
+        let mut store = RecordStore::default();
         let stale_id = store.allocate(AckPolicy::Prompt);
         store.release(stale_id);
         store.allocate(AckPolicy::Prompt);
@@ -277,7 +284,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "another engine's store")]
     fn id_of_another_store_is_rejected() {
-        let mut stores = [RecordStore::new(0), RecordStore::new(1)];
+        let mut stores = [0, 1].map(|index| RecordStore::new(index, BufferPool::default()));
         let ids = stores
             .each_mut()
             .map(|store| store.allocate(AckPolicy::Prompt));
@@ -286,7 +293,8 @@ mod tests {
 
     #[test]
     fn export_keeps_a_record_for_the_references_that_stay() {
-        let (mut source, mut target) = (RecordStore::new(0), RecordStore::new(1));
+        let [mut source, mut target] =
+            [0, 1].map(|index| RecordStore::new(index, BufferPool::default()));
         let staying_id = source.allocate(AckPolicy::Prompt);
         source[staying_id].bytes.extend(b"data");
         source[staying_id].reference_count = 3;

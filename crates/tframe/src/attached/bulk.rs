@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use tframe_io::queue::{Consumer, CorruptQueue, MAX_ENTRY_BYTES, Producer, QueueMemory, Urgency};
 use tframe_proto::Nanos;
 
-use crate::bind::BUFFER_POOL;
+use crate::buffers::BUFFER_POOL;
 use crate::interface::Sender;
 
 /// Entries copied per call, which bounds the delay of other work.

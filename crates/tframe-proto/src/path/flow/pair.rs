@@ -108,7 +108,7 @@ impl FlowPair {
             delivered_counts: [0; 2],
             input_delay_ns: 0,
             counters: Counters::default(),
-            records: RecordStore::new(0),
+            records: RecordStore::new(0, Default::default()),
             in_transit: BTreeMap::new(),
         }
     }

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use tframe_proto::Arena;
 use tframe_proto::Nanos;
 
 use super::policy::{LagMeter, TrafficMeter};
+use crate::buffers::BUFFER_POOL;
 use crate::endpoint::runner::Runner;
 use crate::poller::PollerKind;
 use crate::poller::wait_set::{Readiness, WaitSet};
@@ -50,7 +52,8 @@ pub(crate) struct BorrowedRunner {
 impl BorrowedRunner {
     /// Call it on the engine's thread.
     pub(crate) fn new(mut runner: Box<Runner>, wait_set: WaitSet, has_spare_cpu: bool) -> Self {
-        runner.adapter.reporter.completions.bypass = Some(Default::default());
+        runner.adapter.reporter.completions.bypass =
+            Some((Default::default(), Arena::new(BUFFER_POOL.clone())));
         Self {
             runner,
             wait_set: wait_set.into(),
