@@ -87,19 +87,14 @@ impl Engine {
         now: Nanos,
         packet: &[u8],
         arrival_engine: usize,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
             self.bulk.link_state.set_arrival(PacketArrival {
                 delay_ns: 0,
                 is_marked: segment.is_ce(),
             });
-            self.dispatch_segment(
-                now,
-                packet,
-                &segment,
-                arrival_engine,
-                &mut Recipient::without_handler(),
-            );
+            self.dispatch_segment(now, packet, &segment, arrival_engine, recipient);
         }
     }
 
@@ -127,7 +122,7 @@ impl Engine {
             None => return self.handle_unknown_segment(now, packet, segment, arrival_engine),
         };
         if must_dispatch_again {
-            self.handle_forwarded_packet(now, packet, arrival_engine);
+            self.handle_forwarded_packet(now, packet, arrival_engine, recipient);
         }
     }
 
@@ -168,10 +163,11 @@ impl Engine {
         } else {
             self.counters.packets_forwarded += 1;
             self.balancer.add_forwarding_work(packet.len());
-            self.group.post_handoff(
-                owner,
-                Handoff::Packet(self.data.arena.copy_bytes(packet), arrival_engine),
-            );
+            let handoff = Handoff::Packet {
+                length: packet.len(),
+                arrival_engine,
+            };
+            self.group.post_with_bytes(owner, handoff, packet);
         }
     }
 
