@@ -42,3 +42,23 @@ exact size classes. Send lateness p99.9 with 2 hosts, in µs:
 | **Any idle buffer of up to twice the length, 64 MiB** | 119, 80, 140 |
 
 A message can now hold twice its length instead of 1.25 times.
+
+## A reserve of mapped buffers
+
+With 799 peers at 80% of 25 Gb/s, eight engines took 9,000 to 15,000 page faults a second, and overloaded ones up to 56,000.
+The pool held 64 MiB for all sizes, and served neither records, copies of long sends, nor messages below 64 KiB. A backlog needs
+new memory just when its engine has no time.
+
+| Option | Result |
+|---|---|
+| A prefaulted global allocator of 1 GiB, in a prototype | p99 191 instead of 578 µs, and 100 instead of 7,642 faults a second. A library cannot choose the program's allocator |
+| Map the limits' worth at `bind` | Not built: 256 MiB per engine for an idle endpoint |
+| Huge pages | Not built. The engine would clear 2 MiB in one fault, and the protocol core makes no system call |
+| Classes that double, 256 MiB in all, for records and copies too | 3,790, 3,030 and 2,540 faults a second; p99 287, 187 and 131 µs |
+| **The same, and a thread that keeps a reserve in each class** | 560, 330 and 300 faults a second; p99 197, 153 and 138 µs |
+
+The last two rows are alternated runs of 3 s on a prototype of the rig, whose load generator's faults count too.
+
+The reserve follows the demand of the last 5 s, so a single long message maps nothing more. It is at most 76 MiB for messages of up
+to 4 MiB, and 16 MiB for records. The thread also frees unused buffers, which stalled an engine before. An engine that cannot lock a class within
+a few microseconds allocates as if there were no pool. The daemon and its clients have no such thread, and trim the pool as before.

@@ -3,6 +3,8 @@
 //! A run is a function of its options. `docs/simulator.md` describes the model.
 
 #[cfg(test)]
+mod balance_tests;
+#[cfg(test)]
 mod capacity_tests;
 mod core;
 mod cost;
