@@ -73,3 +73,30 @@ fn maintain_pool() {
     BUFFER_POOL.set_waker(None);
     BUFFER_POOL.clear_buffers();
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_page_faults() -> u64 {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let mut fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
+        fields.nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn growing_backlog_takes_no_page_fault_while_another_thread_refills() {
+        const LENGTH: usize = 1 << 20;
+        let (pool, payload) = (BufferPool::default(), vec![7; LENGTH]);
+        let add_message = |_| {
+            thread::scope(|scope| drop(scope.spawn(|| pool.refill_buffers())));
+            let initial_count = count_page_faults();
+            let message = pool.share_payload(payload[..].into());
+            (message, count_page_faults() - initial_count)
+        };
+        let backlog = Vec::from_iter((0..40).map(add_message));
+        // Without the reserve, each message takes 256 faults.
+        let fault_count: u64 = backlog[20..].iter().map(|entry| entry.1).sum();
+        assert!(fault_count < 64, "{fault_count} page faults");
+    }
+}

@@ -121,6 +121,11 @@ impl BufferPool {
         lock(&self.0.waker).is_some()
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_idle_bytes(&self) -> usize {
+        self.0.idle_bytes.load(Relaxed)
+    }
+
     #[cold]
     fn wake_thread(&self) {
         let waker = lock(&self.0.waker).clone();
@@ -342,7 +347,7 @@ mod tests {
             .map(|class| lock(class).buffers.iter().map(Vec::capacity).sum::<usize>())
             .sum();
         assert!((1..=MAX_IDLE_BYTES).contains(&idle_bytes));
-        assert_eq!(pool.0.idle_bytes.load(Relaxed), idle_bytes);
+        assert_eq!(pool.get_idle_bytes(), idle_bytes);
     }
 
     #[test]

@@ -151,8 +151,10 @@ fn buffer_of_a_cancelled_message_is_reused() {
     announce_messages(&mut pair, 1..2, 1 << 20, false);
     push_frames(&mut pair, [Frame::Cancel { number: 1 }]);
     pair.run(MILLISECOND);
-    let buffer = pair.engines[1].config.buffer_pool.allocate_buffer(1 << 19);
-    assert_eq!(buffer.capacity(), 1 << 20);
+    let pool = &pair.engines[1].config.buffer_pool;
+    assert_eq!(pool.get_idle_bytes(), 1 << 20);
+    assert_eq!(pool.allocate_buffer(1 << 20).capacity(), 1 << 20);
+    assert_eq!(pool.get_idle_bytes(), 0);
 }
 
 #[test]
