@@ -1,6 +1,7 @@
 //! The JSON Lines protocol between the coordinator and its host processes.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command as ProcessCommand, Stdio};
 use std::time::Duration;
@@ -8,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tframe_fabric::NetworkConfig;
+use tframe_fabric::{Network, NetworkConfig};
 
-use super::Submitter;
 use super::slices::Slice;
 use super::traffic::Traffic;
+use super::{HostInterface, Submitter};
 use crate::namespace::{self, Namespace};
 use crate::report::{Distribution, MessageCounts, Recorder};
 use crate::transport::TransportStats;
@@ -40,12 +41,31 @@ pub(super) struct HostConfig {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct RigHostConfig {
+    pub interface: HostInterface,
     pub submitter: Submitter,
     /// How long the first load loop is suspended, in the middle of the measured interval.
     pub stall: Option<Duration>,
 }
 
 impl HostConfig {
+    /// Returns `port` of each host, as this host reaches it.
+    pub fn list_addresses(&self, network: &Network, port: u16) -> Vec<SocketAddr> {
+        let own_index = self.get_network_index(self.host);
+        (0..self.host_count)
+            .map(|peer| {
+                network
+                    .get_peer_address(own_index, self.get_network_index(peer), port)
+                    .into()
+            })
+            .collect()
+    }
+
+    /// Returns the time and the duration of the injected stall.
+    pub fn get_stall(&self) -> Option<(u64, Duration)> {
+        let window = self.traffic[0].window;
+        Some((window.start_ns.midpoint(window.end_ns), self.rig?.stall?))
+    }
+
     /// Returns the index in the network model of a host of the workload.
     pub fn get_network_index(&self, host: u32) -> usize {
         match self.rig {

@@ -9,8 +9,10 @@ use std::thread;
 use anyhow::{Context, Result};
 use tframe_fabric::Network;
 
+use super::HostInterface;
 use super::control::{Command, HostConfig, HostResult, Response, read_line, write_line};
 use super::load::{LoadLoop, LoopResponse, LoopResult};
+use super::tokio_host::TokioHost;
 use crate::private_daemon::PrivateDaemon;
 
 struct LoopHandle {
@@ -63,31 +65,49 @@ fn start_daemon(config: &HostConfig) -> Result<PrivateDaemon> {
 
 fn spawn_load_loops(config: &HostConfig, daemon_socket: Option<&Path>) -> Result<Vec<LoopHandle>> {
     let network = Network::new(config.network.clone(), config.host_count as usize)?;
+    if config
+        .rig
+        .is_some_and(|rig| rig.interface == HostInterface::Tokio)
+    {
+        let host = TokioHost::open(config, &network)?;
+        let run = |commands: &_, responses: &_| host.run(commands, responses);
+        return Ok(vec![spawn_loop("host-0".into(), 0, run)?]);
+    }
     let mut handles = Vec::new();
     for (traffic_index, traffic) in config.traffic.iter().enumerate() {
         for load_loop in LoadLoop::open_all(config, &network, traffic, daemon_socket)? {
-            let (commands, command_receiver) = mpsc::channel();
-            let (response_sender, responses) = mpsc::channel();
             let name = format!("host-{}.{}", config.host, handles.len());
             let cpu = config.cpus.get(handles.len()).copied();
-            let run = move || {
-                let result = (cpu
-                    .map_or(Ok(()), tframe_io::pin_thread)
-                    .map_err(Into::into))
-                .and_then(|()| load_loop.run(&command_receiver, &response_sender));
-                if let Err(error) = result {
-                    let _ = response_sender.send(Err(error));
-                }
-            };
-            thread::Builder::new().name(name).spawn(run)?;
-            handles.push(LoopHandle {
+            handles.push(spawn_loop(
+                name,
                 traffic_index,
-                commands,
-                responses,
-            });
+                move |commands, responses| {
+                    cpu.map_or(Ok(()), tframe_io::pin_thread)?;
+                    load_loop.run(commands, responses)
+                },
+            )?);
         }
     }
     Ok(handles)
+}
+
+fn spawn_loop(
+    name: String,
+    traffic_index: usize,
+    run: impl FnOnce(&Receiver<Command>, &Sender<Result<LoopResponse>>) -> Result<()> + Send + 'static,
+) -> Result<LoopHandle> {
+    let (commands, command_receiver) = mpsc::channel();
+    let (response_sender, responses) = mpsc::channel();
+    thread::Builder::new().name(name).spawn(move || {
+        if let Err(error) = run(&command_receiver, &response_sender) {
+            let _ = response_sender.send(Err(error));
+        }
+    })?;
+    Ok(LoopHandle {
+        traffic_index,
+        commands,
+        responses,
+    })
 }
 
 /// Waits for one response from each loop.
@@ -110,25 +130,19 @@ fn combine_responses(loops: &[LoopHandle]) -> Result<Response> {
 }
 
 fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
-    let count_messages = |core: &mut LoopResult| {
-        let counts = core.application.get_recorder().counts;
-        counts.offered + counts.delivered
-    };
-    let core_message_counts = cores.iter_mut().map(count_messages).collect();
-    let stats = cores.iter().map(|core| core.stats).collect();
-    let slices = (cores.iter_mut())
-        .map(|core| std::mem::take(&mut core.slices))
-        .collect();
     let mut total = cores.remove(0);
     for core in cores {
         total.application.merge(core.application);
+        total.stats.extend(core.stats);
+        total.message_counts.extend(core.message_counts);
         total.send_lateness.merge(&core.send_lateness);
+        total.slices.extend(core.slices);
     }
     HostResult {
         recorder: total.application.into_recorder(),
-        stats,
-        core_message_counts,
+        stats: total.stats,
+        core_message_counts: total.message_counts,
         send_lateness: total.send_lateness,
-        slices,
+        slices: total.slices,
     }
 }

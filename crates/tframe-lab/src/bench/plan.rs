@@ -9,6 +9,7 @@ use crate::transport::TransportKind;
 
 /// Link rate that one transport core serves under `lanmark`.
 const GBPS_PER_HOST_CORE: f64 = 7.0;
+const MAX_HOST_CORES: usize = 8;
 const MAX_DEFAULT_HOST_CORES: usize = 4;
 /// Sum of the ring-attached links' rates that one shard serves.
 const GBPS_PER_SHARD: f64 = 8.5;
@@ -70,6 +71,10 @@ pub(super) fn plan_threads(
         .min(2 * core_count / 3 / host_count)
         .clamp(1, max_host_cores);
     let host_cores = options.cores.map_or(default_host_cores, usize::from);
+    ensure!(
+        host_cores <= MAX_HOST_CORES,
+        "--cores {host_cores} exceeds the {MAX_HOST_CORES} queues of a host; lower it"
+    );
     let endpoints = if is_per_core { host_cores } else { 1 };
 
     let max_shards = ThreadLayout::get_max_shard_count(network, endpoints);

@@ -39,7 +39,7 @@ pub(super) struct SliceLog {
     pass_ns: u64,
     longest_pass_ns: u64,
     /// At the end of the previous slice.
-    totals: Option<BTreeMap<&'static str, u64>>,
+    totals: Option<BTreeMap<String, u64>>,
     slices: Vec<Slice>,
 }
 
@@ -70,19 +70,32 @@ impl SliceLog {
         engines: impl IntoIterator<Item = &'a Counters>,
         others: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
-        let mut totals = BTreeMap::from(read_thread_usage());
-        totals.extend([("refused", messages.refused), ("failed", messages.failed)]);
-        totals.extend(others);
-        for (name, _, count) in engines.into_iter().flat_map(Counters::iter) {
-            if count > 0 {
-                *totals.entry(name).or_default() += count;
+        let counters = engines
+            .into_iter()
+            .flat_map(Counters::iter)
+            .map(|(name, _, count)| (name, count));
+        self.record_totals(
+            counters
+                .chain(read_thread_usage())
+                .chain(list_errors(messages))
+                .chain(others),
+        );
+    }
+
+    /// Ends the slice with these totals. Those with equal names are added.
+    pub fn record_totals<'a>(&mut self, counts: impl Iterator<Item = (&'a str, u64)>) {
+        let mut totals = BTreeMap::<String, u64>::new();
+        for (name, count) in counts.filter(|&(_, count)| count > 0) {
+            match totals.get_mut(name) {
+                Some(total) => *total += count,
+                None => _ = totals.insert(name.to_owned(), count),
             }
         }
         if let Some(previous) = &self.totals {
             let counters = (totals.iter())
                 .map(|(name, total)| (name, total - previous.get(name).unwrap_or(&0)))
                 .filter(|&(_, increase)| increase > 0)
-                .map(|(&name, increase)| (name.into(), increase));
+                .map(|(name, increase)| (name.clone(), increase));
             self.slices.push(Slice {
                 longest_pass_us: std::mem::take(&mut self.longest_pass_ns) / 1000,
                 counters: counters.collect(),
@@ -95,9 +108,18 @@ impl SliceLog {
         };
     }
 
+    /// Returns when the current slice ends.
+    pub fn get_end(&self) -> u64 {
+        self.end_ns
+    }
+
     pub fn into_slices(self) -> Vec<Slice> {
         self.slices
     }
+}
+
+pub(super) fn list_errors(messages: &MessageCounts) -> [(&'static str, u64); 2] {
+    [("refused", messages.refused), ("failed", messages.failed)]
 }
 
 fn read_thread_usage() -> [(&'static str, u64); 3] {

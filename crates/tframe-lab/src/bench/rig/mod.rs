@@ -35,7 +35,7 @@ use self::worker::{Worker, WorkerResult};
 use super::control::{HostConfig, HostProcesses, HostResult, Progress, RigHostConfig};
 use super::cpus::{list_cpus_by_idle_time, run_on_cpus};
 use super::traffic::Traffic;
-use super::{BenchOptions, MIN_DRAIN_INTERVAL};
+use super::{BenchOptions, HostInterface, MIN_DRAIN_INTERVAL, Submitter};
 use crate::emulator::{Attachment, kernel as interface};
 use crate::namespace::Namespace;
 use crate::report::Window;
@@ -147,6 +147,7 @@ pub struct Rig {
     network: Network,
     traffic: Traffic,
     plan: ThreadPlan,
+    submitter: Submitter,
 }
 
 impl Rig {
@@ -156,6 +157,13 @@ impl Rig {
             (options.transport, options.attach) == (TransportKind::Framed, Attachment::Vhost),
             "--peers needs --transport framed and --attach vhost"
         );
+        let submitter = match (options.interface, options.submit) {
+            (HostInterface::Poll, submit) => submit.unwrap_or(Submitter::Owner),
+            (HostInterface::Tokio, Some(Submitter::Owner)) => bail!(
+                "with --interface tokio no thread of the runtime owns a peer; remove --submit owner"
+            ),
+            (HostInterface::Tokio, _) => Submitter::Any,
+        };
         tframe::DpdkConfig::check_support()?;
         options.run.hosts = options.peers.map_or(options.run.hosts, |peers| peers + 1);
         let mut config = options.run.create_network_config()?;
@@ -167,7 +175,7 @@ impl Rig {
             config.link_gbps,
             tframe_io::list_allowed_cpus()?.len(),
         )?;
-        config.nic.rss_queues = plan.host_cores;
+        config.nic.rss_queues = plan.engine_count;
         let network = Network::new(config, options.run.hosts as usize)?;
         ensure!(
             network.get_inside_host_count() < network.get_host_count(),
@@ -175,13 +183,14 @@ impl Rig {
             network.get_host_count() - 1
         );
         let mut traffic = Traffic::create_all(&options, network.get_config().link_gbps)?.remove(0);
-        (traffic.busy_poll, traffic.core_count) = (true, plan.host_cores);
+        (traffic.busy_poll, traffic.core_count) = (true, plan.engine_count);
         check_schedule_length(&traffic)?;
         Ok(Self {
             options,
             network,
             traffic,
             plan,
+            submitter,
         })
     }
 
@@ -257,7 +266,7 @@ impl Rig {
                 .collect(),
             is_stopping: false.into(),
         };
-        let (port, transmit_queues, receive_queues) = VhostPort::create(self.plan.host_cores)?;
+        let (port, transmit_queues, receive_queues) = VhostPort::create(self.plan.engine_count)?;
         let mut workers = self.create_nic_workers(transmit_queues, receive_queues);
         let shard_senders = self.add_shards(shared, traffic, &workload, &mut workers);
         let config = HostConfig {
@@ -270,7 +279,8 @@ impl Rig {
             traffic: vec![traffic.clone()],
             cpus: host_cpus.into(),
             rig: Some(RigHostConfig {
-                submitter: self.options.submit,
+                interface: self.options.interface,
+                submitter: self.submitter,
                 stall,
             }),
         };

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Result, ensure};
 
-use crate::bench::BenchOptions;
+use crate::bench::{BenchOptions, HostInterface};
 use crate::vhost::MAX_QUEUE_PAIRS;
 use crate::workload::{Arrival, Workload};
 
@@ -24,6 +24,8 @@ const SAMPLE_COUNT: usize = 1_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ThreadPlan {
     pub host_cores: usize,
+    /// How many of them run an engine, each with a queue pair.
+    pub engine_count: usize,
     /// Threads besides those of the host.
     pub thread_count: usize,
     /// The last threads run the peers. The others are the NIC's, or if there is none, the first.
@@ -39,7 +41,22 @@ impl ThreadPlan {
         let default_cores = count_threads(GBPS_PER_HOST_CORE)
             .min(cpu_count / 3)
             .clamp(1, MAX_QUEUE_PAIRS);
-        let host_cores = options.cores.map_or(default_cores, usize::from);
+        let has_runtime = options.interface == HostInterface::Tokio;
+        let host_cores = options
+            .cores
+            .map_or(default_cores + usize::from(has_runtime), usize::from);
+        let engine_count = match has_runtime {
+            true => (3 * host_cores / 5).min(MAX_QUEUE_PAIRS),
+            false => host_cores,
+        };
+        ensure!(
+            engine_count > 0,
+            "--interface tokio needs --cores 2 or more"
+        );
+        ensure!(
+            engine_count <= MAX_QUEUE_PAIRS,
+            "--cores {host_cores} exceeds the {MAX_QUEUE_PAIRS} queues of DPDK's virtio driver; lower it"
+        );
         let (threads, shards) = (
             options.emulator_threads.map(usize::from),
             options.emulator_shards.map(usize::from),
@@ -58,7 +75,7 @@ impl ThreadPlan {
         );
         let spare_cpus = cpu_count - host_cores;
         let spare_cpus = spare_cpus - usize::from(spare_cpus >= MIN_CPUS_FOR_RESERVE);
-        let useful_nic_threads = 2 * count_threads(GBPS_PER_NIC_THREAD).min(host_cores);
+        let useful_nic_threads = 2 * count_threads(GBPS_PER_NIC_THREAD).min(engine_count);
         let useful_shards = shards.unwrap_or(count_threads(GBPS_PER_SHARD).min(peer_count));
         let total = threads.unwrap_or(
             spare_cpus
@@ -66,7 +83,7 @@ impl ThreadPlan {
                 .max(min_threads),
         );
         let nic_threads = match shards {
-            Some(shards) => (total - shards).min(2 * host_cores),
+            Some(shards) => (total - shards).min(2 * engine_count),
             None => (total / 3)
                 .max(total.saturating_sub(useful_shards))
                 .max(usize::from(total > 1))
@@ -77,6 +94,7 @@ impl ThreadPlan {
         let shard_count = shards.unwrap_or((total - nic_threads).min(peer_count));
         Ok(Self {
             host_cores,
+            engine_count,
             thread_count: nic_threads + shard_count,
             shard_count,
             group_count: (nic_threads / 2).max(1),

@@ -9,7 +9,7 @@ use super::{Rig, RunResult, get_network_index};
 use crate::bench::control::HostResult;
 use crate::bench::report::{self, MAX_POLLING_NOISE_US, Totals, divide};
 use crate::bench::traffic::Traffic;
-use crate::bench::{EmulatorSummary, Quantiles, Slice, Submitter};
+use crate::bench::{EmulatorSummary, HostInterface, Quantiles, Slice, Submitter};
 use crate::emulator::{Attachment, EmulatorResult};
 use crate::report::{Distribution, Report};
 
@@ -48,9 +48,11 @@ pub struct RigReport {
     pub link_gbps: f64,
     /// How host 0 was attached.
     pub attach: Attachment,
-    /// Its engine threads.
+    /// Its threads, for the engines and the application.
     pub cores_per_host: usize,
-    /// Which of them submitted each message.
+    /// How the application used the library.
+    pub interface: HostInterface,
+    /// Which thread submitted each message.
     pub submit: Submitter,
     /// Latency of short messages at 1% load, on the same threads and CPUs.
     pub idle_latency_us: Quantiles,
@@ -58,7 +60,7 @@ pub struct RigReport {
     pub forwarded_packet_ratio: f64,
     /// How often a peer changed its engine.
     pub peer_moves_per_second: f64,
-    /// Page faults of the engine threads, which also run the load generator.
+    /// Page faults of the engine threads, which with the poll interface also run the load generator.
     pub page_faults_per_second: f64,
     /// Time from a message's scheduled time until host 0 sent it. It is part of the latency.
     pub send_lateness_us: Quantiles,
@@ -216,7 +218,8 @@ pub(super) fn create_report(
         link_gbps: rig.network.get_config().link_gbps,
         attach: Attachment::Vhost,
         cores_per_host: rig.plan.host_cores,
-        submit: rig.options.submit,
+        interface: rig.options.interface,
+        submit: rig.submitter,
         idle_latency_us,
         forwarded_packet_ratio: divide(
             host.get_count("packets_forwarded"),
