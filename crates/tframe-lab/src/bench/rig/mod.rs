@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use crossbeam_utils::CachePadded;
+use crossbeam_utils::sync::WaitGroup;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tframe_fabric::{NAT_ADDRESS, Network, SERVICE_PORT, SharedLink};
 use tframe_io::{Ports, TunQueue, get_time};
@@ -289,14 +290,15 @@ impl Rig {
             let guard_run =
                 || scopeguard::guard((), |()| shared.is_stopping.store(true, Ordering::Relaxed));
             let guard = guard_run();
-            let mut threads = Vec::new();
+            let (mut threads, start_up) = (Vec::new(), WaitGroup::new());
             for (worker, &cpu) in workers.into_iter().zip(worker_cpus) {
+                let start_up = start_up.clone();
                 threads.push(
                     thread::Builder::new()
                         .name(format!("rig-{}", threads.len()))
                         .spawn_scoped(scope, move || {
                             let _guard = guard_run();
-                            worker.run(shared, cpu)
+                            worker.run(shared, cpu, start_up)
                         })?,
                 );
             }
@@ -307,6 +309,7 @@ impl Rig {
             let mut hosts = HostProcesses::default();
             hosts.spawn(&host_namespace, &config)?;
             hosts.read_progress()?;
+            start_up.wait();
             bar.set_message("opening flows");
             super::open_flows(&mut hosts)?;
             let origin_ns = get_time() + LEAD_TIME_NS;

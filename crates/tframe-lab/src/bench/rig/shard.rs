@@ -26,6 +26,9 @@ use crate::workload::{Application, Arrival, Role};
 const MAX_BURST_BYTES: usize = 16_000;
 /// Time between two reads of the kernel's events, and between two reports of the progress.
 const CONTROL_INTERVAL_NS: u64 = 50_000;
+/// The memory that is mapped in advance for all peers together, in blocks that the allocator retains.
+const HEAP_BYTES_PER_GBPS: f64 = 64e6;
+const HEAP_BLOCK_BYTES: usize = 8 << 20;
 
 struct Peer {
     /// Its host index in the workload.
@@ -170,15 +173,11 @@ impl<'a> Shard<'a> {
         port: ShardPort<'a>,
         load: PeerLoad,
     ) -> Self {
-        let (hosts, buffer_pool) = (&shared.placement.peers[index], BufferPool::default());
         Self {
             shared,
             index,
-            peers: hosts
-                .iter()
-                .map(|&host| Peer::new(shared, host, &buffer_pool))
-                .collect(),
-            deadlines: vec![0; hosts.len()],
+            peers: Vec::new(),
+            deadlines: Vec::new(),
             next_deadline: 0,
             active: Vec::new(),
             next_control_ns: 0,
@@ -188,6 +187,25 @@ impl<'a> Shard<'a> {
             load,
             lateness: Distribution::default(),
         }
+    }
+
+    /// Maps the calling thread's heap and creates the engines in it. A page fault would delay all
+    /// of the shard's peers, and those of real hosts are independent.
+    pub fn create_peers(&mut self) {
+        let (shared, buffer_pool) = (self.shared, BufferPool::default());
+        let heap_bytes = shared.network.get_config().link_gbps.min(100.0) * HEAP_BYTES_PER_GBPS;
+        let block_count = heap_bytes as usize / shared.placement.peers.len() / HEAP_BLOCK_BYTES + 1;
+        let mut blocks = std::hint::black_box(vec![vec![1_u8; HEAP_BLOCK_BYTES]; block_count]);
+        (blocks.iter_mut())
+            .for_each(|block| tframe_io::request_huge_pages(block.as_mut_ptr(), block.len()));
+        drop(blocks);
+        let hosts = &shared.placement.peers[self.index];
+        self.peers.extend(
+            hosts
+                .iter()
+                .map(|&host| Peer::new(shared, host, &buffer_pool)),
+        );
+        self.deadlines.resize(hosts.len(), 0);
     }
 
     /// Returns whether there was work.

@@ -1,6 +1,7 @@
 //! One polling thread of the rig.
 
 use anyhow::Result;
+use crossbeam_utils::sync::WaitGroup;
 use tframe_io::get_time;
 
 use super::Shared;
@@ -31,8 +32,11 @@ pub(super) struct WorkerResult {
 }
 
 impl Worker<'_> {
-    pub fn run(mut self, shared: &Shared, cpu: usize) -> Result<WorkerResult> {
+    /// Drops `start_up` once it is ready for packets.
+    pub fn run(mut self, shared: &Shared, cpu: usize, start_up: WaitGroup) -> Result<WorkerResult> {
         tframe_io::pin_thread(cpu)?;
+        self.shard.iter_mut().for_each(Shard::create_peers);
+        drop(start_up);
         let (mut network, mut slices) = (EmulatorResult::default(), SliceLog::new(shared.window));
         let (mut now_ns, mut busy_ns) = (get_time(), 0);
         while !shared.is_stopping() {
