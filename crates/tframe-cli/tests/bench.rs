@@ -15,12 +15,16 @@ const SMALL_RUN: &str = "--link-gbps 0.1 --duration-ms 400";
 /// Runs take turns, on two cores, where hosts and emulator sleep. With more cores they would
 /// poll, and on a busy machine each hop would then wait for a time slice.
 fn lock_cores() -> MutexGuard<'static, ()> {
+    lock_core_count(2)
+}
+
+fn lock_core_count(core_count: usize) -> MutexGuard<'static, ()> {
     static CORES: Mutex<()> = Mutex::new(());
     let mut cpus = CpuSet::new();
     let allowed_cpus = tframe_io::list_allowed_cpus().unwrap();
     allowed_cpus
         .into_iter()
-        .take(2)
+        .take(core_count)
         .for_each(|cpu| cpus.set(cpu));
     sched_setaffinity(None, &cpus).unwrap();
     CORES.lock().unwrap_or_else(PoisonError::into_inner)
@@ -48,7 +52,13 @@ fn assert_all_delivered(messages: &Value) {
 
 /// Returns the report of a run that delivered every message once and intact.
 fn run_bench(directory: &Path, arguments: &str) -> Value {
-    let output = run_tframe(directory, &format!("bench --json {arguments}"));
+    check_report(
+        arguments,
+        &run_tframe(directory, &format!("bench --json {arguments}")),
+    )
+}
+
+fn check_report(arguments: &str, output: &Output) -> Value {
     let errors = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{arguments}: {errors}");
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -145,6 +155,22 @@ fn rig_replays_only_the_rows_of_host_0() {
         run_bench(directory.path(), arguments)["messages"]["delivered"],
         7
     );
+}
+
+#[cfg(feature = "dpdk")]
+#[test]
+fn rig_host_submits_from_any_thread_and_from_tokio_tasks() {
+    let _cores = lock_core_count(3);
+    for option in ["--submit any", "--interface tokio"] {
+        let arguments =
+            format!("bench --json {SMALL_RUN} --peers 9 --attach vhost --cores 2 {option}");
+        let output = create_command(".".as_ref(), &arguments).output().unwrap();
+        if tframe_io::list_allowed_cpus().unwrap().len() < 3 {
+            assert!(String::from_utf8_lossy(&output.stderr).contains("lower --cores"));
+        } else {
+            assert_eq!(check_report(&arguments, &output)["submit"], "any");
+        }
+    }
 }
 
 #[test]

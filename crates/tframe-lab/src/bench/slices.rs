@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tframe_proto::Counters;
 
@@ -93,7 +94,12 @@ impl SliceLog {
         }
         if let Some(previous) = &self.totals {
             let counters = (totals.iter())
-                .map(|(name, total)| (name, total - previous.get(name).unwrap_or(&0)))
+                .map(|(name, total)| {
+                    (
+                        name,
+                        total.saturating_sub(previous.get(name).copied().unwrap_or(0)),
+                    )
+                })
                 .filter(|&(_, increase)| increase > 0)
                 .map(|(name, increase)| (name.clone(), increase));
             self.slices.push(Slice {
@@ -122,14 +128,18 @@ pub(super) fn list_errors(messages: &MessageCounts) -> [(&'static str, u64); 2] 
     [("refused", messages.refused), ("failed", messages.failed)]
 }
 
-fn read_thread_usage() -> [(&'static str, u64); 3] {
+fn read_thread_usage() -> [(&'static str, u64); 4] {
     // SAFETY: The call fills the structure, for which all zeros are valid.
     let usage = unsafe {
         let mut usage = std::mem::zeroed();
         libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
         usage
     };
+    // A guest kernel leaves the time that the hypervisor has taken out of a thread's CPU time.
+    let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
+    let cpu_us = (cpu_time.tv_sec * 1_000_000 + cpu_time.tv_nsec / 1000) as u64;
     [
+        ("suspended_us", tframe_io::get_time() / 1000 - cpu_us),
         ("page_faults", (usage.ru_minflt + usage.ru_majflt) as u64),
         ("sleeps", usage.ru_nvcsw as u64),
         ("preemptions", usage.ru_nivcsw as u64),

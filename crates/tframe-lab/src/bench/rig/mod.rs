@@ -276,7 +276,7 @@ impl Rig {
             network: network.get_config().clone(),
             rings: Vec::new(),
             has_daemon: false,
-            dpdk: Some(port.get_dpdk_config()),
+            dpdk: Some(port.get_aligned_dpdk_config()),
             traffic: vec![traffic.clone()],
             cpus: host_cpus.into(),
             rig: Some(RigHostConfig {

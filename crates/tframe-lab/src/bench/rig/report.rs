@@ -18,6 +18,8 @@ const MAX_UTILIZATION_ERROR: f64 = 0.02;
 /// A thread of the rig does not keep up if it is busier than this, and its median lateness is higher than this.
 const MAX_THREAD_LOAD: f64 = 0.9;
 const MAX_MEDIAN_LATENESS_US: f64 = 5.0;
+/// A message passes three threads, so above this their suspensions alone set the p99.
+const MAX_SUSPENDED_TIME_RATIO: f64 = 0.003;
 
 /// What the threads counted in one interval of the timeline, or in the drain that follows it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -62,6 +64,8 @@ pub struct RigReport {
     pub peer_moves_per_second: f64,
     /// Page faults of the engine threads, which with the poll interface also run the load generator.
     pub page_faults_per_second: f64,
+    /// The share of the time for which the rig's own threads had no CPU, because of the hypervisor or other programs.
+    pub suspended_time_ratio: f64,
     /// Time from a message's scheduled time until host 0 sent it. It is part of the latency.
     pub send_lateness_us: Quantiles,
     /// Time from when a packet or a scheduled message was due at a peer until its engine had it.
@@ -185,12 +189,15 @@ pub(super) fn create_report(
     // The rates cover the intervals that end after the warm-up.
     let measured = window.start_ns / interval_ns..window.end_ns.div_ceil(interval_ns);
     let measured_seconds = ((measured.end - measured.start) * interval_ns) as f64 / 1e9;
-    let mut host = Slice::default();
-    (slices
+    let (mut host, mut suspended_us) = (Slice::default(), 0);
+    for slice in slices
         .iter()
         .take(measured.end as usize)
-        .skip(measured.start as usize))
-    .for_each(|slice| host.merge(&slice.host));
+        .skip(measured.start as usize)
+    {
+        host.merge(&slice.host);
+        suspended_us += slice.nic.get_count("suspended_us") + slice.peers.get_count("suspended_us");
+    }
 
     let peer_lateness_us = Quantiles::from(&peer_lateness);
     let mut emulator = EmulatorSummary::new(
@@ -227,6 +234,10 @@ pub(super) fn create_report(
         ),
         peer_moves_per_second: host.get_count("peers_moved") as f64 / measured_seconds,
         page_faults_per_second: host.get_count("page_faults") as f64 / measured_seconds,
+        suspended_time_ratio: suspended_us as f64
+            / 1e6
+            / measured_seconds
+            / rig.plan.thread_count as f64,
         send_lateness_us: (&totals.send_lateness).into(),
         peer_lateness_us,
         fast_path_share: divide(
@@ -247,8 +258,8 @@ impl RigReport {
                 "the rig is the bottleneck of this measurement; lower --link-gbps, or give it more CPUs",
             ),
             (
-                self.idle_latency_us.p99 > MAX_POLLING_NOISE_US,
-                "other programs are using the CPUs, as the idle latency shows; stop them, or select idle CPUs with taskset",
+                self.idle_latency_us.p99 > MAX_POLLING_NOISE_US || self.suspended_time_ratio > MAX_SUSPENDED_TIME_RATIO,
+                "other programs or virtual machines are using the CPUs; stop them, or select idle CPUs with taskset",
             ),
         ]
         .into_iter()
@@ -306,6 +317,11 @@ impl fmt::Display for RigReport {
         writeln!(out, "  send lateness  {}", self.send_lateness_us)?;
         self.emulator.write_table(out, self.link_gbps)?;
         writeln!(out, "  peer lateness  {}", self.peer_lateness_us)?;
+        writeln!(
+            out,
+            "  without a CPU  {:.2}% of the time",
+            self.suspended_time_ratio * 100.0
+        )?;
         match self.holds {
             true => writeln!(out, "the run holds")?,
             false => writeln!(out, "the run does not hold: {}", self.violations.join("; "))?,
