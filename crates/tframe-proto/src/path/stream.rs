@@ -337,7 +337,7 @@ impl Stream {
     pub(super) fn read_record<'a: 'b, 'b>(
         &mut self,
         cursor: &mut Cursor<'a>,
-        (key, buffer): (u64, &'b mut Vec<u8>),
+        (key, buffer): (u64, Option<&'b mut Vec<u8>>),
         counters: &mut Counters,
     ) -> Result<Option<Record<'b>>, PathLoss> {
         let Some((range, bytes)) = cursor.split_record() else {
@@ -345,11 +345,11 @@ impl Stream {
         };
         let record = match &mut self.ciphers {
             None => record::verify(bytes, key, range.start),
-            Some(ciphers) => {
+            Some(ciphers) => buffer.and_then(|buffer| {
                 ciphers.opener.discard_keys_below(range.start);
                 let bytes = (bytes, sealed::STREAM_HEADER_BYTES);
                 sealed::open_record(&mut ciphers.opener, range.start, bytes, buffer)
-            }
+            }),
         };
         let Some(record) = record else {
             counters.dropped_bad_record += 1;

@@ -143,17 +143,17 @@ impl Engine {
                 .get_mut(index)
                 .and_then(|subflow| subflow.session.get_path_mut())
         {
-            let buffer = match &mut plaintext_buffer {
-                Some(buffer) => &mut **buffer,
-                None if path.is_sealed() => {
-                    return self.read_sealed_records::<IS_FAST_PATH>(now, index, cursor, recipient);
-                }
-                None => &mut Vec::new(),
-            };
+            let buffer = plaintext_buffer.as_deref_mut();
+            let has_buffer = buffer.is_some();
             let Some(mut reader) =
                 path.read_record(now, &mut cursor, buffer, &mut self.counters)?
             else {
-                break;
+                if has_buffer || !path.is_sealed() {
+                    break;
+                }
+                // A copy, so that `cursor` stays in registers.
+                let rest = Cursor { ..cursor };
+                return self.read_sealed_records::<IS_FAST_PATH>(now, index, rest, recipient);
             };
             self.counters.records_fast_path += u64::from(IS_FAST_PATH);
             self.counters.records_general_path += u64::from(!IS_FAST_PATH);

@@ -187,7 +187,7 @@ impl FlowPair {
                 .read_record(
                     now,
                     &mut cursor,
-                    (0, &mut Vec::new()),
+                    (0, Some(&mut Vec::new())),
                     PROMPT_DELAY_NS,
                     counters,
                 )
