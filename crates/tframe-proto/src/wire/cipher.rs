@@ -92,6 +92,12 @@ impl PathSecrets {
         self
     }
 
+    /// For tests: returns the suite, and the SHA-256 hash of the keying material.
+    #[doc(hidden)]
+    pub fn compute_fingerprint(&self) -> (CipherSuite, [u8; 32]) {
+        (self.settings.suite, compute_hash(&**self.bytes))
+    }
+
     /// Returns one side's ciphers for the stream and for the flow.
     pub(crate) fn into_ciphers(self, is_initiator: bool) -> [Box<Ciphers>; 2] {
         let secrets = self.bytes.as_chunks::<SECRET_BYTES>().0;
@@ -136,6 +142,11 @@ struct Key {
 /// An observer, and the hash by which it knows a key.
 type KeyObserver = (Arc<dyn SealObserver>, [u8; 32]);
 
+fn compute_hash(bytes: &[u8]) -> [u8; 32] {
+    let hash = digest::digest(&digest::SHA256, bytes);
+    hash.as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
 struct ExpansionLength;
 
 impl hkdf::KeyType for ExpansionLength {
@@ -163,11 +174,8 @@ impl Key {
         Self {
             aead: LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the length is valid")),
             iv: Zeroizing::new((iv.iter()).fold(0, |value, &byte| value << 8 | u128::from(byte))),
-            observer: settings.observer.clone().map(|observer| {
-                let hash = digest::digest(&digest::SHA256, key);
-                let hash = hash.as_ref().try_into().expect("SHA-256 has 32 bytes");
-                Box::new((observer, hash))
-            }),
+            observer: (settings.observer.clone())
+                .map(|observer| Box::new((observer, compute_hash(key)))),
         }
     }
 

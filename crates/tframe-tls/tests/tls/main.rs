@@ -1,0 +1,6 @@
+//! Credentials and exchanges with generated certificates, at fixed times.
+
+mod credentials;
+mod exchange;
+mod policy;
+mod support;

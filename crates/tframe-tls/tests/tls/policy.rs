@@ -1,0 +1,98 @@
+//! Modes, names and addresses.
+
+use tframe_tls::{Mode, Policy, PolicyError, Principal, Protection};
+
+use crate::support::{INDEX, SEARCH};
+
+fn get_principals() -> [Principal; 2] {
+    [SEARCH, INDEX].map(|text| text.parse().unwrap())
+}
+
+#[test]
+fn each_pair_of_modes_agrees_and_required_is_never_downgraded() {
+    use Protection::{Plaintext, Refused, Tls};
+    let modes = [None, Some(Mode::Permissive), Some(Mode::Required)];
+    let results = modes.map(|own| modes.map(|peer| Protection::select(own, peer.is_some())));
+    assert_eq!(
+        results,
+        [[Plaintext; 3], [Plaintext, Tls, Tls], [Refused, Tls, Tls]]
+    );
+    assert_eq!(Mode::default(), Mode::Required);
+}
+
+#[test]
+fn each_name_has_at_most_one_owner() {
+    let policy: Policy = toml::from_str(&format!(
+        r#"name_owners = {{ "shard-" = "{INDEX}", "shard-9" = "{SEARCH}", "{SEARCH}#old" = "{INDEX}" }}"#
+    ))
+    .unwrap();
+    for (name, expected) in [
+        (SEARCH.into(), [true, false]),
+        (format!("{SEARCH}#1"), [true, false]),
+        (format!("{INDEX}#{SEARCH}#1"), [false, true]),
+        (format!("{SEARCH}-2"), [false, false]),
+        (format!("{SEARCH}/1"), [false, false]),
+        (format!("{SEARCH}#old-1"), [false, true]),
+        ("shard-1".into(), [false, true]),
+        ("shard-90".into(), [true, false]),
+        ("shard".into(), [false, false]),
+    ] {
+        let results =
+            get_principals().map(|principal| policy.check_peer(&principal, Some(&name)).is_ok());
+        assert_eq!(results, expected, "{name}");
+    }
+}
+
+#[test]
+fn only_listed_principals_connect_whatever_their_name() {
+    let [search, index] = get_principals();
+    assert_eq!(Policy::default().check_peer(&index, None), Ok(()));
+    let policy: Policy = toml::from_str(&format!(r#"allowed_principals = ["{SEARCH}"]"#)).unwrap();
+    assert_eq!(policy.check_peer(&search, None), Ok(()));
+    for name in [None, Some(INDEX)] {
+        assert_eq!(
+            policy.check_peer(&index, name),
+            Err(PolicyError::NotAllowed(index.clone()))
+        );
+    }
+    let policy: Policy = toml::from_str("allowed_principals = []").unwrap();
+    assert!(policy.check_peer(&search, None).is_err());
+}
+
+#[test]
+fn the_longest_subnet_says_who_answers_at_an_address() {
+    let policy: Policy = toml::from_str(&format!(
+        r#"[expected_principals]
+        "192.0.2.0/24" = ["{SEARCH}"]
+        "192.0.2.128/25" = ["{INDEX}"]
+        "2001:db8::/32" = []"#
+    ))
+    .unwrap();
+    for (address, expected) in [
+        ("192.0.2.1", [true, false]),
+        ("::ffff:192.0.2.1", [true, false]),
+        ("192.0.2.200", [false, true]),
+        ("2001:db8::1", [false, false]),
+        ("198.51.100.1", [true, true]),
+    ] {
+        let address = address.parse().unwrap();
+        let results =
+            get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
+        assert_eq!(results, expected, "{address}");
+    }
+}
+
+#[test]
+fn a_setting_that_no_certificate_could_match_is_an_error() {
+    for (text, expected) in [
+        (r#"allowed_principals = ["*.example.org"]"#, "wildcard"),
+        (
+            r#"name_owners = { a = "spiffe://example.org/a#1" }"#,
+            "`#` or `*`",
+        ),
+        ("allowed_principal = []", "unknown field"),
+    ] {
+        let message = toml::from_str::<Policy>(text).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
