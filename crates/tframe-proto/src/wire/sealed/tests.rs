@@ -33,7 +33,7 @@ fn open_segments(
     offset: usize,
     segments: &[u8],
 ) -> Option<(usize, Vec<u8>)> {
-    let sealed_offset = run.convert_to_sealed_offset(offset);
+    let sealed_offset = run.compute_sealed_length(offset);
     let window = tag::encode(1, run.position, sealed_offset, SEGMENT_BYTES);
     let (mut resolver, mut buffer) = (OffsetResolver::default(), vec![0; segments.len()]);
     let range = run.open(opener, (window, segments), &mut resolver, |range| {
@@ -77,7 +77,7 @@ fn each_unit_has_its_known_bytes() {
             }
             _ => {
                 let run = create_run(7, position);
-                bytes = run.seal(&mut flow.sealer, 768, PLAINTEXT);
+                bytes = run.seal(&mut flow.sealer, 768, PLAINTEXT, Vec::new());
                 open_segments(&mut peer_flow.opener, run, 768, &bytes).map(|result| result.1)
             }
         };
@@ -93,7 +93,7 @@ fn each_segment_of_a_burst_opens_alone_and_only_with_its_own_message_and_offset(
     let data = Vec::from_iter((0..3 * DATA_BYTES + 1).map(|index| index as u8));
     // The third segment is the first of generation 1.
     let first_position = (1 << 32) - 500;
-    let burst = create_run(7, first_position).seal(&mut sender.sealer, 0, &data);
+    let burst = create_run(7, first_position).seal(&mut sender.sealer, 0, &data, Vec::new());
     for (index, segment) in burst.chunks(SEGMENT_BYTES).enumerate().rev() {
         let position = first_position + (index * SEGMENT_BYTES) as u64;
         let offset = index * DATA_BYTES;
