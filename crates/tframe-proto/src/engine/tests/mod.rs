@@ -6,6 +6,7 @@ mod claims;
 mod deadlines;
 mod drain_waits;
 mod fast_path;
+mod forged_headers;
 mod frame_cost;
 mod full_device;
 mod fuzz;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub(super) const SEQUENCE_OFFSET: usize = 24;
-const WINDOW_OFFSET: usize = 34;
+pub(super) const WINDOW_OFFSET: usize = 34;
 /// IPv4 and TCP without options.
 pub(super) const HEADER_BYTES: usize = 40;
 const SEGMENT_BYTES: usize = 1460;
