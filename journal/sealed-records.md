@@ -58,3 +58,34 @@ that is 8 bytes lower. Records are built before their path is known, and their d
 A handshake calls `Handshake::begin_sealing` with a `PathSecrets`. `PathSecrets::export_with` lends its
 zeroizing buffer to the TLS exporter. The type is not `Clone`, is consumed, and prints nothing. Frames that are
 already queued stay unsealed, so a TLS `Finished` and a sealed `Hello` can share a flight.
+
+## Forged headers
+
+`engine/tests/forged_headers.rs` forges one field in 0.2%, 5% or all of both sides' packets for 20 ms. Every message then
+arrived once within a second, in 240 seeds per field (simulated; 12 run as tests).
+
+- One rule had to change. A FIN meant that the peer had shut down, so a drain abandoned a live peer and its
+  messages. On a sealed path it now means that only after `Closing`.
+- Wrong guess: that a forged ACK of a lost record would block the flow for good once the window filled, because
+  nothing is left to retransmit. The timer counts its expiries without spans too, so the flow stalls and is replaced.
+- The first version of these tests passed with malformed forgeries, which the parser dropped. Each test now also
+  requires the forgery's effect on a counter.
+
+Not covered: timestamps, pings and claim answers, and forgery in the emulator.
+
+## Cost without sealing
+
+`count_instructions.py` gave 3,005 to 3,373 instructions per call for one binary on a busy machine, which cannot resolve 1%.
+So the counts are cachegrind's, of a deterministic run with 159,412 messages:
+`tframe sim --hosts 4 --engines 1 --threads 1 --workload lanmark-short --link-gbps 10 --duration-ms 50`.
+One call costs a host one send and one receive.
+
+| Instructions added per call | Send | Receive | Whole run | Of 3,005 |
+| --- | --- | --- | --- | --- |
+| One loop with a branch for the cipher | 33 | 23 | 37 | 1.2% |
+| A stored capacity, and a separate loop that has the buffer | 2 | 24 | 18 | 0.6% |
+
+The whole run also includes changed inlining in the simulator; send and receive alone are 0.9%. The gain was all on the
+send side. The separate receive loop gained nothing, and its 24 instructions are spread over a dozen source files.
+
+Sealing each burst into a new vector took 78,646 page faults in `benches/sealing.rs`, and a pooled buffer 4,548.
