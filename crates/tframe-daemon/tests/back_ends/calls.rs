@@ -1,6 +1,6 @@
 //! The semantics of calls.
 
-use tframe::{Call, Failure, Receipt, block_on};
+use tframe::{Bytes, Call, Failure, Receipt, Received, block_on};
 
 use super::*;
 
@@ -9,6 +9,10 @@ test_back_ends!(
     confirmed_reply_outlasts_its_timeout_and_its_server,
     unread_replies_fill_a_bounded_budget,
     calls_awaited_in_order_exceed_the_reply_budget,
+    dropped_request_fails_its_call,
+    abandoned_request_fails_its_call_unless_it_is_answered,
+    panic_of_a_handler_fails_only_its_call,
+    panic_in_serve_fails_only_its_call,
 );
 
 const REPLY_FAILURE: Failure = Failure {
@@ -110,4 +114,90 @@ fn calls_awaited_in_order_exceed_the_reply_budget(back_end: &BackEnd) {
     for (index, call) in calls.into_iter().enumerate() {
         assert!(call.wait().unwrap() == vec![index as u8; REPLY_BYTES]);
     }
+}
+
+fn dropped_request_fails_its_call(back_end: &BackEnd) {
+    let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
+    let call = client.call(server.get_info().address, b"").unwrap();
+    drop(server.recv_timeout(TIMEOUT).unwrap());
+    assert_eq!(call.wait(), Err(REPLY_FAILURE));
+}
+
+/// Runs `poll` until `call` has its outcome.
+fn poll_until_outcome(mut call: Call, mut poll: impl FnMut()) -> Result<Bytes, Failure> {
+    loop {
+        match call.poll_reply(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(outcome) => return outcome.map(|reply| reply.data),
+            Poll::Pending => poll(),
+        }
+    }
+}
+
+fn abandoned_request_fails_its_call_unless_it_is_answered(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    for expected in [Err(REPLY_FAILURE), Ok(Bytes::from_static(b"reply"))] {
+        let call = client.call(server.get_info().address, b"").unwrap();
+        let request = wait_for_message(&mut server);
+        if let Ok(reply) = &expected {
+            (server.reply(request.id, reply, SendOptions::default())).unwrap();
+        }
+        server.abandon_request(request.id);
+        assert_eq!(
+            poll_until_outcome(call, || _ = server.wait(Some(Duration::from_millis(1)))),
+            expected
+        );
+    }
+}
+
+struct PanickingEcho;
+
+impl Handler for PanickingEcho {
+    fn handle_message(&mut self, mut request: MessageView<'_>) {
+        assert_ne!(request.data, b"early", "injected panic");
+        (request.reply(request.get_payload(), SendOptions::default())).unwrap();
+        assert_ne!(request.data, b"late", "injected panic");
+    }
+
+    fn handle_event(&mut self, _: Event) {}
+}
+
+fn panic_of_a_handler_fails_only_its_call(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let calls = ["early", "late", "valid"].map(|request| {
+        client
+            .call(server.get_info().address, request.as_bytes())
+            .unwrap()
+    });
+    let outcomes = calls.map(|call| {
+        poll_until_outcome(call, || {
+            _ = server.wait_with(Some(Duration::from_millis(1)), &mut PanickingEcho)
+        })
+    });
+    assert_eq!(
+        outcomes,
+        [Err(REPLY_FAILURE), Ok("late".into()), Ok("valid".into())]
+    );
+}
+
+fn panic_in_serve_fails_only_its_call(back_end: &BackEnd) {
+    let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
+    let service = tower::service_fn(|request: Received| {
+        assert_ne!(request.data, "call", "injected panic");
+        async move {
+            assert_ne!(request.data, "future", "injected panic");
+            Ok(request.data)
+        }
+    });
+    let serving_handle = server.clone();
+    let thread = std::thread::spawn(move || block_on(serving_handle.serve(service, 1)));
+    let address = server.get_info().address;
+    client.send(address, b"future").unwrap().wait().unwrap();
+    let outcomes = ["call", "future", "valid"]
+        .map(|request| client.call(address, request.as_bytes()).unwrap().wait());
+    assert_eq!(
+        outcomes,
+        [Err(REPLY_FAILURE), Err(REPLY_FAILURE), Ok("valid".into())]
+    );
+    server.shut_down_blocking(TIMEOUT);
+    assert_eq!(thread.join().unwrap(), Ok(()));
 }

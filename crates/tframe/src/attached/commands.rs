@@ -221,7 +221,7 @@ fn apply_command(
         | Command::Confirm(id)
         | Command::Refuse(id)
         | Command::Renew(id)
-        | Command::ReportFailedReply(id)
+        | Command::AbandonRequest(id)
         | Command::ReportOversizedReply(id) => !engine.is_forged(*id),
         Command::Requeue(header, sender) => {
             let (short_messages, _) = engine.get_receive_usage();

@@ -12,8 +12,8 @@ use rustc_hash::FxHashSet;
 use slab::Slab;
 use tframe_proto::{MessageId, MessageKey, Nanos};
 
-use super::Received;
 use super::channel::Channel;
+use crate::interface::Command;
 use crate::read_clock;
 
 /// At this many recent cancellations the older half is evicted. Registered requests keep theirs.
@@ -23,11 +23,43 @@ const MIN_PRUNE_INTERVAL: usize = 64;
 /// Deadlines are rounded up to this, which bounds the rate of scans.
 const RESOLUTION_NS: Nanos = 1_000_000;
 
-/// Stores a request's cancellation after its eviction. A one-way message has none.
-pub(super) type Registration = Option<Arc<RegisteredRequest>>;
+/// The state of a request that its `Received` has.
+pub(super) struct Registration {
+    id: MessageId,
+    request: Arc<RegisteredRequest>,
+    /// Set once the application has the request. Dropping it without a reply then fails its call.
+    pub(super) channel: Option<Arc<Channel>>,
+}
 
-pub(super) struct RegisteredRequest {
+impl Registration {
+    /// Returns a copy whose drop does not fail the call.
+    pub(super) fn clone_passive(&self) -> Self {
+        Self {
+            id: self.id,
+            request: self.request.clone(),
+            channel: None,
+        }
+    }
+
+    pub(super) fn mark_answered(&self) {
+        self.request.is_answered.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        if let Some(channel) = &self.channel
+            && !self.request.is_answered.load(Ordering::Relaxed)
+        {
+            channel.push(Command::AbandonRequest(self.id));
+        }
+    }
+}
+
+/// Stores a request's cancellation after its eviction.
+struct RegisteredRequest {
     key: MessageKey,
+    is_answered: AtomicBool,
     /// As of the last eviction. Accessed under the lock of the `State`.
     is_cancelled: AtomicBool,
 }
@@ -35,7 +67,7 @@ pub(super) struct RegisteredRequest {
 type RegistrationList = CachePadded<Mutex<Vec<Weak<RegisteredRequest>>>>;
 
 struct Watcher {
-    request: Registration,
+    request: Option<Arc<RegisteredRequest>>,
     deadline: Nanos,
     waker: Option<Waker>,
 }
@@ -54,10 +86,10 @@ impl State {
         request.is_cancelled.load(Ordering::Relaxed) || self.cancelled.contains(&request.key)
     }
 
-    fn has_ended(&self, now: Nanos, request: &Registration, deadline: Nanos) -> bool {
+    fn has_ended(&self, now: Nanos, request: Option<&RegisteredRequest>, deadline: Nanos) -> bool {
         self.is_closed
             || now >= deadline
-            || (request.as_ref()).is_some_and(|request| self.is_cancelled(request))
+            || request.is_some_and(|request| self.is_cancelled(request))
     }
 }
 
@@ -79,13 +111,10 @@ impl Cancellations {
         }
     }
 
-    pub(super) fn register_request(
-        &self,
-        engine_index: usize,
-        request: MessageId,
-    ) -> Arc<RegisteredRequest> {
+    pub(super) fn register_request(&self, engine_index: usize, request: MessageId) -> Registration {
         let registration = Arc::new(RegisteredRequest {
             key: request.get_key(),
+            is_answered: AtomicBool::new(false),
             is_cancelled: AtomicBool::new(false),
         });
         let mut entries = self.registrations[engine_index].lock();
@@ -93,7 +122,11 @@ impl Cancellations {
             prune_registrations(&mut entries);
         }
         entries.push(Arc::downgrade(&registration));
-        registration
+        Registration {
+            id: request,
+            request: registration,
+            channel: None,
+        }
     }
 
     pub(super) fn release_idle_memory(&self, engine_index: usize) {
@@ -116,7 +149,8 @@ impl Cancellations {
         self.next_deadline.load(Ordering::Acquire)
     }
 
-    pub(super) fn has_ended(&self, request: &Registration, deadline: Nanos) -> bool {
+    pub(super) fn has_ended(&self, registration: Option<&Registration>, deadline: Nanos) -> bool {
+        let request = registration.map(|registration| &*registration.request);
         self.state.lock().has_ended(read_clock(), request, deadline)
     }
 
@@ -140,7 +174,7 @@ impl Cancellations {
         let mut wakers = Vec::new();
         let mut next_deadline = Nanos::MAX;
         for (_, watcher) in &mut watchers {
-            if state.has_ended(now, &watcher.request, watcher.deadline) {
+            if state.has_ended(now, watcher.request.as_deref(), watcher.deadline) {
                 wakers.extend(watcher.waker.take());
             } else {
                 next_deadline = next_deadline.min(round_deadline(watcher.deadline));
@@ -152,17 +186,17 @@ impl Cancellations {
         wakers.into_iter().for_each(Waker::wake);
     }
 
-    /// Returns a future that completes when `request` has ended. `timer_channel` is engine 0's.
+    /// Returns a future that completes at `deadline`, or when the request is cancelled. `timer_channel` is engine 0's.
     pub(super) fn watch<'a>(
         &'a self,
         timer_channel: &'a Channel,
-        request: &Received,
+        registration: Option<&Registration>,
         deadline: Nanos,
     ) -> Watch<'a> {
         Watch {
             cancellations: self,
             timer_channel,
-            request: request.registration.clone(),
+            request: registration.map(|registration| registration.request.clone()),
             deadline,
             index: None,
         }
@@ -186,7 +220,7 @@ fn round_deadline(deadline: Nanos) -> Nanos {
 pub(super) struct Watch<'a> {
     cancellations: &'a Cancellations,
     timer_channel: &'a Channel,
-    request: Registration,
+    request: Option<Arc<RegisteredRequest>>,
     deadline: Nanos,
     index: Option<usize>,
 }
@@ -203,7 +237,7 @@ impl Future for Watch<'_> {
             ..
         } = *self;
         let mut state = cancellations.state.lock();
-        if state.has_ended(read_clock(), request, deadline) {
+        if state.has_ended(read_clock(), request.as_deref(), deadline) {
             return Poll::Ready(());
         }
         let index = *index.get_or_insert_with(|| {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tframe_proto::{MessageKind, Nanos, Payload, PeerId, PeerIdentity};
+use tframe_proto::{MessageKind, Nanos, Payload, PeerId, PeerIdentity, SendError};
 
 use super::cancellation::Registration;
 use super::slots::Slots;
@@ -19,6 +19,8 @@ use crate::{MessageId, read_clock};
 const MAX_OVERTAKE_COUNT: usize = 4;
 
 /// A one-way message or a request, complete and checked.
+///
+/// Dropping a request without a reply fails its call as `ReplyFailed`.
 pub struct Received {
     /// The payload. Short messages share 16 KiB buffers, so copy one that is kept for long.
     pub data: Bytes,
@@ -26,7 +28,7 @@ pub struct Received {
     pub from: Arc<PeerIdentity>,
     pub(super) header: MessageHeader,
     pub(super) engine_index: usize,
-    pub(super) registration: Registration,
+    pub(super) registration: Option<Registration>,
 }
 
 impl std::fmt::Debug for Received {
@@ -57,6 +59,15 @@ impl Received {
         Some(Duration::from_nanos(
             self.get_deadline()?.saturating_sub(read_clock()),
         ))
+    }
+
+    /// Records that the engine ends the call, with a reply or as too large.
+    pub(super) fn record_reply<T>(&self, result: &Result<T, SendError>) {
+        if let (Some(registration), Ok(_) | Err(SendError::TooLarge { .. })) =
+            (&self.registration, result)
+        {
+            registration.mark_answered();
+        }
     }
 
     pub(super) fn get_deadline(&self) -> Option<Nanos> {

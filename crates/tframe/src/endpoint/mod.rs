@@ -292,15 +292,17 @@ impl Endpoint {
     ) -> Result<Receipt, SendError> {
         let channel = self.get_shared().get_receiving_channel(request);
         let target = Target::Peer(request.get_peer());
-        self.submit_to(
+        let result = self.submit_to(
             channel,
             Operation::Reply(request.header.id),
             target,
             payload.into(),
             None,
-        )
-        .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
-        .map(Receipt)
+        );
+        request.record_reply(&result);
+        result
+            .inspect_err(|&error| self.get_shared().monitor.count_refusal(error))
+            .map(Receipt)
     }
 
     /// Like [`send`](Self::send), but waits while the queue is full. Cancellation-safe.
@@ -340,9 +342,11 @@ impl Endpoint {
             Operation::Reply(request.header.id),
             Target::Peer(request.get_peer()),
         );
-        self.submit_when_ready(channel, operation, target, payload.into())
-            .await
-            .map(Receipt)
+        let result = self
+            .submit_when_ready(channel, operation, target, payload.into())
+            .await;
+        request.record_reply(&result);
+        result.map(Receipt)
     }
 
     fn submit(
@@ -487,7 +491,7 @@ impl Endpoint {
         self.get_shared()
             .notifications
             .cancellations
-            .has_ended(&request.registration, deadline)
+            .has_ended(request.registration.as_ref(), deadline)
     }
 
     /// Completes when [`is_cancelled`](Self::is_cancelled) becomes true.
@@ -497,10 +501,11 @@ impl Endpoint {
     ) -> impl Future<Output = ()> + Unpin + use<'a> {
         let shared = self.get_shared();
         let deadline = request.get_deadline().unwrap_or(Nanos::MAX);
-        shared
-            .notifications
-            .cancellations
-            .watch(&shared.channels[0], request, deadline)
+        shared.notifications.cancellations.watch(
+            &shared.channels[0],
+            request.registration.as_ref(),
+            deadline,
+        )
     }
 
     /// Starts to drain at once, and returns a future that completes when the engines have stopped.

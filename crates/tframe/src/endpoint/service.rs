@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
@@ -165,7 +166,8 @@ impl Endpoint {
     /// Passes received messages to `service`, at most `concurrency` at a time, and replies to each
     /// request with its response, until the endpoint has shut down.
     ///
-    /// A handler is dropped when its caller cancels or its deadline passes. The response to a
+    /// A handler is dropped when its caller cancels or its deadline passes. One that panics fails
+    /// only its own call, as `ReplyFailed`. The response to a
     /// one-way message is discarded. The protocol has no error replies, so the service encodes its
     /// errors in the response. To use several cores, run `serve` in several tasks.
     ///
@@ -224,14 +226,20 @@ impl Endpoint {
                 .await
             };
             let Some(message) = message else { continue };
-            let Some(message) = message else { break };
-            let request = message.is_request().then(|| Received {
-                data: Bytes::new(),
-                from: message.from.clone(),
-                registration: message.registration.clone(),
-                ..message
+            let Some(mut message) = message else { break };
+            // The service may drop its message before it has a response.
+            let request = message.registration.take().map(|registration| {
+                message.registration = Some(registration.clone_passive());
+                Received {
+                    data: Bytes::new(),
+                    from: message.from.clone(),
+                    registration: Some(registration),
+                    ..message
+                }
             });
-            handlers.push(self.run_handler(request, service.call(message)));
+            if let Ok(handler) = catch_unwind(AssertUnwindSafe(|| service.call(message))) {
+                handlers.push(self.run_handler(request, handler));
+            }
         }
         // Handlers of one-way messages run to their end.
         while handlers.next().await.is_some() {}
@@ -247,13 +255,14 @@ impl Endpoint {
         request: Option<Received>,
         handler: impl Future<Output = Result<R, Infallible>>,
     ) -> Option<(Received, Bytes)> {
+        let handler = AssertUnwindSafe(handler.map(|Ok(response)| response.into())).catch_unwind();
         let Some(request) = request else {
-            let Ok(_) = handler.await;
+            _ = handler.await;
             return None;
         };
         match select(pin!(handler), self.wait_for_cancellation(&request)).await {
-            Either::Left((Ok(response), _)) => Some((request, response.into())),
-            Either::Right(_) => None,
+            Either::Left((Ok(response), _)) => Some((request, response)),
+            _ => None,
         }
     }
 

@@ -140,6 +140,16 @@ impl Shared {
     /// Dequeues from the channels in rotation.
     #[inline]
     pub(super) fn pop_message(&self, is_confirmed: bool) -> Option<Received> {
+        let mut message = self.pop_unowned_message(is_confirmed)?;
+        if let Some(registration) = &mut message.registration {
+            registration.channel = Some(self.channels[message.engine_index].clone());
+        }
+        Some(message)
+    }
+
+    /// Like `pop_message`, but dropping the result fails no call.
+    #[inline]
+    fn pop_unowned_message(&self, is_confirmed: bool) -> Option<Received> {
         let start = self.next_channel.load(Ordering::Relaxed);
         let (earlier, later) = self.channels.split_at(start);
         let message = later
@@ -163,7 +173,9 @@ impl Shared {
 
     /// Refuses a batch of the messages that no handle is left to dequeue.
     pub(super) fn refuse_messages(&self) {
-        for message in std::iter::from_fn(|| self.pop_message(false)).take(REFUSAL_BATCH_LENGTH) {
+        for message in
+            std::iter::from_fn(|| self.pop_unowned_message(false)).take(REFUSAL_BATCH_LENGTH)
+        {
             self.channels[message.engine_index].push(Command::Refuse(message.header.id));
         }
     }

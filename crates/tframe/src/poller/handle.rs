@@ -5,8 +5,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use tframe_proto::{
-    Counters, Destination, Event, Handler, Message, MessageId, Nanos, Payload, SendError,
-    SendOptions,
+    Counters, Destination, Event, GuardedHandler, Handler, Message, MessageId, Nanos, Payload,
+    SendError, SendOptions,
 };
 
 use super::EmbeddedPoller;
@@ -140,13 +140,36 @@ impl Poller {
     /// After 300 ms, it also waits that long for their handshakes and long messages.
     #[inline]
     pub fn poll_with(&mut self, handler: &mut impl Handler) -> bool {
-        dispatch!(&mut self.0, poll_with(handler))
+        self.run_guarded(handler, |kind, handler| dispatch!(kind, poll_with(handler)))
     }
 
     /// Like [`wait`](Self::wait), and passes every event to `handler`.
     #[inline]
     pub fn wait_with(&mut self, timeout: Option<Duration>, handler: &mut impl Handler) -> bool {
-        dispatch!(&mut self.0, wait_with(timeout, handler))
+        self.run_guarded(handler, |kind, handler| {
+            dispatch!(kind, wait_with(timeout, handler))
+        })
+    }
+
+    /// Calls `run`, and fails the calls for which `handler` has panicked.
+    #[inline(always)]
+    fn run_guarded<H: Handler>(
+        &mut self,
+        handler: &mut H,
+        run: impl FnOnce(&mut PollerKind, &mut GuardedHandler<'_, H>) -> bool,
+    ) -> bool {
+        let mut failed_requests = Vec::new();
+        let is_busy = run(
+            &mut self.0,
+            &mut GuardedHandler {
+                handler,
+                failed_requests: &mut failed_requests,
+            },
+        );
+        for request in failed_requests {
+            self.abandon_request(request);
+        }
+        is_busy
     }
 
     /// Transmits queued sends, replies and receipts now. Under overload some wait for the next call.
@@ -240,6 +263,12 @@ impl Poller {
         options: SendOptions,
     ) -> Result<(), SendError> {
         self.begin_batch().reply(request, payload, options)
+    }
+
+    /// Fails the call of a request that will get no reply, as `ReplyFailed`. Otherwise its caller waits for
+    /// its timeout. It has no effect on a request that has been answered.
+    pub fn abandon_request(&mut self, request: MessageId) {
+        dispatch!(&mut self.0, abandon_request(request))
     }
 
     /// Like [`send`](Self::send), but the receiving engine confirms and discards the message. Its

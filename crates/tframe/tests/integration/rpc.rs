@@ -94,7 +94,7 @@ fn restart_fails_calls_and_is_reported() {
     } = connect_in_memory(&network, &Config::default());
     let mut changes = client.subscribe_to_peers();
     let call = client.call(address, b"").unwrap();
-    server.recv_timeout(TIMEOUT).unwrap();
+    let _request = server.recv_timeout(TIMEOUT).unwrap();
     network.set_connected(address.ip(), false);
     drop(server);
     network.set_connected(address.ip(), true);

@@ -118,11 +118,9 @@ fn engine_panic_gives_every_open_call_its_outcome() {
         let servers = [(); 8].map(|()| bind_in_memory(&network, "192.0.2.2:0", &Config::default()));
         let addresses = servers.each_ref().map(|server| server.get_info().address);
         let calls = addresses.map(|address| client.call(address, b"open").unwrap());
-        assert!(
-            servers
-                .iter()
-                .all(|server| block_on(server.recv_deferred()).is_some())
-        );
+        let _requests = servers
+            .each_ref()
+            .map(|server| block_on(server.recv_deferred()).unwrap());
         let payload = tframe::Bytes::from_owner(PanickingPayload(vec![0; 100_000]));
         client.send(addresses[0], &payload).unwrap();
         drop(payload);

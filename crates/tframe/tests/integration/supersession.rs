@@ -68,7 +68,7 @@ fn superseded_endpoint_fails_every_send_and_dequeues_nothing() {
         let (_listener, silent_address) = bind_silent_peer();
         let unsent = predecessor.send(silent_address, b"unsent").unwrap();
         let unanswered = predecessor.call(other.address, b"unanswered").unwrap();
-        other.server.recv_timeout(TIMEOUT).unwrap();
+        let _unanswered_request = other.server.recv_timeout(TIMEOUT).unwrap();
         let caller = Pair::new(other.server.clone(), predecessor.clone());
         let _call = caller.client.call(caller.address, b"dequeued").unwrap();
         let request = predecessor.recv_timeout(TIMEOUT).unwrap();

@@ -1,6 +1,8 @@
 //! Delivery by callback. A short message is lent from its packet, with no copy and no queue.
 
+use std::cell::Cell;
 use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use bytes::Bytes;
 
@@ -13,7 +15,7 @@ use crate::{
 ///
 /// The engine does nothing else while a method runs, so hand slow work to another thread.
 pub trait Handler {
-    /// Receives a message.
+    /// Receives a message. A panic for a request fails only that call, unless it has its reply.
     fn handle_message(&mut self, message: MessageView<'_>);
 
     /// Receives any event other than [`Event::Message`].
@@ -63,6 +65,58 @@ impl Handler for Infallible {
 
     fn handle_event(&mut self, _: Event) {
         match *self {}
+    }
+}
+
+thread_local! {
+    /// Whether the current panic comes from an engine, whose state may then be inconsistent.
+    static HAS_ENGINE_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Is dropped only by a panic.
+struct EnginePanicMarker;
+
+impl Drop for EnginePanicMarker {
+    fn drop(&mut self) {
+        HAS_ENGINE_PANICKED.set(true);
+    }
+}
+
+/// Keeps the panic of an application's handler for a request from reaching the engine.
+#[doc(hidden)]
+pub struct GuardedHandler<'a, H> {
+    /// The application's handler.
+    pub handler: &'a mut H,
+    /// The requests for which it has panicked.
+    pub failed_requests: &'a mut Vec<MessageId>,
+}
+
+impl<H: Handler> Handler for GuardedHandler<'_, H> {
+    #[inline(always)]
+    fn handle_message(&mut self, message: MessageView<'_>) {
+        let (id, is_request) = (
+            message.id,
+            matches!(message.kind, MessageKind::Request { .. }),
+        );
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(
+            #[inline(always)]
+            || self.handler.handle_message(message),
+        )) {
+            if HAS_ENGINE_PANICKED.take() || !is_request {
+                resume_unwind(panic);
+            }
+            self.failed_requests.push(id);
+        }
+    }
+
+    #[inline(always)]
+    fn handle_event(&mut self, event: Event) {
+        self.handler.handle_event(event);
+    }
+
+    #[inline(always)]
+    fn defers_receipts(&self) -> bool {
+        self.handler.defers_receipts()
     }
 }
 
@@ -186,10 +240,13 @@ impl<'a> MessageView<'a> {
         options.timeout_ns = options
             .timeout_ns
             .saturating_add(time.saturating_sub(self.now));
-        match &mut self.origin {
+        let marker = EnginePanicMarker;
+        let result = match &mut self.origin {
             Origin::Engine(engine) => engine.reply(self.now, self.id, payload.into(), options),
             Origin::Remote(replier) => replier.reply(self.now, self.id, payload.into(), options),
-        }
+        };
+        std::mem::forget(marker);
+        result
     }
 }
 

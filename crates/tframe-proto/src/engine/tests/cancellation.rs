@@ -91,7 +91,7 @@ fn failed_replies_beyond_the_control_queue_end_their_calls() {
     let session = &mut pair.engines[1].data.subflows.mark_ready(0).unwrap().session;
     (0..20_000).for_each(|_| session.push_control(Frame::Padding));
     for request in list_requests(&pair) {
-        pair.engines[1].report_failed_reply(pair.now, request);
+        pair.engines[1].abandon_request(pair.now, request);
     }
     pair.run(SECOND);
     assert_eq!(
