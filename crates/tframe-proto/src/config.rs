@@ -58,8 +58,8 @@ pub struct Config {
     pub max_burst_bytes: usize,
     /// The link that the endpoint is attached to. Endpoints on one link share clones of it.
     pub link: Link,
-    /// Reads the clock for a [`Handler`](crate::Handler)'s reply, which may come long after the `now` of its
-    /// message. The default returns 0, for a handler that takes no time.
+    /// Reads the clock for the last check of a reply, which may follow a pause in the middle of a pass. The
+    /// default returns 0, for a driver that is never paused there.
     pub read_clock: fn() -> crate::Nanos,
     /// The buffers of records and long messages. Endpoints in one process may share clones of it.
     pub buffer_pool: BufferPool,

@@ -214,18 +214,30 @@ fn sends_that_expired_during_a_pause_refuse_no_waiting_send() {
 #[test]
 fn reply_that_the_client_refuses_during_a_pause_fails_its_call() {
     let (mut worker, client, peer) = attach_with_small_budget();
-    let calls = [(); 5].map(|()| peer.call(client.get_info().address, b"").unwrap());
-    let requests = run_during(&mut worker, || {
-        [(); 5].map(|()| client.recv_timeout(TIMEOUT).unwrap())
+    // The first four replies expire in the daemon's queue, where they keep their capacity.
+    let short_timeout = Duration::from_secs(2);
+    let calls = run_during(&mut worker, || {
+        [
+            short_timeout,
+            short_timeout,
+            short_timeout,
+            short_timeout,
+            TIMEOUT,
+        ]
+        .map(|timeout| {
+            let call = peer
+                .with_timeout(timeout)
+                .call(client.get_info().address, b"")
+                .unwrap();
+            (call, client.recv_timeout(TIMEOUT).unwrap())
+        })
     });
-    let expiring = client.with_timeout(Duration::from_millis(10));
-    let failures =
-        requests.map(|request| expiring.reply(&request, b"").unwrap().wait().unwrap_err());
+    let failures = (calls.each_ref())
+        .map(|(_, request)| client.reply(request, b"").unwrap().wait().unwrap_err());
     assert_eq!(failures[4].reason, FailureReason::Backpressure);
+    let [.., (call, _request)] = calls;
     run_during(&mut worker, || {
-        for call in calls {
-            assert_eq!(call.wait().unwrap_err().reason, FailureReason::ReplyFailed);
-        }
+        assert_eq!(call.wait().unwrap_err().reason, FailureReason::ReplyFailed)
     });
 }
 
@@ -258,7 +270,7 @@ fn replies_that_await_a_lease_renewal_take_no_send_capacity() {
 }
 
 #[test]
-fn reply_that_expires_in_the_command_queue_fails_its_call() {
+fn reply_expires_in_the_command_queue_with_its_call() {
     let config = Config::default();
     let mut worker = Worker::new(0, mpsc::channel().1, &config).unwrap();
     let packets = Arc::new(PacketQueue::new(0, worker.signal.clone()));
@@ -274,16 +286,16 @@ fn reply_that_expires_in_the_command_queue_fails_its_call() {
     let build_options = |tag, timeout_ns| SendOptions { tag, timeout_ns };
     let address = poller.get_info().address;
     poller
-        .call(address, b"request", build_options(1, 20_000_000_000))
+        .call(address, b"request", build_options(1, 2_000_000_000))
         .unwrap();
     let Event::Message(request) = wait_for_event(&mut poller) else {
         panic!("expected the request");
     };
     poller
-        .reply(request.id, b"reply", build_options(2, 1_000_000))
+        .reply(request.id, b"reply", build_options(2, 20_000_000_000))
         .unwrap();
     poller.flush();
-    std::thread::sleep(std::time::Duration::from_millis(2));
+    std::thread::sleep(Duration::from_millis(2100));
     let mut failures = [(); 2].map(|()| match wait_for_event(&mut poller) {
         Event::Failed { tag, reason, .. } => (tag, reason),
         event => panic!("expected a failure, got {event:?}"),
@@ -291,7 +303,7 @@ fn reply_that_expires_in_the_command_queue_fails_its_call() {
     failures.sort_by_key(|failure| failure.0);
     assert_eq!(
         failures,
-        [(1, FailureReason::ReplyFailed), (2, FailureReason::Timeout)]
+        [(1, FailureReason::Timeout), (2, FailureReason::Timeout)]
     );
 }
 

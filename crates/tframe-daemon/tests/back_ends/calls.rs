@@ -1,6 +1,6 @@
 //! The semantics of calls.
 
-use tframe::{Bytes, Call, Failure, Receipt, Received, block_on};
+use tframe::{Bytes, Call, Failure, Receipt, Received, SendError, block_on};
 
 use super::*;
 
@@ -13,6 +13,8 @@ test_back_ends!(
     abandoned_request_fails_its_call_unless_it_is_answered,
     panic_of_a_handler_fails_only_its_call,
     panic_in_serve_fails_only_its_call,
+    reply_has_the_deadline_of_its_call,
+    timeout_ends_the_wait_for_capacity,
 );
 
 const REPLY_FAILURE: Failure = Failure {
@@ -200,4 +202,61 @@ fn panic_in_serve_fails_only_its_call(back_end: &BackEnd) {
     );
     server.shut_down_blocking(TIMEOUT);
     assert_eq!(thread.join().unwrap(), Ok(()));
+}
+
+fn reply_has_the_deadline_of_its_call(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let call = client.call(server.get_info().address, b"").unwrap();
+    let request = wait_for_message(&mut server);
+    let options = SendOptions {
+        tag: 0,
+        timeout_ns: 0,
+    };
+    (server.reply(request.id, &vec![7; REPLY_BYTES][..], options)).unwrap();
+    assert!(matches!(
+        wait_for_event(&mut server),
+        Event::Confirmed { .. }
+    ));
+    assert_eq!(call.wait().unwrap().len(), REPLY_BYTES);
+
+    let call = client.call(client.get_info().address, b"").unwrap();
+    let request = client.recv_timeout(TIMEOUT).unwrap();
+    (client
+        .with_timeout(Duration::ZERO)
+        .reply(&request, b"reply"))
+    .unwrap();
+    assert_eq!(call.wait().unwrap(), "reply");
+}
+
+fn timeout_ends_the_wait_for_capacity(back_end: &BackEnd) {
+    let mut config = Config::default();
+    config.limits.short_messages_per_peer = 1;
+    let client = Endpoint::start(vec![back_end.bind_poller_with(config)]).unwrap();
+    let server = back_end.bind_endpoint();
+    let (address, timeout) = (server.get_info().address, Duration::from_millis(100));
+    let open_call = client.with_timeout(TIMEOUT).call(address, b"").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+
+    let (brief_client, start) = (client.with_timeout(timeout), Instant::now());
+    let errors = [
+        block_on(brief_client.call_when_ready(address, b"")).err(),
+        block_on(brief_client.send_when_ready(address, b"")).err(),
+    ];
+    assert_eq!(errors, [Some(SendError::Timeout); 2]);
+    let outcome = block_on(tower::Service::call(
+        &mut brief_client.create_client(address),
+        Bytes::new(),
+    ));
+    assert_eq!(outcome, Err(SendError::Timeout.into()));
+    assert!(start.elapsed() >= 3 * timeout);
+
+    // A call that has waited gets only the rest of its timeout.
+    let client = client.with_timeout(TIMEOUT);
+    let mut waiting_call = Box::pin(client.call_when_ready(address, b""));
+    assert!(is_pending(&mut waiting_call));
+    sleep(5 * timeout);
+    drop((request, open_call));
+    let _call = block_on(waiting_call).unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    assert!(request.get_remaining_time().unwrap() < TIMEOUT - 2 * timeout);
 }

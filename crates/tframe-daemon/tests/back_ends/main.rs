@@ -121,7 +121,6 @@ mod calls;
 test_back_ends!(
     receipts_of_a_batch_leave_after_its_return,
     delivery_time_follows_the_handlers_of_earlier_requests,
-    reply_timeout_excludes_the_work_of_its_handler,
     message_of_another_endpoint_completes_no_send,
     start_refuses_a_poller_with_an_undequeued_outcome,
     reply_is_not_delivered_after_the_timeout_of_its_call,
@@ -495,51 +494,6 @@ fn futures_complete_if_polled_later_than_a_lease_after_each_wake_up(back_end: &B
         }
     }
     panic!("reply = {reply:?}, message = {message:?}");
-}
-
-/// Replies after more than the reply's timeout, and records the time from the reply to a failure.
-#[derive(Default)]
-struct LateReplier {
-    reply_time: Option<Instant>,
-    failure_delay: Option<Duration>,
-    has_outcome: bool,
-}
-
-const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
-
-impl Handler for LateReplier {
-    fn handle_message(&mut self, mut request: MessageView<'_>) {
-        sleep(REPLY_TIMEOUT);
-        self.reply_time = Some(Instant::now());
-        let options = SendOptions {
-            tag: 1,
-            timeout_ns: REPLY_TIMEOUT.as_nanos() as Nanos,
-        };
-        request.reply(b"reply", options).unwrap();
-    }
-
-    fn handle_event(&mut self, event: Event) {
-        if let Event::Failed { .. } = event {
-            self.failure_delay = self.reply_time.map(|time| time.elapsed());
-        }
-        self.has_outcome |= matches!(event, Event::Confirmed { .. } | Event::Failed { .. });
-    }
-}
-
-fn reply_timeout_excludes_the_work_of_its_handler(back_end: &BackEnd) {
-    let (caller, mut server) = back_end.connect_to_poller();
-    let mut call = caller.call(server.get_info().address, b"request").unwrap();
-    let (mut handler, mut is_call_open) = (LateReplier::default(), true);
-    while !handler.has_outcome {
-        server.wait_with(Some(Duration::from_millis(1)), &mut handler);
-        is_call_open = is_call_open && is_pending(&mut call);
-    }
-    // On a busy machine the reply can fail at or shortly before its timeout.
-    let delay = handler.failure_delay;
-    assert!(
-        delay.is_none_or(|delay| delay > REPLY_TIMEOUT / 2),
-        "{delay:?}"
-    );
 }
 
 fn poller_that_sleeps_past_a_stall_connects_and_gets_a_long_message(back_end: &BackEnd) {

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use futures_util::future::select;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tframe_proto::{Destination, Limits, Nanos, Payload, SendError, SendOptions};
 
@@ -180,7 +181,7 @@ impl Endpoint {
         .await
     }
 
-    /// Returns a clone whose sends, calls and replies fail after `timeout` instead of 5 s.
+    /// Returns a clone whose sends and calls fail after `timeout` instead of 5 s. A reply has its call's deadline.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout_ns: convert_to_nanos(timeout),
@@ -298,6 +299,7 @@ impl Endpoint {
             target,
             payload.into(),
             None,
+            self.timeout_ns,
         );
         request.record_reply(&result);
         result
@@ -305,7 +307,8 @@ impl Endpoint {
             .map(Receipt)
     }
 
-    /// Like [`send`](Self::send), but waits while the queue is full. Cancellation-safe.
+    /// Like [`send`](Self::send), but waits while the queue is full. The timeout covers that wait, and
+    /// ends it with [`SendError::Timeout`]. Cancellation-safe.
     pub async fn send_when_ready<'a>(
         &self,
         destination: impl Into<Destination<'a>>,
@@ -318,7 +321,8 @@ impl Endpoint {
             .map(Receipt)
     }
 
-    /// Like [`call`](Self::call), but waits while the queue is full. Cancellation-safe.
+    /// Like [`call`](Self::call), but waits while the queue is full. The timeout covers that wait, and
+    /// ends it with [`SendError::Timeout`]. Cancellation-safe.
     pub async fn call_when_ready<'a>(
         &self,
         destination: impl Into<Destination<'a>>,
@@ -331,7 +335,8 @@ impl Endpoint {
             .map(Call)
     }
 
-    /// Like [`reply`](Self::reply), but waits while the queue is full. Cancellation-safe.
+    /// Like [`reply`](Self::reply), but waits while the queue is full. If the call's deadline ends that
+    /// wait, the [`Receipt`] reports it. Cancellation-safe.
     pub async fn reply_when_ready<'a>(
         &self,
         request: &Received,
@@ -342,9 +347,17 @@ impl Endpoint {
             Operation::Reply(request.header.id),
             Target::Peer(request.get_peer()),
         );
-        let result = self
+        let result = match self
             .submit_when_ready(channel, operation, target, payload.into())
-            .await;
+            .await
+        {
+            // A slow caller must not end a server's loop.
+            Err(SendError::Timeout) => Ok(Ticket::new(
+                channel.clone(),
+                channel.insert_expired_reply(request.header.id),
+            )),
+            result => result,
+        };
         request.record_reply(&result);
         result.map(Receipt)
     }
@@ -361,6 +374,7 @@ impl Endpoint {
             target,
             payload,
             None,
+            self.timeout_ns,
         )
     }
 
@@ -371,12 +385,13 @@ impl Endpoint {
         target: Target,
         payload: Payload<'_>,
         waiter: Option<&CapacityWaiter>,
+        timeout_ns: Nanos,
     ) -> Result<Ticket, SendError> {
         let result = channel.submit(
             operation,
             target,
             payload,
-            self.timeout_ns,
+            timeout_ns,
             self.is_fail_fast,
             waiter.map(|waiter| waiter.number),
         );
@@ -395,16 +410,45 @@ impl Endpoint {
     ) -> Result<Ticket, SendError> {
         let charge = Charge::new(operation, payload.as_slice().len());
         let waiter = CapacityWaiter::new(channel, &target, charge);
-        retry_on_event(&channel.capacity, || {
-            match self.submit_to(channel, operation, target.clone(), payload, waiter.as_ref()) {
-                Err(SendError::Backpressure) => {
-                    channel.begin_wait(false);
-                    None
-                }
-                result => Some(result),
-            }
+        let submit = |timeout_ns| {
+            self.submit_to(
+                channel,
+                operation,
+                target.clone(),
+                payload,
+                waiter.as_ref(),
+                timeout_ns,
+            )
+        };
+        match submit(self.timeout_ns) {
+            Err(SendError::Backpressure) => {}
+            result => return result,
+        }
+        let deadline = operation.compute_deadline(read_clock(), self.timeout_ns);
+        self.wait_for_capacity(channel, deadline, || {
+            submit(compute_remaining_time(deadline)?)
         })
         .await
+    }
+
+    /// Repeats `submit` until it is not refused for backpressure. It must fail after `deadline`.
+    async fn wait_for_capacity<T>(
+        &self,
+        channel: &Channel,
+        deadline: Nanos,
+        mut submit: impl FnMut() -> Result<T, SendError>,
+    ) -> Result<T, SendError> {
+        let shared = self.get_shared();
+        let mut timer =
+            (shared.notifications.cancellations).watch(&shared.channels[0], None, deadline);
+        loop {
+            let listener = channel.capacity.listen();
+            match submit() {
+                Err(SendError::Backpressure) => channel.begin_wait(false),
+                result => return result,
+            }
+            select(listener, &mut timer).await;
+        }
     }
 
     /// Waits for a one-way message or a request, and sends its receipt. Returns `None` once the
@@ -523,6 +567,10 @@ impl Endpoint {
     pub fn shut_down_blocking(&self, timeout: Duration) {
         block_on(self.shut_down(timeout));
     }
+}
+
+fn compute_remaining_time(deadline: Nanos) -> Result<Nanos, SendError> {
+    deadline.checked_sub(read_clock()).ok_or(SendError::Timeout)
 }
 
 /// Calls `attempt` until it returns a value, waiting for a notification of `event` in between.

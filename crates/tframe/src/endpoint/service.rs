@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, Either, FutureExt, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tframe_proto::{Destination, Payload, SendError};
+use tframe_proto::{Destination, Nanos, Payload, SendError};
 use tower_service::Service;
 
 use super::channel::{CapacityWaiter, Channel};
-use super::{Call, Endpoint, Failure, Received, retry_on_event};
+use super::{Call, Endpoint, Failure, Received, compute_remaining_time};
 use crate::interface::{Operation, Target};
+use crate::read_clock;
 use crate::sends::Charge;
 
 /// How many replies may wait for capacity in `serve`, as a multiple of its concurrency.
@@ -24,7 +25,7 @@ const WAITING_REPLY_RATIO: usize = 16;
 
 /// A [`Service`] that calls one destination.
 ///
-/// `poll_ready` waits until a short request fits the queue. A request that does not fit waits for capacity, and
+/// `poll_ready` waits until a short request fits the queue. A request that does not fit waits for capacity within its timeout, and
 /// the service is not ready meanwhile. A retry layer should repeat only failures whose delivery is `no`.
 #[derive(Debug)]
 pub struct Client {
@@ -40,6 +41,7 @@ struct WaitingCall {
     endpoint: Endpoint,
     channel: Arc<Channel>,
     target: Target,
+    deadline: Nanos,
     state: Mutex<CallState>,
 }
 
@@ -55,13 +57,17 @@ impl WaitingCall {
         let mut state = self.state.lock();
         if let CallState::Unsent(request, waiter) = &*state {
             let (target, payload) = (self.target.clone(), Payload::Shared(request));
-            match (self.endpoint).submit_to(
-                &self.channel,
-                Operation::CallWhenReady,
-                target,
-                payload,
-                waiter.as_ref(),
-            ) {
+            let result = compute_remaining_time(self.deadline).and_then(|timeout_ns| {
+                (self.endpoint).submit_to(
+                    &self.channel,
+                    Operation::CallWhenReady,
+                    target,
+                    payload,
+                    waiter.as_ref(),
+                    timeout_ns,
+                )
+            });
+            match result {
                 Err(SendError::Backpressure) => return false,
                 result => *state = CallState::Submitted(Some(result.map(Call))),
             }
@@ -70,13 +76,13 @@ impl WaitingCall {
     }
 
     async fn wait_for_reply(self: Arc<Self>) -> Result<Bytes, Failure> {
-        let result = retry_on_event(&self.channel.capacity, || {
-            if !self.try_submit() {
-                self.channel.begin_wait(false);
-            }
-            self.take_result()
-        })
-        .await;
+        let submit = || {
+            self.try_submit();
+            self.take_result().unwrap_or(Err(SendError::Backpressure))
+        };
+        let result = (self.endpoint)
+            .wait_for_capacity(&self.channel, self.deadline, submit)
+            .await;
         drop(self);
         result?.await
     }
@@ -142,6 +148,7 @@ impl Service<Bytes> for Client {
                     endpoint: self.endpoint.clone(),
                     channel: channel.clone(),
                     target: self.target.clone(),
+                    deadline: read_clock() + self.endpoint.timeout_ns,
                     state: Mutex::new(CallState::Unsent(request, waiter)),
                 });
                 self.waiting_call = Arc::downgrade(&call);

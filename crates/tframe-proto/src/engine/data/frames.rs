@@ -269,7 +269,9 @@ impl Engine {
             && let time = (recipient.read_clock)()
             && self.delivery.lending.is_open(now, time)
             && let Some(Validity {
-                kind, valid_until, ..
+                kind,
+                valid_until,
+                deadline,
             }) = subflow.check_lease(time, id, ticket)
             && time < valid_until
         {
@@ -282,7 +284,10 @@ impl Engine {
             }
             handler.handle_message(MessageView {
                 valid_until: ticket.map_or(valid_until, |_| Nanos::MAX),
-                id,
+                id: MessageId {
+                    call_deadline: deadline,
+                    ..id
+                },
                 kind,
                 data,
                 queued: None,
@@ -342,10 +347,10 @@ impl Engine {
                     subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
                     None,
                 ),
-                Arrival::Reply { call, deadline_us } => {
+                Arrival::Reply(call) => {
                     let id = MessageId {
                         call_deadline: call.deadline,
-                        ..subflow.build_message_id(number, AckPolicy::Delayed, deadline_us)
+                        ..subflow.build_message_id(number, AckPolicy::Delayed, 0)
                     };
                     self.record_confirmation(now, index, &call);
                     (id, Some(call.ticket))

@@ -123,9 +123,6 @@ impl<H: Handler> Handler for GuardedHandler<'_, H> {
 /// Takes the replies to messages whose engine is in another process.
 #[doc(hidden)]
 pub trait Replier {
-    /// Returns the current time.
-    fn read_clock(&self) -> Nanos;
-
     /// See [`Engine::reply`].
     fn reply(
         &mut self,
@@ -230,16 +227,8 @@ impl<'a> MessageView<'a> {
     pub fn reply<'payload>(
         &mut self,
         payload: impl Into<Payload<'payload>>,
-        mut options: SendOptions,
+        options: SendOptions,
     ) -> Result<(), SendError> {
-        let time = match &self.origin {
-            Origin::Engine(engine) => (engine.config.read_clock)(),
-            Origin::Remote(replier) => replier.read_clock(),
-        };
-        // The engine's time must not advance in the middle of a packet.
-        options.timeout_ns = options
-            .timeout_ns
-            .saturating_add(time.saturating_sub(self.now));
         let marker = EnginePanicMarker;
         let result = match &mut self.origin {
             Origin::Engine(engine) => engine.reply(self.now, self.id, payload.into(), options),

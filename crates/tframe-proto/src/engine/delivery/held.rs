@@ -52,7 +52,7 @@ impl HeldMessage {
         let deadline = deadline.map_or(Nanos::MAX, |time| time.max(self.held_since + MIN_HOLD_NS));
         let is_long = self.message.data.len() > SHORT_MESSAGE_BYTES;
         if self.ticket.is_some() {
-            self.expires_at = deadline.min(self.message.id.call_deadline);
+            self.expires_at = self.message.id.call_deadline;
             // Its record would take as much of the budget.
             if !is_long {
                 return;

@@ -50,10 +50,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
         },
         Role::Probe,
         Role::Request { deadline_us: value },
-        Role::Reply {
-            request: value,
-            deadline_us: MAX_INTEGER,
-        },
+        Role::Reply { request: value },
     ][random.usize(..4)];
     let data = &data[..random.usize(..=data.len())];
     match random.u8(..39) {

@@ -51,10 +51,7 @@ fn queue_messages(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos)
 /// Lets the replies to `count` calls of side 0 arrive without a valid lease, and starts an outage of 400 ms.
 fn hold_replies(pair: &mut Pair, count: u64, length: usize, timeout_ns: Nanos) {
     for tag in 0..count {
-        let options = SendOptions {
-            tag,
-            timeout_ns: 60 * SECOND,
-        };
+        let options = SendOptions { tag, timeout_ns };
         let destination = Destination::Address(get_address(1));
         pair.engines[0]
             .call(pair.now, destination, (&[tag as u8]).into(), options)
@@ -175,7 +172,7 @@ fn held_reply_fails_its_call_when_it_expires() {
                 matches!(
                     event,
                     Event::Failed {
-                        reason: FailureReason::ReplyFailed,
+                        reason: FailureReason::Timeout,
                         delivery: Delivery::Yes,
                         ..
                     }

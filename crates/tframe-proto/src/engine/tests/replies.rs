@@ -17,10 +17,10 @@ fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<It
 }
 
 /// Replies to side 1's messages, from the newest to the oldest.
-fn reply_to_all(pair: &mut Pair, length: usize, timeout_ns: Nanos) {
+fn reply_to_all(pair: &mut Pair, length: usize) {
     let data = Bytes::from(vec![0; length]);
     for request in extract_messages(pair.events[1].drain(..).rev()) {
-        let options = SendOptions { tag: 0, timeout_ns };
+        let options = SendOptions::default();
         pair.engines[1]
             .reply(pair.now, request.id, (&data).into(), options)
             .unwrap();
@@ -57,20 +57,11 @@ fn run_with_reader(
     }
 }
 
-fn assert_reply_failed(pair: &Pair) {
-    assert!(pair.list_payloads(0).is_empty());
-    let failures = list_failures(&pair.events[0]);
-    assert!(
-        matches!(failures[..], [(reason, Delivery::Yes)] if reason.as_str() == "reply_failed"),
-        "{failures:?}"
-    );
-}
-
 #[test]
 fn reply_is_confirmed_on_arrival_and_readable_after_every_timeout() {
     for length in [100, 100_000] {
         let mut pair = create_pair_with_request(100 * MILLISECOND);
-        reply_to_all(&mut pair, length, 100 * MILLISECOND);
+        reply_to_all(&mut pair, length);
         run_with_reader(&mut pair, 20 * MILLISECOND, |_, _| {});
         assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
         // The lease ends too, and the server is gone.
@@ -82,40 +73,57 @@ fn reply_is_confirmed_on_arrival_and_readable_after_every_timeout() {
 }
 
 #[test]
-fn reply_that_expires_unsent_fails_its_call() {
-    let mut pair = create_pair_with_request(60 * SECOND);
-    reply_to_all(&mut pair, 1 << 20, 10 * MILLISECOND);
-    pair.run_with(20 * MILLISECOND, drop_packets_of(0));
-    pair.run(100 * MILLISECOND);
-    assert_reply_failed(&pair);
+fn reply_outlasts_an_outage_within_the_deadline_of_its_call() {
+    for length in [100, 1 << 20] {
+        let mut pair = create_pair_with_request(60 * SECOND);
+        reply_to_all(&mut pair, length);
+        pair.run_disconnected(8 * SECOND);
+        pair.run(2 * SECOND);
+        assert_eq!(pair.list_payloads(0), [vec![0; length]]);
+    }
 }
 
 #[test]
-fn reply_that_expires_during_an_outage_fails_its_call_on_the_next_path() {
+fn reply_fails_at_the_deadline_of_its_call() {
+    let mut pair = create_pair_with_request(200 * MILLISECOND);
+    reply_to_all(&mut pair, 100);
+    pair.run_disconnected(190 * MILLISECOND);
+    assert_eq!(list_failures(&pair.events[1]), []);
+    pair.run_disconnected(40 * MILLISECOND);
+    assert_eq!(
+        list_failures(&pair.events[1]),
+        [(FailureReason::Timeout, Delivery::Unknown)]
+    );
+}
+
+#[test]
+fn failure_of_a_call_that_is_lost_in_an_outage_arrives_on_the_next_path() {
     let mut pair = create_pair_with_request(60 * SECOND);
-    reply_to_all(&mut pair, 100, 10 * MILLISECOND);
+    let request = extract_messages(pair.events[1].drain(..)).next().unwrap();
+    pair.engines[1].abandon_request(pair.now, request.id);
     pair.run_with(20 * MILLISECOND, |_| Vec::new());
     for engine in &mut pair.engines {
         engine.reconnect_all(pair.now);
     }
     pair.run(2 * SECOND);
-    assert_reply_failed(&pair);
+    assert_eq!(
+        list_failures(&pair.events[0]),
+        [(FailureReason::ReplyFailed, Delivery::Yes)]
+    );
 }
 
 #[test]
 fn reply_that_waits_for_its_lease_is_refused_after_the_timeout_of_its_call() {
     let mut pair = create_pair_with_request(380 * MILLISECOND);
     pair.now += 370 * MILLISECOND;
-    reply_to_all(&mut pair, 100, 5 * SECOND);
+    reply_to_all(&mut pair, 100);
     pair.run_with(20 * MILLISECOND, drop_packets_of(0));
     pair.run(SECOND);
     assert_eq!(
-        pair.events.each_ref().map(|events| list_failures(events)),
-        [
-            [(FailureReason::Timeout, Delivery::Yes)],
-            [(FailureReason::Cancelled, Delivery::No)]
-        ]
+        list_failures(&pair.events[0]),
+        [(FailureReason::Timeout, Delivery::Yes)]
     );
+    assert_eq!(list_failures(&pair.events[1]).len(), 1);
 }
 
 #[test]
@@ -124,7 +132,7 @@ fn reply_to_a_one_way_message_does_not_delay_its_receipt() {
     pair.send_to(1, 7, 100);
     run_with_reader(&mut pair, 20 * MICROSECOND, |_, _| {});
     pair.events[1].push(pair.engines[1].poll_event(pair.now).unwrap());
-    reply_to_all(&mut pair, 100, SECOND);
+    reply_to_all(&mut pair, 100);
     pair.run(MILLISECOND);
     assert_eq!(pair.list_confirmed_tags(), [7]);
 }
@@ -148,7 +156,7 @@ fn create_pair_with_replies(length: usize) -> Pair {
     }
     pair.run(20 * MILLISECOND);
     pair.events[0].clear();
-    reply_to_all(&mut pair, length, 60 * SECOND);
+    reply_to_all(&mut pair, length);
     pair
 }
 
