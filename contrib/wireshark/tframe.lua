@@ -46,6 +46,7 @@ local frame_layouts = {
     },
     [24] = { "Bind", "body_length", "epoch", "answers_probes", "session", "age_ns", "start_ns", "boot_id", "masked", "secret" },
     [25] = { "Reject", "rejection" },
+    [26] = { "Draining" },
     [34] = { "Ping" },
     [35] = { "Pong" },
     [48] = { "HoldingTime", "holding_ns" },

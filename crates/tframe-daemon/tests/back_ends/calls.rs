@@ -1,6 +1,9 @@
 //! The semantics of calls.
 
-use tframe::{Bytes, Call, Failure, Receipt, Received, SendError, block_on};
+use tframe::{
+    Bytes, Call, Destination, Failure, PeerChanges, PeerEvent, Receipt, Received, SendError,
+    block_on,
+};
 
 use super::*;
 
@@ -15,6 +18,9 @@ test_back_ends!(
     panic_in_serve_fails_only_its_call,
     reply_has_the_deadline_of_its_call,
     timeout_ends_the_wait_for_capacity,
+    draining_endpoint_makes_nested_calls,
+    draining_poller_makes_nested_calls,
+    first_phase_of_a_drain_passes_only_continuations,
 );
 
 const REPLY_FAILURE: Failure = Failure {
@@ -259,4 +265,87 @@ fn timeout_ends_the_wait_for_capacity(back_end: &BackEnd) {
     let _call = block_on(waiting_call).unwrap();
     let request = server.recv_timeout(TIMEOUT).unwrap();
     assert!(request.get_remaining_time().unwrap() < TIMEOUT - 2 * timeout);
+}
+
+fn wait_for_peer_event(changes: &mut PeerChanges, event: PeerEvent) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !changes.try_recv().is_ok_and(|change| change.event == event) {
+        assert!(Instant::now() < deadline, "no {event:?} within {TIMEOUT:?}");
+        sleep(Duration::from_millis(1));
+    }
+}
+
+fn draining_endpoint_makes_nested_calls(back_end: &BackEnd) {
+    let [client, coordinator, shard] = [(); 3].map(|()| back_end.bind_endpoint());
+    let (mut changes, address) = (client.subscribe_to_peers(), shard.get_info().address);
+    let call = client.call(coordinator.get_info().address, b"").unwrap();
+    let request = coordinator.recv_timeout(TIMEOUT).unwrap();
+    let closure = coordinator.shut_down(TIMEOUT);
+    wait_for_peer_event(&mut changes, PeerEvent::Closing);
+    // The drain closes the path after each.
+    for _ in 0..3 {
+        let nested_call = coordinator.call(address, b"").unwrap();
+        (shard.reply(&shard.recv_timeout(TIMEOUT).unwrap(), b"part")).unwrap();
+        assert_eq!(nested_call.wait().unwrap(), "part");
+        sleep(Duration::from_millis(20));
+    }
+    coordinator.reply(&request, b"result").unwrap();
+    assert_eq!(
+        coordinator.call(address, b"").err(),
+        Some(SendError::Closed)
+    );
+    assert_eq!(call.wait().unwrap(), "result");
+    block_on(closure);
+}
+
+fn draining_poller_makes_nested_calls(back_end: &BackEnd) {
+    let (client, mut coordinator) = back_end.connect_to_poller();
+    let (shard, options) = (back_end.bind_endpoint(), SendOptions::default());
+    let address = shard.get_info().address;
+    let call = client.call(coordinator.get_info().address, b"").unwrap();
+    let request = wait_for_message(&mut coordinator);
+    coordinator.shut_down(TIMEOUT);
+    coordinator.call(address, b"", options).unwrap();
+    let part = std::thread::scope(|scope| {
+        scope.spawn(|| (shard.reply(&shard.recv_timeout(TIMEOUT).unwrap(), b"part")).unwrap());
+        wait_for_message(&mut coordinator)
+    });
+    coordinator.reply(request.id, &part.data, options).unwrap();
+    assert_eq!(
+        coordinator.call(address, b"", options),
+        Err(SendError::Closed)
+    );
+    coordinator.flush();
+    let outcome = poll_until_outcome(call, || {
+        _ = coordinator.wait(Some(Duration::from_millis(1)))
+    });
+    assert_eq!(outcome.unwrap(), "part");
+}
+
+fn first_phase_of_a_drain_passes_only_continuations(back_end: &BackEnd) {
+    let (client, server) = (back_end.bind_endpoint(), back_end.bind_endpoint());
+    let (mut changes, address) = (client.subscribe_to_peers(), server.get_info().address);
+    let mut call = client.call(address, b"open").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    server.reply(&request, b"").unwrap();
+    let replier = block_on(call.with_replier()).unwrap().get_peer();
+    server.begin_drain();
+    wait_for_peer_event(&mut changes, PeerEvent::Closing);
+
+    let refusal = Failure {
+        reason: FailureReason::Unreachable,
+        delivery: Delivery::No,
+    };
+    for destination in [address.into(), Destination::Name(&server.get_info().name)] {
+        assert_eq!(client.call(destination, b"").unwrap().wait(), Err(refusal));
+    }
+    for (sender, receiver, peer) in [
+        (&client, &server, replier),
+        (&server, &client, request.get_peer()),
+    ] {
+        let receipt = sender.send(peer, b"chunk").unwrap();
+        assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap().data, "chunk");
+        receipt.wait().unwrap();
+    }
+    server.shut_down_blocking(TIMEOUT);
 }

@@ -1,9 +1,20 @@
 //! The exchange that lets an endpoint close a path without causing an unknown outcome.
 
+/// Which new sends and calls the peer takes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    #[default]
+    Open,
+    /// Only those that continue an exchange with this very peer.
+    Draining,
+    /// None.
+    Closing,
+}
+
 /// Belongs to one path. A closing endpoint repeats `Closing` on each new path.
 #[derive(Default)]
 pub struct Drain {
-    is_peer_closing: bool,
+    peer_phase: Phase,
     has_announced_drained: bool,
     is_peer_drained: bool,
     /// How many of the received messages had a receipt or a refusal before the peer's `Drained`, or
@@ -12,9 +23,16 @@ pub struct Drain {
 }
 
 impl Drain {
-    /// Records the peer's `Closing`, and returns whether it is the first.
-    pub fn handle_closing(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_peer_closing, true)
+    /// Records the peer's `Draining` or `Closing`, and returns whether it is the first of either.
+    pub fn advance_phase(&mut self, phase: Phase) -> bool {
+        let was_open = self.peer_phase == Phase::Open;
+        self.peer_phase = self.peer_phase.max(phase);
+        was_open
+    }
+
+    #[inline(always)]
+    pub fn accepts_submission(&self, is_continuation: bool) -> bool {
+        self.peer_phase == Phase::Open || (self.peer_phase == Phase::Draining && is_continuation)
     }
 
     pub fn handle_drained(&mut self, received_count: u64) {
@@ -28,7 +46,7 @@ impl Drain {
 
     #[inline]
     pub fn is_peer_closing(&self) -> bool {
-        self.is_peer_closing
+        self.peer_phase == Phase::Closing
     }
 
     pub fn is_peer_drained(&self) -> bool {
@@ -38,7 +56,7 @@ impl Drain {
     /// Returns whether to send `Drained`, which happens once.
     #[inline]
     pub fn take_announcement(&mut self, has_unresolved_messages: bool) -> bool {
-        self.is_peer_closing
+        self.is_peer_closing()
             && !has_unresolved_messages
             && !std::mem::replace(&mut self.has_announced_drained, true)
     }

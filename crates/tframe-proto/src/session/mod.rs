@@ -33,6 +33,7 @@ mod transfers;
 
 pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
 pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, Usage};
+pub use drain::Phase;
 pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};

@@ -35,6 +35,8 @@ pub struct Submission {
     pub session: u32,
     /// Whether the message is for whoever answers at its subflow's address, and not for the peer.
     pub is_for_address: bool,
+    /// Whether the application has named the peer by its `PeerId`.
+    pub is_continuation: bool,
     pub accepted_at: Nanos,
     pub deadline: Nanos,
     /// Whether the message fails instead of waiting for a peer that is not ready.

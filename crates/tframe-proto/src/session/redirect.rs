@@ -89,6 +89,7 @@ mod tests {
             role: Role::OneWay { deadline_us: 1000 },
             session: 0,
             is_for_address: true,
+            is_continuation: false,
             accepted_at: 0,
             is_awaited: false,
             deadline: 1_000_000,

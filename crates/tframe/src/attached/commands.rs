@@ -127,9 +127,10 @@ impl ClientQueues {
                 | Command::SetSenderBlocked(..)
                 | Command::Connect(_)
                 | Command::RestoreDialled { .. } => SEARCH_COST,
-                Command::SetForcedTcp(..) | Command::ReconnectAll | Command::ShutDown { .. } => {
-                    BATCH_COST
-                }
+                Command::SetForcedTcp(..)
+                | Command::ReconnectAll
+                | Command::BeginDrain
+                | Command::ShutDown { .. } => BATCH_COST,
                 _ => 1,
             };
             let has_waiting = self.long_commands.get_waiting_count() > 0;

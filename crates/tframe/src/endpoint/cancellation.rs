@@ -49,7 +49,7 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         if let Some(channel) = &self.channel
-            && !self.request.is_answered.load(Ordering::Relaxed)
+            && !self.request.is_answered.swap(true, Ordering::Relaxed)
         {
             channel.push(Command::AbandonRequest(self.id));
         }
@@ -127,6 +127,15 @@ impl Cancellations {
             request: registration,
             channel: None,
         }
+    }
+
+    /// Returns whether a received request of any engine has no reply and has not been dropped.
+    #[cold]
+    pub(super) fn has_open_requests(&self) -> bool {
+        self.registrations.iter().any(|entries| {
+            (entries.lock().iter().rev().filter_map(Weak::upgrade))
+                .any(|request| !request.is_answered.load(Ordering::Relaxed))
+        })
     }
 
     pub(super) fn release_idle_memory(&self, engine_index: usize) {

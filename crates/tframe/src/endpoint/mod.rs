@@ -35,7 +35,7 @@ use self::yielding::yield_periodically;
 use crate::blocking::block_until;
 use crate::clock::{convert_to_nanos, get_deadline};
 use crate::interface::{Command, Operation, Target};
-use crate::poller::{RENEWAL_TIMEOUT_NS, signal};
+use crate::poller::{PollerKind, RENEWAL_TIMEOUT_NS, signal};
 use crate::sends::Charge;
 use crate::{
     BindError, Config, EndpointInfo, EndpointStatus, Poller, block_on, find_source_address,
@@ -145,6 +145,11 @@ impl Endpoint {
         // Their tags could be those of the endpoint's own sends.
         if pollers.iter_mut().any(|poller| poller.0.has_open_sends()) {
             return Err(BindError::OpenSends);
+        }
+        for poller in &mut pollers {
+            if let PollerKind::Embedded(poller) = &mut poller.0 {
+                poller.engine.delegate_drain_admission();
+            }
         }
         let (shared, adapters) = Shared::new(&pollers).map_err(BindError::System)?;
         let shared = Arc::new(shared);
@@ -552,9 +557,21 @@ impl Endpoint {
         )
     }
 
+    /// Tells peers to start nothing new here, for an application whose exchanges outlast a call, such as streams.
+    ///
+    /// Peers get [`PeerEvent::Closing`](crate::PeerEvent::Closing). Their sends and calls to this endpoint's
+    /// address or name then fail as `Unreachable` with delivery `No`. Those to its [`PeerId`](crate::PeerId)
+    /// continue, and so do this endpoint's own. Call [`shut_down`](Self::shut_down) once the exchanges have ended.
+    pub fn begin_drain(&self) {
+        for channel in &self.get_shared().channels {
+            channel.push(Command::BeginDrain);
+        }
+    }
+
     /// Starts to drain at once, and returns a future that completes when the engines have stopped.
     ///
-    /// New sends and calls are refused, and peers are told to stop sending. Keep receiving and
+    /// Peers are told to stop sending. New sends and calls are refused unless a received request is
+    /// unanswered, whose handler may need them. Keep receiving and
     /// replying until [`recv`](Self::recv) returns `None`. What is unresolved after `timeout` fails.
     /// A later call, or the drop of the last clone, can shorten the drain but not extend it.
     pub fn shut_down(&self, timeout: Duration) -> impl Future<Output = ()> + use<'_> {

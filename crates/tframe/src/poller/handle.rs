@@ -323,7 +323,13 @@ impl Poller {
         dispatch!(&mut self.0, reconnect_all())
     }
 
-    /// Starts to drain: new sends and calls are refused, and peers are told to stop sending. What
+    /// See [`Endpoint::begin_drain`](crate::Endpoint::begin_drain). Call it on every poller of the endpoint.
+    pub fn begin_drain(&mut self) {
+        dispatch!(&mut self.0, begin_drain())
+    }
+
+    /// Starts to drain: peers are told to stop sending, and new sends and calls are refused unless an accepted
+    /// request is unanswered. The other pollers learn of such a request within a millisecond. What
     /// is unresolved after `timeout` fails. Call it on every poller of the endpoint, and keep
     /// polling and replying until [`is_closed`](Self::is_closed). A later call can shorten the drain
     /// but not extend it.

@@ -23,12 +23,12 @@ fn draining_endpoint_refuses_sends_and_finishes_requests() {
     let call = client.call(address, b"request").unwrap();
     let request = server.recv_timeout(TIMEOUT).unwrap();
     let closure = server.shut_down(TIMEOUT);
+    thread::sleep(Duration::from_millis(100));
+    let receipt = server.reply(&request, b"reply").unwrap();
     assert_eq!(
         server.send(request.get_peer(), b"").unwrap_err(),
         SendError::Closed
     );
-    thread::sleep(Duration::from_millis(100));
-    let receipt = server.reply(&request, b"reply").unwrap();
     assert_eq!(call.wait().unwrap(), "reply");
     receipt.wait().unwrap();
     block_on(closure);

@@ -49,8 +49,39 @@ impl Engine {
         self.control.shared_drain.has_drained_peers
     }
 
-    /// Starts to drain: new sends and calls are refused, replies are accepted, and peers are told
-    /// to stop sending. What is unresolved at `deadline` fails. Call it on every engine.
+    /// Tells peers to start nothing new here. They still send what they address by this endpoint's `PeerId`,
+    /// and nothing else changes. Call it on every engine.
+    pub fn begin_drain(&mut self) {
+        if !std::mem::replace(&mut self.control.is_draining, true) {
+            for index in self.data.subflows.list_indices() {
+                if let Some(subflow) = self.data.subflows.mark_ready(index) {
+                    subflow.session.push_control(Frame::Draining);
+                }
+            }
+        }
+    }
+
+    /// Makes a drain accept every send and call. It is for a layer that knows the unanswered requests of all
+    /// engines, and has refused the rest.
+    pub fn delegate_drain_admission(&mut self) {
+        self.control.delegates_drain_admission = true;
+    }
+
+    /// Returns whether a send or a call may be one that the handler of an accepted request needs.
+    #[cold]
+    pub(crate) fn admits_sends_in_drain(&self, now: Nanos) -> bool {
+        self.control.admits_nested_sends
+            || self.control.delegates_drain_admission
+            || self.group.has_remote_open_requests()
+            || self.has_open_requests(now)
+    }
+
+    fn has_open_requests(&self, now: Nanos) -> bool {
+        (self.data.subflows.iter()).any(|subflow| subflow.session.has_open_requests(now))
+    }
+
+    /// Starts to close: peers are told to stop sending, and new sends and calls are refused unless an accepted
+    /// request is unanswered. What is unresolved at `deadline` fails. Call it on every engine.
     /// The earliest `deadline` of all calls applies.
     pub fn shut_down(&mut self, now: Nanos, deadline: Nanos) {
         let deadline = deadline.min(self.control.shutdown_deadline.unwrap_or(Nanos::MAX));
@@ -192,6 +223,7 @@ impl Engine {
                 self.data.final_packets.clear();
             }
         }
+        self.group.set_open_requests(self.has_open_requests(now));
         let (mut has_sessions, mut has_senders, mut incarnations) = (false, false, Vec::new());
         for subflow in self.data.subflows.iter() {
             if subflow.session.get_path().is_some() || subflow.needs_path(now, true) {

@@ -9,7 +9,9 @@ use crate::congestion::LinkState;
 use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Flow, MAX_SHORT_RECORD_BYTES, Path, PathLoss};
-use crate::session::{Announcement, Arrival, Confirmation, ConfirmedBody, QueueTimes, Ticket};
+use crate::session::{
+    Announcement, Arrival, Confirmation, ConfirmedBody, Phase, QueueTimes, Ticket,
+};
 use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
 
 use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
@@ -658,10 +660,17 @@ impl Engine {
                 self.request_held_scan(now, index);
                 return Ok(());
             }
-            Some(Frame::Closing) => {
-                if session.handle_closing() {
+            Some(frame @ (Frame::Draining | Frame::Closing)) => {
+                if frame == Frame::Closing && !session.is_peer_closing() {
                     self.group
                         .with_registry(|registry| registry.retire_extras(subflow.id));
+                }
+                let phase = if frame == Frame::Closing {
+                    Phase::Closing
+                } else {
+                    Phase::Draining
+                };
+                if session.handle_drain_phase(phase) {
                     subflow.report_event(PeerEvent::Closing, &mut self.delivery.events);
                 }
             }

@@ -94,6 +94,7 @@ fn pick_frame<'a>(random: &mut Rng, data: &'a [u8]) -> Frame<'a> {
             value,
             clock: value,
         },
+        36 if random.bool() => Frame::Draining,
         36 => Frame::Closing,
         37 => Frame::Drained,
         _ => [Frame::Goodbye, Frame::Reject(Rejection::UseTcp)][random.usize(..2)].clone(),
