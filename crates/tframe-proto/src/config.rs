@@ -61,6 +61,8 @@ pub struct Config {
     /// Reads the clock for the last check of a reply, which may follow a pause in the middle of a pass. The
     /// default returns 0, for a driver that is never paused there.
     pub read_clock: fn() -> crate::Nanos,
+    /// After this long without a packet, a peer whose path has failed counts as disconnected.
+    pub silence_timeout_ns: crate::Nanos,
     /// The buffers of records and long messages. Endpoints in one process may share clones of it.
     pub buffer_pool: BufferPool,
     /// Number of engines.
@@ -124,6 +126,7 @@ impl Config {
             max_burst_bytes: 65_535,
             link: Link::new(None),
             read_clock: || 0,
+            silence_timeout_ns: crate::timeouts::SILENCE_TIMEOUT_NS,
             buffer_pool: BufferPool::default(),
             engine_count: 1,
             min_engine_count: usize::MAX,

@@ -101,6 +101,9 @@ pub struct Config {
     /// The longest that an engine polls without work before it sleeps, in microseconds. It polls only
     /// while its CPU is free and most of its idle time is in waits below a fifth of this.
     pub spin_us: u64,
+    /// After this many seconds without a packet, a peer counts as disconnected, and its unanswered requests are
+    /// cancelled. It is at least 10, because a paused peer is silent too.
+    pub silence_timeout_s: u64,
     /// DSCP of short messages and control traffic. Long data has 0. Set it if the switches give that
     /// class priority and no firewall limits out-of-order segments.
     pub short_dscp: u8,
@@ -164,6 +167,7 @@ impl Default for Config {
             link_gbps: None,
             busy_poll: false,
             spin_us: DEFAULT_SPIN_US,
+            silence_timeout_s: 30,
             short_dscp: 0,
             ecn: true,
             tags: true,
@@ -283,6 +287,7 @@ impl Config {
             }
         }
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;
+        check_range("silence_timeout_s", self.silence_timeout_s, 10..=1_000_000)?;
         check_range("short_dscp", self.short_dscp, 0..=63)?;
         if let Some(link_gbps) = self.link_gbps {
             check_range("link_gbps", link_gbps, 0.001..=3200.0)?;

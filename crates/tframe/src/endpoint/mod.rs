@@ -534,7 +534,7 @@ impl Endpoint {
         message
     }
 
-    /// Returns whether the caller of `request` has cancelled it, or its deadline has passed.
+    /// Returns whether the caller of `request` has cancelled it or is gone, or its deadline has passed.
     pub fn is_cancelled(&self, request: &Received) -> bool {
         let deadline = request.get_deadline().unwrap_or(Nanos::MAX);
         self.get_shared()

@@ -369,3 +369,51 @@ fn client_binds_the_address_that_routes_to_its_server() {
     let result = hosts.run(0, || Endpoint::bind_client("198.51.100.1:7000", &config));
     assert!(matches!(result, Err(tframe::BindError::NoRoute { .. })));
 }
+
+#[test]
+fn caller_that_ends_without_a_shutdown_has_its_request_cancelled() {
+    for (config, is_loopback) in [
+        (Config::default(), false),
+        (Config::default(), true),
+        (create_tcp_config(), false),
+    ] {
+        let mut hosts = Hosts::create(IPV4_ADDRESSES, 1500, 1);
+        if is_loopback {
+            hosts.addresses[0] = std::net::Ipv4Addr::LOCALHOST.into();
+            hosts.run(0, || namespace::set_link_up("lo", 65_536).unwrap());
+        }
+        let server = hosts.bind(usize::from(!is_loopback), 7000, &config);
+        let mut changes = server.subscribe_to_peers();
+        let mut caller = hosts.run(0, || {
+            Poller::bind((hosts.addresses[0], 0), &config)
+                .unwrap()
+                .remove(0)
+        });
+        let options = tframe::SendOptions {
+            tag: 0,
+            timeout_ns: 3_600_000_000_000,
+        };
+        caller
+            .call(server.get_info().address, b"", options)
+            .unwrap();
+        let request = hosts.run(0, || {
+            loop {
+                caller.wait(Some(Duration::from_millis(1)));
+                if let Some(request) = server.try_recv() {
+                    break request;
+                }
+            }
+        });
+        drop(caller);
+        let start = std::time::Instant::now();
+        wait_until("the request is cancelled", || server.is_cancelled(&request));
+        println!("cancelled after {:?}", start.elapsed());
+        // The keepalive of an idle session and the silence timeout are longer.
+        assert!(start.elapsed() < Duration::from_secs(10));
+        wait_until("the caller is reported", || {
+            changes
+                .try_recv()
+                .is_ok_and(|change| change.event == PeerEvent::Disconnected)
+        });
+    }
+}

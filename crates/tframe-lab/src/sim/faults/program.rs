@@ -15,9 +15,9 @@ use tframe_proto::{
 use super::plan::{Plan, draw_log_uniform};
 use super::traffic::TrafficKind;
 use super::workload::{NAMES, NO_REPLY, Operation, Route};
-use crate::sim::MILLISECOND;
 use crate::sim::core::Core;
 use crate::sim::endpoint::{Control, MAX_ENGINES, Program};
+use crate::sim::{MILLISECOND, SECOND};
 use crate::workload::Role;
 
 /// The end of an accepted send, call or reply.
@@ -386,6 +386,8 @@ impl Program for FaultProgram<'_> {
             tframe_proto::format_default_name(config.address, config.incarnation)
         });
         config.name.clone_from(&self.name);
+        // The calls of a traffic pattern must succeed through outages of any length.
+        config.silence_timeout_ns = self.plan.traffic.map_or(10 * SECOND, |_| Nanos::MAX);
     }
 
     fn get_next_time(&self) -> Nanos {

@@ -3,6 +3,7 @@
 mod cancellation;
 mod cancellation_order;
 mod claims;
+mod dead_callers;
 mod deadlines;
 mod drain_waits;
 mod fast_path;
