@@ -1,6 +1,7 @@
 //! Tells a server which requests their callers no longer wait for.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -8,8 +9,9 @@ use std::task::{Context, Poll, Waker};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
+use smallvec::SmallVec;
 use tframe_proto::{MessageId, MessageKey, Nanos};
 
 use super::channel::Channel;
@@ -78,6 +80,8 @@ struct State {
     cancelled: FxHashSet<MessageKey>,
     order: VecDeque<MessageKey>,
     watchers: Slab<Watcher>,
+    /// The indices of the watchers of each request.
+    watcher_indices: FxHashMap<MessageKey, SmallVec<[usize; 2]>>,
     is_closed: bool,
 }
 
@@ -98,7 +102,7 @@ pub(super) struct Cancellations {
     state: Mutex<State>,
     /// By engine index. No other lock is taken while one of these is held.
     registrations: Box<[RegistrationList]>,
-    /// When the thread of engine 0 must call `update`. Written under the lock.
+    /// When the thread of engine 0 must call `wake_expired_watchers`. Written under the lock.
     next_deadline: AtomicU64,
 }
 
@@ -165,19 +169,39 @@ impl Cancellations {
 
     pub(super) fn close(&self) {
         self.state.lock().is_closed = true;
-        self.update(&mut Vec::new());
+        self.wake_expired_watchers();
     }
 
-    /// Records `requests` as cancelled, and wakes the watchers whose requests have ended.
-    pub(super) fn update(&self, requests: &mut Vec<MessageId>) {
+    /// Records `requests` as cancelled, and wakes their watchers.
+    pub(super) fn cancel_requests(&self, requests: &[MessageId]) {
         let mut state = self.state.lock();
-        for request in requests.drain(..) {
+        let mut wakers = Vec::new();
+        for request in requests {
             if state.order.len() == REMEMBERED_COUNT {
                 self.evict_cancellations(&mut state);
             }
             state.cancelled.insert(request.get_key());
             state.order.push_back(request.get_key());
+            let State {
+                watchers,
+                watcher_indices,
+                ..
+            } = &mut *state;
+            for &index in watcher_indices
+                .get(&request.get_key())
+                .into_iter()
+                .flatten()
+            {
+                wakers.extend(watchers[index].waker.take());
+            }
         }
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Wakes the watchers whose deadline has passed, or all of them after the close.
+    pub(super) fn wake_expired_watchers(&self) {
+        let mut state = self.state.lock();
         let now = read_clock();
         let mut watchers = std::mem::take(&mut state.watchers);
         let mut wakers = Vec::new();
@@ -250,11 +274,19 @@ impl Future for Watch<'_> {
             return Poll::Ready(());
         }
         let index = *index.get_or_insert_with(|| {
-            state.watchers.insert(Watcher {
+            let index = state.watchers.insert(Watcher {
                 request: request.clone(),
                 deadline,
                 waker: None,
-            })
+            });
+            if let Some(request) = request {
+                state
+                    .watcher_indices
+                    .entry(request.key)
+                    .or_default()
+                    .push(index);
+            }
+            index
         });
         let _previous = state.watchers[index].waker.replace(context.waker().clone());
         let rounded = round_deadline(deadline);
@@ -273,8 +305,18 @@ impl Future for Watch<'_> {
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
         if let Some(index) = self.index {
+            let mut state = self.cancellations.state.lock();
+            if let Some(request) = &self.request
+                && let Entry::Occupied(mut entry) = state.watcher_indices.entry(request.key)
+            {
+                entry.get_mut().retain(|other| *other != index);
+                if entry.get().is_empty() {
+                    entry.remove();
+                }
+            }
             // The waker is dropped after the lock has been released.
-            let _watcher = self.cancellations.state.lock().watchers.remove(index);
+            let _watcher = state.watchers.remove(index);
+            drop(state);
         }
     }
 }
@@ -298,7 +340,7 @@ mod tests {
             for request in (0..1_000_000).map(create_request) {
                 held.push_back(cancellations.register_request(0, request));
                 held.drain(..held.len().saturating_sub(HELD_COUNT));
-                cancellations.update(&mut vec![request]);
+                cancellations.cancel_requests(&[request]);
             }
             held.clear();
             cancellations.release_idle_memory(0);

@@ -233,10 +233,10 @@ impl Worker {
             self.command_time = None;
             self.channel.release_idle_memory();
         }
-        self.shared
-            .notifications
-            .cancellations
-            .update(&mut Vec::new());
+        let cancellations = &self.shared.notifications.cancellations;
+        if now >= cancellations.get_next_deadline() {
+            cancellations.wake_expired_watchers();
+        }
     }
 }
 
