@@ -11,6 +11,7 @@ test_back_ends!(
     request_and_reply_name_their_senders,
     confirmed_reply_outlasts_its_timeout_and_its_server,
     unread_replies_fill_a_bounded_budget,
+    replies_of_dropped_calls_free_their_budget,
     calls_awaited_in_order_exceed_the_reply_budget,
     dropped_request_fails_its_call,
     abandoned_request_fails_its_call_unless_it_is_answered,
@@ -114,6 +115,35 @@ fn unread_replies_fill_a_bounded_budget(back_end: &BackEnd) {
     for (call, is_confirmed) in calls.into_iter().rev().zip(are_confirmed) {
         assert_eq!(call.wait().err(), (!is_confirmed).then_some(REPLY_FAILURE));
     }
+}
+
+fn replies_of_dropped_calls_free_their_budget(back_end: &BackEnd) {
+    let server = back_end.bind_endpoint();
+    let (client, ..) = answer_calls_in_reverse(back_end, &server, 0);
+    let start_call = || {
+        let call = client.call(server.get_info().address, b"").unwrap();
+        let request = server.recv_timeout(TIMEOUT).unwrap();
+        (
+            call,
+            server.reply(&request, &vec![7; REPLY_BYTES][..]).unwrap(),
+        )
+    };
+    // The call is dropped before, while and after its reply arrives.
+    for delay_us in (0..2000).step_by(20).chain([50_000]) {
+        let (call, receipt) = start_call();
+        sleep(Duration::from_micros(delay_us));
+        drop(call);
+        if let Err(failure) = receipt.wait() {
+            assert_eq!(
+                (failure.reason, failure.delivery),
+                (FailureReason::Cancelled, Delivery::No),
+                "delay_us = {delay_us}"
+            );
+        }
+    }
+    let (_unread_calls, receipts): (Vec<_>, Vec<_>) =
+        (0..BUDGETED_REPLY_COUNT).map(|_| start_call()).unzip();
+    assert!(receipts.into_iter().all(|receipt| receipt.wait().is_ok()));
 }
 
 fn calls_awaited_in_order_exceed_the_reply_budget(back_end: &BackEnd) {
