@@ -11,7 +11,7 @@ failure for the caller, and never a call that waits for a handler which has been
 | --- | --- |
 | A successor, a new session, or an orderly close of a closing peer | At once |
 | A refused dial, at an address that this side had dialled or on this host | At once |
-| A refused dial, after a passed dial-back check | Unless the peer redials within 400 ms of the loss |
+| A refused dial, after a passed dial-back check or an accepted dial | Unless the peer redials within 400 ms of the loss |
 | A refused dial after a reset, before that check | The same |
 | A reset alone | None: a firewall that has lost its table resets too |
 | A refused dial after a failed check | None until the existing rule fails the peer's messages: a firewall refuses for a live peer |
@@ -24,7 +24,9 @@ instructions, so the interval is chosen whenever the session's timer fires. A li
 
 **The server's own pause** would look like silence. So a peer has at least 2 s from the loss of its path, and from a timer that fires late.
 
-**Measured** (wall-clock, one run of `caller_that_ends_without_a_shutdown_has_its_request_cancelled`, on three busy cores): 411 ms on veth, 600 ms on loopback, and
-401 ms over kernel TCP.
+**Measured** (wall-clock, seven runs on three busy cores, with the caller's `Poller` dropped just after its request): 411 to 445 ms on veth,
+299 to 600 ms on loopback, and 400 to 402 ms over kernel TCP. In one further run, beside a build, veth took the whole silence timeout. It was not
+traced; the likely cause is that the slow exit sent no reset before the flow stalled, with no dial-back check yet. An accepted dial has counted since.
 
-**Left.** A caller behind NAT has no address to dial, so only silence cancels its requests.
+**Left.** A caller behind NAT has no address to dial, so only silence cancels its requests. The same holds for one that was never checked,
+sends no reset and accepts no dial: it looks like a paused caller behind a rejecting firewall.

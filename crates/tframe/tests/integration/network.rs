@@ -404,6 +404,13 @@ fn caller_that_ends_without_a_shutdown_has_its_request_cancelled() {
                 }
             }
         });
+        // A slow exit may send no reset, so the server must have found by then that its dials pass.
+        let exit_time = std::time::Instant::now() + Duration::from_secs(1);
+        hosts.run(0, || {
+            while std::time::Instant::now() < exit_time {
+                caller.wait(Some(Duration::from_millis(10)));
+            }
+        });
         drop(caller);
         let start = std::time::Instant::now();
         wait_until("the request is cancelled", || server.is_cancelled(&request));

@@ -2,8 +2,10 @@
 
 use std::net::IpAddr;
 
+use crate::connection::DialFailure;
 use crate::engine::Engine;
 use crate::engine::data::subflow::Subflow;
+use crate::path::PathLoss;
 use crate::session::QueueTimes;
 use crate::timeouts::{CALLER_REDIAL_NS, LEASE_NS, MIN_SILENCE_WAIT_NS};
 use crate::wire::record::AckPolicy;
@@ -22,20 +24,28 @@ impl Subflow {
             (receive_time.saturating_add(timeout_ns)).max(now + MIN_SILENCE_WAIT_NS);
     }
 
-    /// Follows a refused dial. A firewall may refuse dials for a live peer, so that is evidence of an exit only
-    /// if no firewall did before, or together with a reset that the peer does not answer with a redial.
-    pub(super) fn record_refused_dial(&mut self, now: Nanos, local_ip: IpAddr) {
+    /// Follows a failed dial. A firewall may refuse dials for a live peer, so a refusal is evidence of an exit
+    /// only on this host, or if it `is_refusal_conclusive` and the peer does not redial.
+    pub(super) fn record_dial_failure(
+        &mut self,
+        now: Nanos,
+        failure: DialFailure,
+        local_ip: IpAddr,
+    ) {
+        if self.session.disconnect_at == Nanos::MAX || self.dialer.alternate_address.is_some() {
+            return;
+        }
         let is_on_this_host = (self.dialer.address)
             .is_some_and(|address| address.ip().is_loopback() || address.ip() == local_ip);
-        let exit_time = match self.dial_back.get_result() {
-            _ if self.session.disconnect_at == Nanos::MAX
-                || self.dialer.alternate_address.is_some() =>
-            {
-                return;
+        let exit_time = match failure {
+            DialFailure::Lost(PathLoss::Refused) if is_on_this_host => now,
+            DialFailure::Lost(PathLoss::Refused) if self.is_refusal_conclusive => {
+                self.disconnected_at + CALLER_REDIAL_NS
             }
-            _ if is_on_this_host => now,
-            Some(true) => now.max(self.disconnected_at + CALLER_REDIAL_NS),
-            None if self.may_have_exited => self.disconnected_at + CALLER_REDIAL_NS,
+            // The peer's kernel has accepted the connection.
+            DialFailure::Lost(PathLoss::Stalled | PathLoss::ResetByPeer) => {
+                return self.is_refusal_conclusive = true;
+            }
             _ => return,
         };
         self.session.disconnect_at = exit_time.min(self.session.disconnect_at);

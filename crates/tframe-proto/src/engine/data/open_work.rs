@@ -51,13 +51,14 @@ impl Subflow {
         self.is_interrupted = true;
         // A reset may follow the exit of a process. No dial confirms that for a peer behind NAT, but a
         // live one redials.
-        self.may_have_exited = self
+        let may_have_exited = self
             .path_kind
             .is_some_and(|kind| loss.may_follow_exit(kind));
         // An extra subflow has no check of its own.
         let is_dialable = self.has_verified_address
             || (self.extra.is_none() && self.dial_back.get_result() == Some(true));
-        self.redial_deadline = match self.may_have_exited && !is_dialable {
+        self.is_refusal_conclusive = self.dial_back.get_result().unwrap_or(may_have_exited);
+        self.redial_deadline = match may_have_exited && !is_dialable {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,
         };
