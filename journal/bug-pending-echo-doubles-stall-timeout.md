@@ -5,4 +5,4 @@
 - **Cause,** from the packets and the code. The receiver had sent an urgent token just before. Other records arrived after it, and the echo did not. While a request is pending, `Lease::request_echo` starts no other. After 500 ms, `check_liveness` accepted those records as a sign of life, sent a new token and waited 500 ms more.
 - **Failed attempt.** Comparing a [partial chunk's length](bug-corrupted-length-hides-stall.md) with its record's did not change the seed, and was not kept.
 - **Not tried.** A silent path could repeat a request that later input has followed. That changes the liveness check of every path.
-- **Test.** `stream_that_breaks_during_an_echo_request_is_replaced_within_a_second` in `crates/tframe-lab/src/sim/faults/tests.rs` is an expected failure.
+- **Test.** `stream_that_breaks_during_an_echo_request_is_replaced_within_a_second` in `crates/tframe-proto/src/session/repair.rs` is an expected failure. It forces the order of events, because the seed stopped showing the bug when the dial ports changed.
