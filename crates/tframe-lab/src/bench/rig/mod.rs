@@ -48,8 +48,9 @@ use crate::workload::{Workload, derive_seed};
 const BATCH_PACKETS: usize = 32;
 /// The load at which the idle latency is measured.
 const IDLE_LOAD: f64 = 0.01;
-/// That takes a fifth of the run's duration, within these limits.
-const IDLE_DURATIONS_NS: (u64, u64) = (250_000_000, 2_000_000_000);
+/// That takes half of the run's duration, within these limits. Its first half is the warm-up, in which
+/// the rarest peers must have their first messages.
+const IDLE_DURATIONS_NS: (u64, u64) = (400_000_000, 3_000_000_000);
 /// Time in which every thread learns the origin.
 const LEAD_TIME_NS: u64 = 100_000_000;
 /// Both schedules are in memory, with 72 bytes for each arrival of host 0.
@@ -220,9 +221,9 @@ impl Rig {
         };
 
         let end_ns =
-            (self.traffic.window.end_ns / 5).clamp(IDLE_DURATIONS_NS.0, IDLE_DURATIONS_NS.1);
+            (self.traffic.window.end_ns / 2).clamp(IDLE_DURATIONS_NS.0, IDLE_DURATIONS_NS.1);
         let window = Window {
-            start_ns: end_ns / 5,
+            start_ns: end_ns / 2,
             end_ns,
         };
         let idle_traffic = self.traffic.create_light_load(IDLE_LOAD, window);

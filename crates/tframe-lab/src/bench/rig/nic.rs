@@ -7,6 +7,7 @@ use tframe_fabric::{Checksum, DropReason, Header, LinkCursor};
 use super::channel::{Consumer, Descriptor, Producer};
 use super::{BATCH_PACKETS, Shared};
 use crate::emulator::EmulatorResult;
+use crate::report::Distribution;
 use crate::vhost::{ETHERNET_HEADER, ReceiveQueue, TransmitQueue};
 
 const PS_PER_NS: u64 = 1000;
@@ -38,6 +39,8 @@ pub(super) struct Uplink {
     /// When the queues were last found empty.
     empty_ns: u64,
     cursor: LinkCursor,
+    /// How long each measured packet waited for the link.
+    pub waits: Distribution,
 }
 
 impl Uplink {
@@ -78,6 +81,10 @@ impl Uplink {
             shared
                 .uplink
                 .reserve_time(&mut self.cursor, arrival_ns, link_ns, duration_ps);
+        if let Some(start_ps) = end_ps.filter(|_| shared.is_measured(now_ns)) {
+            let wait_ns = (start_ps / PS_PER_NS).saturating_sub(link_ns);
+            self.waits.record_many(wait_ns, self.frames.len() as u64);
+        }
         for (index, taken) in self.frames.iter().enumerate() {
             self.prefetch_frame(index + PREFETCH_DISTANCE);
             let queue = &mut self.queues[taken.queue];
@@ -161,6 +168,8 @@ pub(super) struct Downlink {
     /// In the switch or on the wire. Their bytes stay in the channels.
     packets: VecDeque<QueuedPacket>,
     cursor: LinkCursor,
+    /// How long each measured packet waited for the link.
+    pub waits: Distribution,
 }
 
 impl Downlink {
@@ -249,9 +258,12 @@ impl Downlink {
             batch.for_each(|queued| queued.is_dropped = true);
             return true;
         };
-        let queue_bytes = shared
-            .downlink
-            .count_bytes(end_ps.saturating_sub(link_ns * PS_PER_NS));
+        let wait_ps = end_ps.saturating_sub(link_ns * PS_PER_NS);
+        if shared.is_measured(now_ns) {
+            self.waits
+                .record_many(wait_ps / PS_PER_NS, batch.len() as u64);
+        }
+        let queue_bytes = shared.downlink.count_bytes(wait_ps);
         result.stats.peak_queue_bytes = result.stats.peak_queue_bytes.max(queue_bytes);
         for queued in batch {
             end_ps += queued.duration_ps;

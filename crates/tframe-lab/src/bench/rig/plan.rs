@@ -11,7 +11,7 @@ use crate::workload::{Arrival, Workload};
 /// Link rate for which the default gives host 0 one core.
 const GBPS_PER_HOST_CORE: f64 = 3.2;
 /// Link rate that one thread serves in one direction of the NIC.
-const GBPS_PER_NIC_THREAD: f64 = 8.5;
+const GBPS_PER_NIC_THREAD: f64 = 6.25;
 /// Link rate whose peers leave a shard mostly idle.
 const GBPS_PER_SHARD: f64 = 1.25;
 /// With this many spare CPUs, one is left to sleeping threads, which would otherwise preempt a polling one.
@@ -84,7 +84,7 @@ impl ThreadPlan {
         );
         let nic_threads = match shards {
             Some(shards) => (total - shards).min(2 * engine_count),
-            None => (total / 3)
+            None => (3 * total / 8)
                 .max(total.saturating_sub(useful_shards))
                 .max(usize::from(total > 1))
                 .min(useful_nic_threads),

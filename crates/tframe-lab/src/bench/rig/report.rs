@@ -68,6 +68,10 @@ pub struct RigReport {
     pub suspended_time_ratio: f64,
     /// Time from a message's scheduled time until host 0 sent it. It is part of the latency.
     pub send_lateness_us: Quantiles,
+    /// Time for which a packet waited for the link from host 0, in its NIC.
+    pub uplink_wait_us: Quantiles,
+    /// Time for which a packet waited for the link to host 0, in its switch.
+    pub downlink_wait_us: Quantiles,
     /// Time from when a packet or a scheduled message was due at a peer until its engine had it.
     pub peer_lateness_us: Quantiles,
     /// The share of host 0's received records that took the fast path.
@@ -169,7 +173,9 @@ pub(super) fn create_report(
         .map(|core| core.fallback_sessions as u64)
         .sum();
     let mut results = vec![result.host];
+    let mut link_waits = <[Distribution; 2]>::default();
     for worker in result.workers {
+        (link_waits.iter_mut().zip(&worker.link_waits)).for_each(|(sum, waits)| sum.merge(waits));
         emulated.merge(&worker.network);
         if let Some((peers, lateness)) = worker.peers {
             results.push(peers);
@@ -239,6 +245,8 @@ pub(super) fn create_report(
             / measured_seconds
             / rig.plan.thread_count as f64,
         send_lateness_us: (&totals.send_lateness).into(),
+        uplink_wait_us: (&link_waits[0]).into(),
+        downlink_wait_us: (&link_waits[1]).into(),
         peer_lateness_us,
         fast_path_share: divide(
             totals.stats.records_fast_path,
@@ -315,6 +323,8 @@ impl fmt::Display for RigReport {
             self.page_faults_per_second
         )?;
         writeln!(out, "  send lateness  {}", self.send_lateness_us)?;
+        writeln!(out, "  uplink wait    {}", self.uplink_wait_us)?;
+        writeln!(out, "  downlink wait  {}", self.downlink_wait_us)?;
         self.emulator.write_table(out, self.link_gbps)?;
         writeln!(out, "  peer lateness  {}", self.peer_lateness_us)?;
         writeln!(

@@ -26,6 +26,8 @@ pub(super) struct Worker<'a> {
 
 pub(super) struct WorkerResult {
     pub network: EmulatorResult,
+    /// Waits for the uplink and for the downlink.
+    pub link_waits: [Distribution; 2],
     pub slices: Vec<Slice>,
     /// Present for a shard: the records of its peers, and its lateness.
     pub peers: Option<(HostResult, Distribution)>,
@@ -71,6 +73,11 @@ impl Worker<'_> {
         }
         Ok(WorkerResult {
             network,
+            link_waits: [
+                self.uplink.map(|uplink| uplink.waits),
+                self.downlink.map(|downlink| downlink.waits),
+            ]
+            .map(Option::unwrap_or_default),
             slices: slices.into_slices(),
             peers: self.shard.map(finish_shard),
         })
