@@ -1,0 +1,69 @@
+# The rig: one host against many peer engines
+
+**Problem.** `bench --hosts` has never carried 80% of 25 Gb/s. It needs a process and several cores for each host, so a host
+has three peers. Its emulator has at most one shard per host pair and was 91 to 99% busy. Its NIC receives a flow on the queue
+that last transmitted it, which hides the forwarding that a hashing NIC causes. Its best runs at 25 Gb/s delivered 0.56 to 0.75.
+
+All figures are wall-clock, from 32-vCPU AMD EPYC guests, with 799 peers. Latencies are in µs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More threads for `bench --hosts` | Cannot help: 2 hosts with 8 cores each delivered 0.47 to 0.51, with one shard 97 to 99% busy |
+| A prototype inside `rate`, with its own generator, payloads and link | Held 0.80 on six cores in short runs. It had no firewall, NAT, buffer limit or duplicate check, compared only the ends of long messages, and could send a message twice or never when a peer moved |
+| A `Partition` of the event-driven model in each shard | Not built. It emits a packet only 3.75 µs before it is due, so a shard that is busy for longer makes it late, and 17 replicas would exchange link work every microsecond |
+| **`bench`'s host process, with an arithmetic model of one link** (kept) | Only host 0's link can be congested, so a packet needs no event. It is on its way 10 µs before it is due, which hides the rig's own work |
+
+`tframe-fabric`'s `MiddleboxPath` runs the existing firewall and NAT on headers, in the shard that owns the peer. `SharedLink` is one
+atomic per direction, which each NIC thread updates once per batch. A thread that sleeps handles the peers' kernel
+connections, so no polling thread makes a system call in a steady state.
+
+At 0.80 on eight cores, the p99 lateness is 9 to 12 on the uplink, 3 to 6 on the downlink and 22 to 37 at the peers. The
+medians are 1, 0 and 0.
+
+## Which thread submits a message
+
+Each core reads the whole schedule, and must send exactly the messages to its own peers, although peers move.
+
+| Option | Result |
+|---|---|
+| A snapshot of all owners every 20 ms, as `bench` had | Not run with 799 peers: it is 9,600 look-ups by one core, while the others wait on a lock |
+| A shared table of atomics, as in the prototype | Two cores can read different owners for one message |
+| **The sender transfers a peer, with its schedule position** (kept) | Exactly once, with no shared write in a steady state |
+
+The first version transferred at any lateness. A core that was seconds behind then made each new owner read seconds of the
+schedule, which took 10% and 31% of the host's time in two profiles, and deepened every overload. A core now keeps its peers' messages until
+it is within 200 µs of the schedule.
+
+## Faults of the rig that looked like faults of the host
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| The link judged its queue at a batch's arrival time | A NIC thread that had stalled for 1.3 ms found the queue full: 13,661 drops at a load of 0.43 | Judge it at the current time. Late packets also take the link time that was idle, so a stall is no burst |
+| The peers' heap grew during the run | 38,000 page faults in the first 200 ms, each of which delays 45 peers | Map 64 MB per Gb/s in advance, and keep freed blocks. Under 50 remained in a local run |
+| The generator's histograms and sequence sets grew | They would count as the engines' page faults | Reserve them from the schedules. `lanmark-short` then has 4 to 41 faults a second |
+| The host's DPDK memory was in small pages | `ShmemPmdMapped` was 0 in the host, and full in the back end, whose collapse had also unmapped the host's pages | See below |
+| A delivery missed the cache on the sender's name and its sequence set | 3% and 3% of an overloaded host core | Two compact tables |
+
+Without reserved huge pages, DPDK maps its memory file directly after its table of zones (46 pages) and its table of segments (12,320
+bytes per MiB). A transparent huge page needs the address and the file offset to agree modulo 2 MiB. `--base-virtaddr` is rounded
+to 16 MiB, so it cannot compensate. With `-m 325` the tables take exactly 4 MiB. If a later DPDK changes them, the host falls back to small
+pages. Huge pages for the host's `malloc` (`glibc.malloc.hugetlb=1`) gained nothing: p99 184 and 191 against 227 and 189.
+
+The clock is 12 to 15% of the host's samples, but most of that is in idle passes. The generator reads it about 350,000 times a
+second on each core, which is an estimated 1%. A TSC clock was not adopted: the prototype's gained less than the noise, and leases need a clock that
+counts suspension and is monotonic across processes.
+
+## Why long runs failed
+
+The prototype failed 4 of 10 runs of five seconds. It had no record of time, so the rig has `slices`. They show three causes.
+
+1. **The hypervisor takes the CPUs.** In runs whose vCPUs waited for 2 to 348 s in total, passes took 3 to 100 ms on every kind of thread, and
+   the idle p99 was up to 545,000. The report now has `suspended_time_ratio`, and warns above 0.003. Quiet runs have 0.0002 to 0.001.
+2. **The abrupt start.** The host takes 6,000 to 14,000 page faults in the first 150 ms, and a guest's first touch of a page suspends it for
+   up to 16 ms in one pass. Most failed runs on a quiet machine have their first errors there.
+3. **One core stays overloaded after such a stall.** Its ring overflows, and its backlog lowers its capacity. The median stays at 40 to 50, and the
+   cores are about 40% idle on average. That is the engine's: see `stable-ownership.md`.
+
+An injected stall of 20 ms on eight cores cost 5,494 packets at the full ring, a p99 of 35,000 in its slice, and no message.
