@@ -3,8 +3,9 @@
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 
 from ..network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, TAGGED
@@ -103,14 +104,21 @@ class ProcessInjector(Injector):
 
 
 class DaemonInjector(Injector):
+    @contextmanager
+    def _log_outage(self, *, ends_sessions: bool) -> Iterator[None]:
+        start = read_clock()
+        with self.fleet.log_disruption(self.host, ends_sessions=ends_sessions):
+            yield
+        self.fleet.log_event("daemon_outage", host=self.host, start=start, end=read_clock())
+
     def inject_pause_daemon(self) -> None:
-        with self.fleet.log_disruption(self.host):
+        with self._log_outage(ends_sessions=False):
             self.fleet.daemons[self.host].stop()
             time.sleep(min(self.duration_s, 3))
             self.fleet.daemons[self.host].resume()
 
     def _restart_daemon(self, stop: Callable[[], None]) -> None:
-        with self.fleet.log_disruption(self.host, ends_sessions=True):
+        with self._log_outage(ends_sessions=True):
             stop()
             self.wait_briefly()
             self.fleet.daemons[self.host].start()

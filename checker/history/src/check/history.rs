@@ -22,7 +22,6 @@ pub enum Event {
         host: u8,
         suffix: u8,
         is_endpoint: bool,
-        is_attached: bool,
     },
     Pause {
         process: usize,
@@ -39,6 +38,12 @@ pub enum Event {
         time_ns: u64,
     },
     Disruption(Disruption),
+    /// An interval in which the daemon of `host` was stopped, draining or absent.
+    DaemonOutage {
+        host: u8,
+        start: u64,
+        end: u64,
+    },
     /// An interval in which a process could receive at the load balancer's address.
     Backend {
         host: u8,
@@ -102,7 +107,6 @@ pub struct Process {
     pub host: u8,
     pub suffix: u8,
     pub is_endpoint: bool,
-    pub is_attached: bool,
     pub spawn_ns: u64,
     /// The start time and the identifier of each incarnation.
     pub incarnations: Vec<(u64, u64)>,
@@ -178,6 +182,8 @@ pub struct History {
     pub expectations: Expectations,
     pub processes: Vec<Process>,
     pub disruptions: Vec<Disruption>,
+    /// The host and the interval of each.
+    daemon_outages: Vec<(u8, Range<u64>)>,
     /// The host, the suffix and the interval of each backend of the load balancer.
     pub backends: Vec<(u8, u8, Range<u64>)>,
     /// The process of each incarnation.
@@ -226,6 +232,17 @@ impl History {
             .map_or(self.processes[message.send.process].end_ns, |outcome| {
                 outcome.time_ns
             })
+    }
+
+    /// Returns whether the daemon of the sender had an outage between `start` and the outcome of `message`.
+    pub fn has_daemon_outage(&self, message: &Message, start: u64) -> bool {
+        let (host, end) = (
+            self.processes[message.send.process].host,
+            self.get_end_ns(message),
+        );
+        self.daemon_outages
+            .iter()
+            .any(|outage| outage.0 == host && outage.1.start < end && outage.1.end > start)
     }
 
     pub fn format_time(&self, time_ns: u64) -> String {
@@ -285,7 +302,6 @@ impl History {
                 host,
                 suffix,
                 is_endpoint,
-                is_attached,
             } => {
                 let index = self.processes.len();
                 for process in self
@@ -299,7 +315,6 @@ impl History {
                     host,
                     suffix,
                     is_endpoint,
-                    is_attached,
                     spawn_ns: time_ns,
                     ..Process::default()
                 });
@@ -318,6 +333,9 @@ impl History {
                 start,
                 end,
             } => self.backends.push((host, suffix, start..end)),
+            Event::DaemonOutage { host, start, end } => {
+                self.daemon_outages.push((host, start..end))
+            }
             Event::Fault { .. } => {}
         }
     }

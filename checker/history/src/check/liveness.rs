@@ -136,11 +136,10 @@ impl Liveness<'_> {
             .cancel_ns
             .filter(|time_ns| is_later_than(time_ns + CANCELLATION_TOLERANCE_NS))
         {
-            let may_lack_daemon = sender.is_attached
-                && self
-                    .list_disruptions(exchange, cancel_ns, end_ns)
-                    .any(|each| each.hosts == 1 << sender.host);
-            rules.forbid("cancellation_ignored", !may_lack_daemon);
+            rules.forbid(
+                "cancellation_ignored",
+                !history.has_daemon_outage(message, cancel_ns),
+            );
         }
         if end_ns > first_read_ns + STALL_NS
             && !history.expectations.is_overloaded

@@ -87,7 +87,6 @@ impl Subject {
             host,
             suffix,
             is_endpoint: false,
-            is_attached: false,
         });
         let create_record = |step| Record { time_ns, id, step };
         self.run.records.push(

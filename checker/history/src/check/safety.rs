@@ -242,7 +242,10 @@ impl Safety<'_> {
     fn check_call(&self, request: &Message, reply: &Message, rules: &mut Rules) {
         rules.forbid(
             "call_failed_but_reply_confirmed",
-            reply.is_successful() && request.get_reason().is_some(),
+            // A daemon confirms a reply before it passes it on.
+            reply.is_successful()
+                && request.get_reason().is_some()
+                && !self.history.has_daemon_outage(request, reply.send.time_ns),
         );
         if request.is_successful() {
             // The request was submitted before its dequeue, so this is an upper bound on its deadline.
