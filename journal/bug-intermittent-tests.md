@@ -13,6 +13,8 @@ Found by CI, and by model-run repetitions of the suites under CPU load. In each 
 | `test_responders_long_message_by_address_falls_back_within_a_second` | The message took 1.31 to 1.55 s against a limit of 1.3 | In eight captured failures, the pair fell back after two flows, as designed. The rest was the time in which the checker and both processes encoded, parsed and copied 4 MiB | Niceness -20, with the same limit and load. Beside 16 busy loops on four cores, 2 of 8 runs failed before (four copies), and none of 20 after (two copies). Six copies on four cores still fail 9 of 48 runs, one of them because a first message used kernel TCP, which was not traced |
 | `test_one_flow_carries_mixed_messages_without_invalid_packets` | Two SYNs, in 1 of 64 cases with four copies on four cores | [A receiver that waits for a core](bug-pause-causes-second-syn.md). The capture has a second dial, which its sender reset after 10 ms | Niceness -20, with the same assertions and load |
 | `test_restart_is_detected_behind_an_output_chain_that_drops_stray_resets` | The rule had dropped no RST, in a CI run | A segment of the client that arrived between the kill and the restart got the kernel's RST, which the rule passes. With 20 ms to 1.2 s added between the two, that happened in 14 of 15 runs | The client is stopped during the restart, with the same assertions. In 56 of 56 runs with up to 4 s added, the rule dropped RSTs, and the limit of 1 s now always covers the whole stall of 0.4 s |
+| `try_recv_returns_the_whole_backlog` | 256 of 500 messages | `try_recv` waits at most 50 ms for its engine, as documented, and the engine had no core. On one core at niceness 15 beside three busy loops, 15 of 60 runs failed, each at the end of a window | A `None` in under 50 ms fails the test at once. After a longer wait it starts over, and one of ten backlogs must be complete |
+| `test_framing_survives_sequence_randomization` | One INVALID packet | A wait for a core causes [a second dial](bug-pause-causes-second-syn.md), whose end is INVALID: a second RST for a repeated SYN, a SYN-ACK that crosses a RST, or a RST with an old sequence number. 220 runs under load passed. With stops of 2 to 60 ms in the three processes, 8 of 96 failed, and each capture has one of these. No packet of the flow itself was dropped | Niceness -20 for it and three other tests that count INVALID packets, with the same assertions and load |
 | `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
 | Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
 
@@ -40,9 +42,7 @@ That a pause excuses late outcomes from its signal stays: SIGSTOP stops the engi
 
 Subtracting the measured scheduling delay from the hole's latencies was rejected: it does not cover the middlebox process, and would excuse real waiting.
 
-Four failures were not reproduced, and their tests are unchanged:
+Two failures were not reproduced, and their tests are unchanged:
 
-- `try_recv_returns_the_whole_backlog` got 256 of 500 messages in 1 of 3 runs of the Rust tests beside two checker runs, and then passed 480 of 480 runs under load. `try_recv` waits at most 50 ms for its engine, so a wait for a core is the probable cause.
-- `test_framing_survives_sequence_randomization` counted one INVALID packet in 1 of 4 checker runs under that load, and then passed 80 of 80 runs. The packet was not captured.
 - On an oversubscribed machine, a process printed no `ready` line within 10 s. Beside 16 busy loops on four cores, the slowest start took 0.47 s. [The RTNL lock](bug-rtnl-queue-stalls-restarts.md) is the probable cause.
 - At full size, `test_overload_is_refused_and_the_link_stays_full[framed]` failed once beside other tests, and its assertion was not recorded. Alone on four cores it passed 5 of 5 runs, with a utilization of 0.96 against its bound of 0.9. Quick runs on busy cores have had 0.82, so CPU time is the probable cause.

@@ -80,6 +80,7 @@ PROBE_ACTIONS = {"passed": "", "dropped": "drop", "stripped": "reset tcp option 
 
 @pytest.mark.parametrize("application", ["pipe", "three_engines"])
 @pytest.mark.parametrize("probe", PROBE_ACTIONS)
+@pytest.mark.usefixtures("raise_priority")
 def test_claim_probe_leaves_no_entry_and_its_failure_causes_a_dial(
     lab: Lab, probe: str, application: str
 ) -> None:
@@ -115,6 +116,7 @@ def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str
     return [line.split("\t") for line in output.splitlines()]
 
 
+@pytest.mark.usefixtures("raise_priority")
 def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> None:
     network = create_nat_network(lab)
     captures, paths = zip(

@@ -57,13 +57,14 @@ def test_framing_survives_window_rewriting_that_starts_later(lab: Lab) -> None:
     lab.figures["messages"] = lab.cluster.summarize()
 
 
+@pytest.mark.usefixtures("raise_priority")
 def test_framing_survives_sequence_randomization(lab: Lab) -> None:
     network, randomization = lab.create_network(), RandomizeSequences()
     lab.insert_middlebox(network, network.hosts[0], randomization)
     exchange_messages(lab, lab.start_pair(network))
     lab.check_all_framed()
     assert randomization.hit_count.value > 1000
-    assert network.get_hit_count("invalid") == 0
+    assert network.get_hit_count("invalid") == 0, network.describe_invalid_packets()
 
 
 def test_framing_survives_nat_rebinding(lab: Lab) -> None:
@@ -101,6 +102,7 @@ def test_path_survives_35_seconds_of_idleness(lab: Lab, path: str) -> None:
     assert path == "fallback" or network.get_hit_count("invalid") == 0
 
 
+@pytest.mark.usefixtures("raise_priority")
 def test_framing_survives_a_load_balancer(lab: Lab) -> None:
     network, cluster = lab.create_network(4), lab.cluster
     balancer = VirtualAddress(network, *network.hosts[2:])

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tframe::{
     Bytes, Call, Config, Delivery, Endpoint, Event, Failure, FailureReason, MemoryNetwork,
@@ -131,8 +131,10 @@ fn backlog_of_a_stopped_reader_is_refused() {
     assert!(refused_count >= 196, "refused_count = {refused_count}");
 }
 
-#[test]
-fn try_recv_returns_the_whole_backlog() {
+/// Returns whether `try_recv` returned the whole backlog. It may instead give up after its documented
+/// wait, which happens if the engine's thread has no core for that long.
+fn dequeue_backlog_with_try_recv() -> bool {
+    const MAX_WAIT: Duration = Duration::from_millis(50);
     let Pair {
         client,
         server,
@@ -140,7 +142,25 @@ fn try_recv_returns_the_whole_backlog() {
     } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
     let _calls = start_calls(&client, address, 500);
     wait_until_received(&server, 501);
-    assert_eq!(std::iter::from_fn(|| server.try_recv()).count(), 500);
+    for index in 0..500 {
+        let start = Instant::now();
+        if server.try_recv().is_none() {
+            let wait = start.elapsed();
+            assert!(wait >= MAX_WAIT, "no message {index} after {wait:?}");
+            return false;
+        }
+    }
+    assert!(server.try_recv().is_none());
+    true
+}
+
+#[test]
+fn try_recv_returns_the_whole_backlog() {
+    let is_complete = (0..10).any(|_| dequeue_backlog_with_try_recv());
+    assert!(
+        is_complete,
+        "the engine passed on none of 10 backlogs in time"
+    );
 }
 
 #[test]
