@@ -62,6 +62,7 @@ class Node:
             host=host,
             suffix=suffix,
             is_endpoint=interface == "endpoint",
+            is_attached=host in fleet.daemons,
         )
         command = [str(fleet.program), "node", orjson.dumps(options).decode()]
         self.child = fleet.lab.start_program(fleet.network.hosts[host].namespace, command, f"{index}.log")

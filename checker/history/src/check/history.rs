@@ -22,6 +22,7 @@ pub enum Event {
         host: u8,
         suffix: u8,
         is_endpoint: bool,
+        is_attached: bool,
     },
     Pause {
         process: usize,
@@ -107,6 +108,7 @@ pub struct Process {
     pub host: u8,
     pub suffix: u8,
     pub is_endpoint: bool,
+    pub is_attached: bool,
     pub spawn_ns: u64,
     /// The start time and the identifier of each incarnation.
     pub incarnations: Vec<(u64, u64)>,
@@ -302,6 +304,7 @@ impl History {
                 host,
                 suffix,
                 is_endpoint,
+                is_attached,
             } => {
                 let index = self.processes.len();
                 for process in self
@@ -315,6 +318,7 @@ impl History {
                     host,
                     suffix,
                     is_endpoint,
+                    is_attached,
                     spawn_ns: time_ns,
                     ..Process::default()
                 });

@@ -87,6 +87,7 @@ impl Subject {
             host,
             suffix,
             is_endpoint: false,
+            is_attached: false,
         });
         let create_record = |step| Record { time_ns, id, step };
         self.run.records.push(
