@@ -39,6 +39,7 @@ pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
 pub use outgoing::{Cancellation, Confirmation, ConfirmedBody, Failure, Submission, Ticket};
+pub use reassembly::Reassembly;
 pub use reply_budget::{ReplyBudget, is_budgeted_reply};
 pub use send_usage::SendUsage;
 pub use shared_lease::{ClockSample, SharedLease};

@@ -127,6 +127,35 @@ fn the_bottleneck_stays_full_with_a_queue_of_a_few_bursts() {
 }
 
 #[test]
+fn a_wait_at_the_sender_leaves_a_window_that_a_queue_on_the_path_closes() {
+    let (min_rtt_ns, latency_ns) = (20 * MICROSECOND, 400 * MICROSECOND);
+    let [busy_sender_bytes, congested_bytes] = [min_rtt_ns, latency_ns].map(|rtt_ns| {
+        let mut link = LinkState::new(&Link::new(Some(LINK_BITS_PER_SECOND)), &Tuning::default());
+        link.record_short_message(0);
+        let path = PathProfile {
+            min_rtt_ns,
+            segment_size: Some(SEGMENT_BYTES),
+        };
+        let (mut window, mut now, mut bytes) = (GrantWindow::default(), 0, 0);
+        for _ in 0..30 {
+            let Some(allowance) = window.update_allowance(now, DEMAND, path, &link) else {
+                now = window.get_resume_time();
+                continue;
+            };
+            bytes = allowance.room_bytes.max(SEGMENT_BYTES);
+            window.add_grant(now, bytes);
+            now += latency_ns;
+            window.add_arrival(bytes);
+            window.apply_arrivals(now, rtt_ns, &mut link);
+        }
+        bytes
+    });
+    // The slack of 1.5 bursts.
+    assert!(busy_sender_bytes >= 9000, "{busy_sender_bytes}");
+    assert!(congested_bytes < 4500, "{congested_bytes}");
+}
+
+#[test]
 fn a_slow_peer_queues_less_than_the_full_slack() {
     let bottleneck_ns_per_byte = 100;
     Model {
