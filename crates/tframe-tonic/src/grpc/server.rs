@@ -1,0 +1,293 @@
+//! The server's side of an RPC.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{FutureExt, poll_immediate};
+use http::{Request, Response};
+use parking_lot::Mutex;
+use tframe::SendError;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::transport::server::TcpConnectInfo;
+use tower_service::Service;
+
+use super::body::{BodySource, CompleteBody, StreamBody};
+use super::encoding::MethodHash;
+use super::head::{put_response_head, take_request_head};
+use super::{parse_timeout, wait_for_deadline};
+use crate::open::Incoming;
+use crate::transport::Protocol;
+use crate::wire::{OpenKind, ReplyKind};
+use crate::{Stream, StreamError, StreamSender, Transport};
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// An RPC that has no response after this time moves to a stream, and so frees its call. A request does not
+/// say whether it is a query, a long poll or a stream whose first message comes much later.
+const MAX_CALL_DURATION: Duration = Duration::from_millis(100);
+const ACCEPTED_REPLY: Bytes = Bytes::from_static(&[ReplyKind::Accepted as u8]);
+
+impl Transport {
+    /// Serves RPCs from now on, each in its own task. The future is like
+    /// [`wait_until_closed`](Self::wait_until_closed). Dropping it refuses further RPCs.
+    ///
+    /// `service` is a generated server, a `tonic::service::Routes` of several, or either inside tower layers.
+    /// Requests have the extensions `TcpConnectInfo`, for `remote_addr`, and `Arc<tframe::PeerIdentity>`.
+    ///
+    /// # Panics
+    ///
+    /// If the future of an earlier call still exists.
+    pub fn serve<S, B>(&self, service: S) -> impl Future<Output = Result<(), SendError>> + use<S, B>
+    where
+        S: Service<Request<Body>, Response = Response<B>> + Clone + Send + 'static,
+        S::Error: Into<BoxError>,
+        S::Future: Send,
+        B: http_body::Body<Data = Bytes> + Send + 'static,
+        B::Error: Into<BoxError>,
+    {
+        // The lock spares the service the bound `Sync`.
+        let service = Mutex::new(service);
+        self.register_handler(Protocol::Grpc, move |incoming| {
+            let service = service.lock().clone();
+            match incoming.kind {
+                OpenKind::CompleteRpc => spawn_task(handle_complete_request(incoming, service)),
+                _ => spawn_task(handle_streaming_request(incoming, service)),
+            }
+        })
+    }
+}
+
+fn spawn_task(task: impl Future<Output = ()> + Send + 'static) {
+    tokio::spawn(Box::pin(task));
+}
+
+/// The response of a service, or the status for its error or panic.
+#[pin_project::pin_project(project = StateProjection)]
+enum ServiceCall<S: Service<Request<Body>>> {
+    Waiting(S, Option<Request<Body>>),
+    Called(#[pin] S::Future),
+}
+
+impl<S, B> Future for ServiceCall<S>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+{
+    type Output = Response<Body>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response<Body>> {
+        let poll_service = AssertUnwindSafe(|| {
+            loop {
+                match self.as_mut().project() {
+                    StateProjection::Called(future) => return future.poll(context),
+                    StateProjection::Waiting(service, request) => {
+                        ready!(service.poll_ready(context))?;
+                        let future = service.call(request.take().expect("the request is unused"));
+                        self.set(Self::Called(future));
+                    }
+                }
+            }
+        });
+        match catch_unwind(poll_service) {
+            Ok(poll) => poll.map(|result| match result {
+                Ok(response) => response.map(Body::new),
+                Err(error) => Status::from_error(error.into()).into_http(),
+            }),
+            Err(_) => Poll::Ready(Status::internal("the handler panicked").into_http()),
+        }
+    }
+}
+
+/// Removes the request's head from its data. Returns a request without a body, and its deadline.
+fn decode_head(incoming: &mut Incoming) -> Result<(Request<Body>, Option<Instant>), Status> {
+    let mut request = take_request_head(&mut incoming.request.data)?;
+    let deadline = parse_timeout(request.headers())?.map(|timeout| Instant::now() + timeout);
+    request.extensions_mut().insert(TcpConnectInfo {
+        local_addr: Some(incoming.shared.endpoint.get_info().address),
+        remote_addr: Some(incoming.request.from.address),
+    });
+    request
+        .extensions_mut()
+        .insert(incoming.request.from.clone());
+    Ok((request, deadline))
+}
+
+async fn handle_streaming_request<S>(mut incoming: Incoming, service: S)
+where
+    S: Service<Request<Body>>,
+    ServiceCall<S>: Future<Output = Response<Body>>,
+{
+    let (mut request, deadline) = match decode_head(&mut incoming) {
+        Ok(parts) => parts,
+        Err(status) => return send_status(&incoming, status).await,
+    };
+    let Stream { sender, receiver } = match incoming.create_stream() {
+        Ok(stream) => stream,
+        Err(error) => return incoming.send_refusal(error).await,
+    };
+    *request.body_mut() = StreamBody::create_request(&incoming.request.data, receiver);
+    let _activity = incoming.confirm_stream(&sender, ACCEPTED_REPLY).await;
+    let response = pin!(ServiceCall::Waiting(service, Some(request)));
+    answer_on_stream(sender, response, deadline).await;
+}
+
+/// Replies with the response, or moves the RPC to a stream if that is late or long. The rare steps are
+/// boxed, because every RPC pays for the size of this future.
+async fn handle_complete_request<S>(mut incoming: Incoming, service: S)
+where
+    S: Service<Request<Body>>,
+    ServiceCall<S>: Future<Output = Response<Body>>,
+{
+    let (method, deadline);
+    let mut response = pin!(match decode_complete_request(&mut incoming) {
+        Ok((request, request_deadline)) => {
+            (method, deadline) = (MethodHash::new(request.uri().path()), request_deadline);
+            ServiceCall::Waiting(service, Some(request))
+        }
+        Err(status) => return Box::pin(send_status(&incoming, status)).await,
+    });
+    let mut reply = Vec::with_capacity(tframe::SHORT_MESSAGE_BYTES);
+    reply.push(ReplyKind::Complete as u8);
+    let mut encode_head = |response| BodySource::new(put_response(&mut reply, response));
+    let mut source = match poll_immediate(response.as_mut().map(&mut encode_head)).await {
+        Some(source) => source,
+        None => match Box::pin(wait_for_response(&incoming, response.as_mut())).await {
+            Some(Ok(response)) => encode_head(response),
+            Some(Err(stream)) => {
+                return Box::pin(answer_late(incoming, stream, response, deadline)).await;
+            }
+            None => return,
+        },
+    };
+    let max_bytes = incoming.shared.max_message_bytes;
+    (incoming
+        .shared
+        .encodings
+        .read_ahead(method, &mut source, max_bytes))
+    .await;
+    if source.put_inline(&mut reply, max_bytes) {
+        drop(source);
+        incoming.send_reply(reply.into()).await;
+    } else {
+        reply[0] = ReplyKind::Partial as u8;
+        Box::pin(continue_response(incoming, reply.into(), source, deadline)).await;
+    }
+}
+
+fn decode_complete_request(
+    incoming: &mut Incoming,
+) -> Result<(Request<Body>, Option<Instant>), Status> {
+    let (mut request, deadline) = decode_head(incoming)?;
+    *request.body_mut() = CompleteBody::decode(std::mem::take(&mut incoming.request.data))?;
+    Ok((request, deadline))
+}
+
+/// Returns the response, a new stream if the response is late, or `None` if the call has ended.
+async fn wait_for_response(
+    incoming: &Incoming,
+    response: Pin<&mut impl Future<Output = Response<Body>>>,
+) -> Option<Result<Response<Body>, Stream>> {
+    let create_late_stream = async {
+        loop {
+            sleep(MAX_CALL_DURATION).await;
+            // At the limit of streams, the RPC keeps its call.
+            if let Ok(stream) = incoming.create_stream() {
+                return stream;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        response = response => Some(Ok(response)),
+        () = incoming.shared.endpoint.wait_for_cancellation(&incoming.request) => None,
+        stream = create_late_stream => Some(Err(stream)),
+    }
+}
+
+async fn answer_late(
+    incoming: Incoming,
+    Stream { sender, receiver }: Stream,
+    response: Pin<&mut impl Future<Output = Response<Body>>>,
+    deadline: Option<Instant>,
+) {
+    receiver.close_unused();
+    let _activity = incoming.confirm_stream(&sender, ACCEPTED_REPLY).await;
+    answer_on_stream(sender, response, deadline).await;
+}
+
+/// Appends the head of `response`, or that of a status if its metadata is too long. Returns the body.
+fn put_response(message: &mut Vec<u8>, response: Response<Body>) -> Body {
+    let start_length = message.len();
+    let (head, body) = response.into_parts();
+    match put_response_head(message, &head) {
+        Ok(()) => body,
+        Err(status) => {
+            message.truncate(start_length);
+            put_response(message, status.into_http())
+        }
+    }
+}
+
+async fn send_status(incoming: &Incoming, status: Status) {
+    let mut reply = vec![ReplyKind::Complete as u8];
+    let mut source = BodySource::new(put_response(&mut reply, status.into_http()));
+    source.read_ahead(0);
+    source.put_inline(&mut reply, usize::MAX);
+    incoming.send_reply(reply.into()).await;
+}
+
+async fn continue_response(
+    incoming: Incoming,
+    reply: Bytes,
+    mut source: BodySource,
+    deadline: Option<Instant>,
+) {
+    let Stream {
+        mut sender,
+        receiver,
+    } = match incoming.create_stream() {
+        Ok(stream) => stream,
+        // The handler has run, so this is a status and not a refusal.
+        Err(error) => return send_status(&incoming, error.into()).await,
+    };
+    receiver.close_unused();
+    let _activity = incoming.confirm_stream(&sender, reply).await;
+    tokio::select! {
+        _ = send_body(&mut source, &mut sender) => {}
+        () = wait_for_deadline(deadline) => sender.abort_stream(StreamError::DeadlineExceeded),
+    }
+}
+
+async fn send_body(source: &mut BodySource, sender: &mut StreamSender) -> Result<(), StreamError> {
+    source.send_data(sender).await?;
+    source.send_trailers(sender);
+    Ok(())
+}
+
+/// Sends the response's head as the stream's first message, and then its body.
+async fn answer_on_stream(
+    mut sender: StreamSender,
+    response: Pin<&mut impl Future<Output = Response<Body>>>,
+    deadline: Option<Instant>,
+) {
+    let send_response = async {
+        let response = tokio::select! {
+            biased;
+            response = response => response,
+            error = sender.wait_until_closed() => return Err(error),
+        };
+        let mut head = Vec::new();
+        let mut source = BodySource::new(put_response(&mut head, response));
+        sender.send(head).await?;
+        send_body(&mut source, &mut sender).await
+    };
+    tokio::select! {
+        _ = send_response => {}
+        () = wait_for_deadline(deadline) => sender.abort_stream(StreamError::DeadlineExceeded),
+    }
+}

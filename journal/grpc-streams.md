@@ -1,0 +1,67 @@
+# gRPC and streams over messages
+
+## Problem
+
+A user who moved an Arrow Flight service to tframe had to write the RPC layer. A 550-line prototype showed that the public
+library suffices, and also what goes wrong. Its reader pulled numbered chunks with calls, and one open call carried the
+trailers and the cancellation:
+
+- Five calls per stream meant that 1,639 idle streams blocked every call to their peer.
+- With a fixed window of 4 × 1 MiB, ten parallel `DoGet`s raised the short p99 on a busy 1 Gb/s link from 0.7 to 16.5 ms. The
+  server encoded 40 MB of read-ahead on one thread. A window of 2 × 256 KiB gave 0.6 ms.
+- It made 2.7 times the unary calls of HTTP/2 on four connections, used 1.07 times its CPU at 1,000 calls/s, and moved 1.3
+  times its Flight data.
+
+## Carrying a body
+
+| Option | Verdict |
+|---|---|
+| HTTP/2 on an ordered byte stream over tframe | No new protocol, but it restores head-of-line blocking and HTTP/2's CPU cost. Not built |
+| Pulls, as in the prototype | A reply needs no header, so the sender copies nothing. An idle stream holds a call |
+| Announce each chunk, and then pull it | No idle call and no copy, but a further round trip and a second mechanism for small messages. Not built |
+| Receipts as flow control (`recv_deferred`) | No acknowledgments, but an unread stream holds the send budget that calls need, and its messages time out. Not built |
+| **One-way frames with offsets, and acknowledgments** | Chosen. An idle stream is one table entry at each end. The sender copies each chunk behind a 17-byte header |
+
+## The bound per peer
+
+Granted credit cannot be bounded per peer without taking it back from idle streams: 100,000 windows of 256 KiB are 26 GB.
+The sender therefore bounds the bytes that it has sent and that are unread, as HTTP/2's connection window does. In HTTP/2,
+unread streams then block all others. Here each stream has 4 KiB outside the pool, and a reader that has caught up
+acknowledges from 2 KiB on, so a stream always advances on its own acknowledgments and an idle one uses none of the pool.
+
+A separate limit of bytes without a receipt, shared in turn, paces the producers: a body is polled again only after its
+previous frame got its turn. That replaces the prototype's read-ahead.
+
+## Which RPCs hold a call
+
+At tonic's service interface, a unary request looks like that of a server stream. grpcio sends a stream's headers only with
+its first message, so an idle watch looks like a slow unary RPC. Moving the excess over a count of open calls per peer
+needs no timer, but 64 peers with 1,024 each would still fill an endpoint's total. So an RPC moves to a stream after 100 ms,
+which costs it five further short messages.
+
+## Ending streams without a call
+
+`Disconnected` covers a killed peer, but the library checks a peer without open work only every 10 s. And a side that has
+discarded its streams during a partition cannot tell the other. The options were a held call per peer, a tombstone that is
+resent until it arrives, and an audit: each second, one short message lists up to 120 streams, and the peer names those
+that it does not know. The audit was chosen because it alone needs no state about dead peers, and it also covers a
+successor, a lost event and a lost reset. Its message is what makes the library notice a kill.
+
+A stream stays in the table until its last frame has a receipt, and audits and their answers pass through the one task that
+dequeues frames. So an answer cannot overtake the regular end of a stream. `finish` waits for a frame from the peer, because
+a receipt could come from its successor.
+
+## Traps
+
+- tonic presents a request body's error with the code `CANCELLED` to the handler as the end of the stream, so a truncated
+  upload would look complete. A cancelled request therefore fails with `ABORTED`.
+- Over HTTP/2, a client that drops its response keeps uploading. Cancelling both directions would lose such uploads silently.
+- The prototype marked undelivered RPCs in status metadata. A coordinator that returns a nested RPC's status would pass that
+  mark on although it has run. The mark is now the status's `source`, which does not cross the wire.
+- The endpoint's drop waits for sends whose receipts were dropped. With the peer timeout on frames, a process took 60 s to
+  exit, so a link now cancels its frames when it ends.
+- A response that has only a status must end HTTP/2's stream with its headers. The proxy first sent an empty data frame after
+  them whenever the RPC had moved to a stream, which tonic accepts and grpcio and pyarrow do not.
+
+The interoperability cases are reimplemented on tonic and on grpcio. grpc-go's own client and server would be an independent
+suite, but Debian's package leaves them out.
