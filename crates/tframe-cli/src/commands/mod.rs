@@ -11,6 +11,7 @@ mod fleet;
 mod ping;
 mod pipe;
 mod plot;
+mod proxy;
 mod rate;
 mod scenario;
 mod sim;
@@ -43,6 +44,7 @@ declare_commands! {
     BenchHost => bench_host,
     Pipe => pipe,
     Daemon => daemon,
+    Proxy => proxy,
     Ping => ping,
     Doctor => doctor,
     Stat => stat,
