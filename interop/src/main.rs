@@ -1,0 +1,164 @@
+//! The same server and clients over tframe or over HTTP/2, on one thread.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tframe::Config;
+use tframe_interop::load::Load;
+use tframe_interop::{AnyChannel, cases, create_routes};
+use tframe_tonic::Transport;
+use tokio::signal::unix::{SignalKind, signal};
+use tonic::transport::server::TcpIncoming;
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The server's address
+    address: SocketAddr,
+    /// Use HTTP/2 instead of tframe, as a client with this many connections
+    #[arg(long, value_name = "CONNECTIONS")]
+    http2: Option<usize>,
+    /// The HTTP/2 client's stream and connection windows
+    #[arg(long, requires = "http2")]
+    window_bytes: Option<u32>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print `ready` and serve; over tframe, SIGTERM drains
+    Serve {
+        /// The tframe endpoint's name
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// Run cases of gRPC's interoperability test description
+    Check {
+        /// A case to leave out
+        #[arg(long, value_name = "CASE", value_parser = cases::CASE_NAMES)]
+        except: Vec<String>,
+    },
+    /// Print `ready` after a warm-up, and then the figures of a load as JSON
+    Measure {
+        #[arg(long, default_value_t = 3.0)]
+        seconds: f64,
+        #[command(subcommand)]
+        load: Load,
+    },
+    /// Open idle streams and one RPC without a response, print `ready`, and wait to be killed
+    Hold { stream_count: usize },
+}
+
+fn read_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().expect("CPU time is not negative")
+}
+
+async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()> {
+    match command {
+        Command::Serve { .. } => unreachable!("main runs the server"),
+        Command::Check { except } => {
+            for name in cases::CASE_NAMES
+                .into_iter()
+                .filter(|name| !except.iter().any(|other| other == name))
+            {
+                cases::run_case(name, channels[0].clone())
+                    .await
+                    .context(name)?;
+            }
+        }
+        Command::Measure { seconds, load } => {
+            load.run_load(channels, WARM_UP_DURATION).await?;
+            println!("ready");
+            let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
+            let mut samples = load
+                .run_load(channels, Duration::from_secs_f64(seconds))
+                .await?;
+            let seconds = start_time.elapsed().as_secs_f64();
+            let cpu_seconds = (read_cpu_time() - start_cpu_time).as_secs_f64();
+            samples.latencies.sort_unstable();
+            let call_count = samples.latencies.len();
+            let get_percentile_us = |percent: usize| {
+                samples
+                    .latencies
+                    .get(call_count * percent / 100)
+                    .map_or(0, Duration::as_micros)
+            };
+            println!(
+                r#"{{"seconds": {seconds}, "cpu_seconds": {cpu_seconds}, "calls": {call_count}, "bytes": {}, "p50_us": {}, "p99_us": {}}}"#,
+                samples.byte_count,
+                get_percentile_us(50),
+                get_percentile_us(99),
+            );
+        }
+        Command::Hold { stream_count } => {
+            let _streams =
+                tframe_interop::flight::open_idle_streams(channels[0].clone(), stream_count)
+                    .await?;
+            println!("ready");
+            let mut client = tframe_interop::flight::create_client(channels[0].clone());
+            client
+                .poll_flight_info(arrow_flight::FlightDescriptor::new_cmd(""))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let Arguments {
+        address,
+        http2,
+        window_bytes,
+        command,
+    } = Arguments::parse();
+    match (command, http2) {
+        (Command::Serve { name }, None) => {
+            let transport = Transport::bind(
+                address,
+                &Config {
+                    name,
+                    ..Config::default()
+                },
+            )?;
+            let mut termination = signal(SignalKind::terminate())?;
+            tokio::spawn(transport.serve(create_routes()));
+            transport.get_endpoint().wait_until_ready().await;
+            println!("ready");
+            termination.recv().await;
+            transport.shut_down(DRAIN_TIMEOUT).await;
+            Ok(())
+        }
+        (Command::Serve { .. }, Some(_)) => {
+            let incoming = TcpIncoming::bind(address)?.with_nodelay(Some(true));
+            println!("ready");
+            let mut server = tonic::transport::Server::builder();
+            Ok(server
+                .add_routes(create_routes())
+                .serve_with_incoming(incoming)
+                .await?)
+        }
+        (command, None) => {
+            run_client(
+                &[tframe_tonic::Channel::connect(address, &Config::default())?],
+                command,
+            )
+            .await
+        }
+        (command, Some(connection_count)) => {
+            let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}"))?
+                .initial_stream_window_size(window_bytes)
+                .initial_connection_window_size(window_bytes);
+            let channels: Vec<_> = (0..connection_count)
+                .map(|_| endpoint.connect_lazy())
+                .collect();
+            run_client(&channels, command).await
+        }
+    }
+}
