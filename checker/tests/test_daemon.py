@@ -198,7 +198,7 @@ def test_misbehaving_clients_harm_only_themselves(lab: Lab) -> None:
     # These never read a completion. The second command is `ReconnectAll`.
     sink = [str(cluster.binary), "pipe", "--keep-open", "--bind", f"{network.hosts[1].address}:{PORT + 2}"]
     lab.start_program(network.hosts[1].namespace, sink, "sink.log")
-    floods = [(attach_client(), command) for command in (encode_send(network.hosts[1], PORT + 2, 8), b"\x0a")]
+    floods = [(attach_client(), command) for command in (encode_send(network.hosts[1], PORT + 2, 8), b"\x0b")]
     end_time, command_count, corruption_count = time.monotonic() + (20 if lab.is_full else 3), 0, 0
     while time.monotonic() < end_time:
         command_count += sum(client.fill_commands(command) for client, command in floods)

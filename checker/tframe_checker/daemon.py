@@ -204,8 +204,9 @@ class RawClient:
         self.control.connect(str(daemon.socket_path))
         self.control.recv(100)
         self.control.send(encode_version(INTERFACE_VERSION, b"raw"))
-        # An attach request in which every setting is absent, false or empty.
-        socket.send_fds(self.control, [bytes(19)], [each.fileno() for each in sockets])
+        # An attach request with silence_timeout_s = 30. Every other setting is absent, false or empty.
+        request = bytes(6) + struct.pack("<Q", 30) + bytes(13)
+        socket.send_fds(self.control, [request], [each.fileno() for each in sockets])
         self.answer, self.descriptors, _, _ = socket.recv_fds(self.control, 1 << 14, 4)
         self.queues = [mmap.mmap(descriptor, 0) for descriptor in self.descriptors]
         for descriptor in self.descriptors:
