@@ -9,9 +9,11 @@ use crate::collections::prefetch_range;
 
 /// Packets are not forwarded to a queue that holds this much. Other hand-offs are bounded by budgets.
 const MAX_QUEUE_LENGTH: usize = 8192;
-/// A trimmed batch keeps room for this many hand-offs and bytes.
+/// A batch with room for more hand-offs or bytes than this has held a backlog.
 const SPARE_LENGTH: usize = 256;
 const SPARE_BYTES: usize = 64 << 10;
+/// A batch is trimmed if it has room for this many times the recent peak.
+const TRIM_RATIO: usize = 16;
 /// How far the writer and the reader of a batch prefetch. Another core has used its memory last.
 const WRITE_PREFETCH_BYTES: usize = 1024;
 const READ_PREFETCH_BYTES: usize = 4096;
@@ -47,10 +49,16 @@ impl<T> Batch<T> {
         self.bytes.extend_from_slice(bytes);
     }
 
-    /// Frees the memory that a backlog has left.
-    pub fn trim_buffers(&mut self) {
-        self.handoffs.shrink_to(SPARE_LENGTH);
-        self.bytes.shrink_to(SPARE_BYTES);
+    fn is_enlarged(&self) -> bool {
+        self.handoffs.capacity() > SPARE_LENGTH || self.bytes.capacity() > SPARE_BYTES
+    }
+
+    /// Frees the memory that an earlier backlog has left. A recent batch had `peak_length` hand-offs.
+    pub fn trim_buffers(&mut self, peak_length: usize) {
+        if TRIM_RATIO * peak_length < self.handoffs.capacity() {
+            self.handoffs.shrink_to(SPARE_LENGTH);
+            self.bytes.shrink_to(SPARE_BYTES);
+        }
     }
 }
 
@@ -122,12 +130,15 @@ impl<T> HandoffQueue<T> {
             return false;
         };
         let was_empty = batch.handoffs.is_empty();
-        if was_empty {
+        // An enlarged batch stays with its reader. Otherwise each of them would grow, with page faults.
+        if was_empty && !batch.is_enlarged() {
             std::mem::swap(&mut *batch, unsent);
-            self.has_handoffs.store(true, SeqCst);
         } else {
             batch.handoffs.append(&mut unsent.handoffs);
             batch.bytes.append(&mut unsent.bytes);
+        }
+        if was_empty {
+            self.has_handoffs.store(true, SeqCst);
         }
         self.is_full.store(batch.is_full(), Relaxed);
         drop(batch);
@@ -154,9 +165,9 @@ impl<T> HandoffQueue<T> {
         prefetch_range(bytes.as_ptr(), bytes.len().min(READ_PREFETCH_BYTES));
     }
 
-    pub(super) fn trim_buffers(&self) {
+    pub(super) fn trim_buffers(&self, peak_length: usize) {
         if let Some(mut batch) = self.lock_batch(false) {
-            batch.trim_buffers();
+            batch.trim_buffers(peak_length);
         }
     }
 }
