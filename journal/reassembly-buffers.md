@@ -61,4 +61,4 @@ The last two rows are alternated runs of 3 s on a prototype of the rig, whose lo
 
 The reserve follows the demand of the last 5 s, so a single long message maps nothing more. It is at most 76 MiB for messages of up
 to 4 MiB, and 16 MiB for records. The thread also frees unused buffers, which stalled an engine before. An engine that cannot lock a class within
-a few microseconds allocates as if there were no pool. The daemon and its clients have no such thread, and trim the pool as before.
+a few microseconds allocates as if there were no pool. The daemon and its clients have no such thread, and keep the limit of 64 MiB: with 256, the daemon held the memory of clients that had exited.

@@ -19,8 +19,9 @@ pub const TRIM_INTERVAL_NS: Nanos = 5 * SECOND;
 /// Freeing stalls the calling thread and interrupts all others, so it takes steps of this size.
 const FREE_INTERVAL_NS: Nanos = 20 * MILLISECOND;
 const FREE_STEP_BYTES: usize = 4 << 20;
-/// Limit of the idle buffers of one pool.
-const MAX_IDLE_BYTES: usize = 256 << 20;
+/// Limit of the idle buffers of one pool, and what a thread that frees them adds to it.
+const MAX_IDLE_BYTES: usize = 64 << 20;
+const THREAD_IDLE_BYTES: usize = 192 << 20;
 
 /// The capacity of class 0, which is for outgoing records.
 pub const RECORD_BUFFER_BYTES: usize = 1460;
@@ -83,6 +84,8 @@ struct SizeClass {
 struct Shared {
     classes: [Mutex<SizeClass>; CLASS_COUNT],
     idle_bytes: AtomicUsize,
+    /// `THREAD_IDLE_BYTES` while there is a waker, and otherwise 0.
+    extra_bytes: AtomicUsize,
     mark_at: AtomicU64,
     waker: Mutex<Option<Waker>>,
     /// Whether the waker's thread will call `trim_buffers` again by itself.
@@ -114,11 +117,12 @@ impl BufferPool {
 
     /// Sets the waker of a thread that then calls `refill_buffers` and `trim_buffers`, instead of the engines.
     pub fn set_waker(&self, waker: Option<Waker>) {
+        (self.0.extra_bytes).store(waker.as_ref().map_or(0, |_| THREAD_IDLE_BYTES), Relaxed);
         *lock(&self.0.waker) = waker;
     }
 
     pub(crate) fn has_waker(&self) -> bool {
-        lock(&self.0.waker).is_some()
+        self.0.extra_bytes.load(Relaxed) > 0
     }
 
     #[cfg(test)]
@@ -155,7 +159,8 @@ impl BufferPool {
     /// Makes a buffer idle, or frees it. Returns whether it was kept.
     fn put_buffer(&self, class: usize, mut buffer: Vec<u8>) -> bool {
         let capacity = get_class_capacity(class);
-        let has_room = self.0.idle_bytes.load(Relaxed) + capacity <= MAX_IDLE_BYTES;
+        let has_room = self.0.idle_bytes.load(Relaxed) + capacity
+            <= MAX_IDLE_BYTES + self.0.extra_bytes.load(Relaxed);
         let Some(mut state) = (has_room && buffer.capacity() == capacity)
             .then(|| self.try_lock_class(class))
             .flatten()
