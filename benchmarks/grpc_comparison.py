@@ -49,6 +49,7 @@ CASES = {
     "unary-400": Case("unary 400 256", ("tframe", "http2", "http2-4-connections")),
     "unary-1m": Case("unary 1000000 8", ("tframe", "http2", "http2-4-connections")),
     "paced": Case("paced 1000", ("tframe", "http2", "proxies")),
+    "idle-100k": Case("--idle-streams 100000 paced 1000", ("tframe",)),
     "get-1m": Case("get 1000000", ("tframe", "http2", "proxies")),
     "put-1m": Case("put 1000000"),
     "get-1k": Case("get 1000"),

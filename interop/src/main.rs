@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use tframe::Config;
 use tframe_interop::load::Load;
-use tframe_interop::{AnyChannel, cases, create_routes};
+use tframe_interop::{AnyChannel, cases, create_routes, flight};
 use tframe_tonic::Transport;
 use tokio::signal::unix::{SignalKind, signal};
 use tonic::transport::server::TcpIncoming;
@@ -47,6 +47,9 @@ enum Command {
     Measure {
         #[arg(long, default_value_t = 3.0)]
         seconds: f64,
+        /// Streams that stay open and idle meanwhile
+        #[arg(long, default_value_t = 0)]
+        idle_streams: usize,
         #[command(subcommand)]
         load: Load,
     },
@@ -72,7 +75,12 @@ async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()
                     .context(name)?;
             }
         }
-        Command::Measure { seconds, load } => {
+        Command::Measure {
+            seconds,
+            idle_streams,
+            load,
+        } => {
+            let _streams = flight::open_idle_streams(channels[0].clone(), idle_streams).await?;
             load.run_load(channels, WARM_UP_DURATION).await?;
             println!("ready");
             let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
@@ -97,11 +105,9 @@ async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()
             );
         }
         Command::Hold { stream_count } => {
-            let _streams =
-                tframe_interop::flight::open_idle_streams(channels[0].clone(), stream_count)
-                    .await?;
+            let _streams = flight::open_idle_streams(channels[0].clone(), stream_count).await?;
             println!("ready");
-            let mut client = tframe_interop::flight::create_client(channels[0].clone());
+            let mut client = flight::create_client(channels[0].clone());
             client
                 .poll_flight_info(arrow_flight::FlightDescriptor::new_cmd(""))
                 .await?;

@@ -170,7 +170,7 @@ impl Drop for StreamSender {
 
 async fn write_chunk(handle: &Handle, data: &mut impl Buf) -> Result<(), StreamError> {
     let frame_limit = handle.link.shared.max_message_bytes;
-    let chunk_limit = MAX_CHUNK_BYTES.min(frame_limit - DATA_HEADER_BYTES);
+    let chunk_limit = (frame_limit.saturating_sub(DATA_HEADER_BYTES)).clamp(1, MAX_CHUNK_BYTES);
     // Equal parts avoid a very short last frame.
     let part_count = data.remaining().div_ceil(chunk_limit).max(1);
     let max_length = data.remaining().div_ceil(part_count);

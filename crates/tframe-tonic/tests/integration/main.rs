@@ -1,6 +1,7 @@
 //! Streams and RPCs between endpoints on a `MemoryNetwork`. `interop/` tests generated services.
 
 mod bad_input;
+mod rolling;
 mod rpcs;
 mod streams;
 

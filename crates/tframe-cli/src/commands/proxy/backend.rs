@@ -19,6 +19,7 @@ use tower::Service;
 
 use super::address::{Address, Socket};
 use super::metrics::RpcCounters;
+use super::prefetch::prefetch_body;
 use super::relay::{self, convert_connection_error, relay_rpc};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,7 +90,11 @@ impl Backend {
             .send_request(Request::from_parts(head, body))
             .await
         {
-            Ok(response) => Ok(response.map(Body::new)),
+            Ok(response) => {
+                let mut response = response.map(Body::new);
+                prefetch_body(response.body_mut()).await;
+                Ok(response)
+            }
             Err(error) if error.is_canceled() => {
                 Err(Status::unavailable("the backend's connection has closed"))
             }

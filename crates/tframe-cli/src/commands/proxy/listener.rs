@@ -19,6 +19,7 @@ use tower::Service;
 
 use super::address::{Address, Socket};
 use super::metrics::RpcCounters;
+use super::prefetch::prefetch_body;
 use super::relay::{self, relay_rpc};
 
 /// The delay after a failed `accept`, as when the process has no free descriptor.
@@ -78,9 +79,14 @@ impl Listener {
     ) {
         let service = service_fn(move |request: http::Request<hyper::body::Incoming>| {
             let mut channel = channel.clone();
-            let response = relay_rpc(request.map(Body::new), counters.clone(), move |request| {
-                channel.call(request)
-            });
+            let response = relay_rpc(
+                request.map(Body::new),
+                counters.clone(),
+                async move |mut request: http::Request<Body>| {
+                    prefetch_body(request.body_mut()).await;
+                    channel.call(request).await
+                },
+            );
             async { Ok::<_, Infallible>(response.await) }
         });
         let mut builder = http2::Builder::new(TokioExecutor::new());

@@ -4,6 +4,7 @@ mod address;
 mod backend;
 mod listener;
 mod metrics;
+mod prefetch;
 mod relay;
 
 use std::net::SocketAddr;
