@@ -47,7 +47,7 @@ SCENARIOS = {
         fault_gap_s=0.5,
         forbids_fallback=False,
     ),
-    "late_reads": Scenario(slow_reply_ms=1000, late_read_ms=6000, long_per_100k=200, rotation=2),
+    "late_reads": Scenario(slow_reply_ms=3500, late_read_ms=6000, long_per_100k=200, rotation=2),
     "daemons": Scenario(daemon_hosts=(0, 1, 3, 4), dpdk_hosts=(1,), late_read_ms=6000, fault_gap_s=6),
     "paths": Scenario(
         host_faults=("reconnect", "force_tcp", "lower_mtu", "flap_link", "send_burst", "raise_rate"),

@@ -54,6 +54,8 @@ pub enum Step {
     Dequeue(Dequeue),
     /// The application has stored a message whose receipt it deferred, and confirms it next.
     Store,
+    /// Precedes the drop of a request that gets no reply.
+    Abandon,
     /// The server was told that the request's caller no longer waits.
     CancellationNotice,
 }
@@ -81,8 +83,8 @@ pub enum Role {
 pub struct Submission {
     pub role: Role,
     pub length: u32,
+    /// Like `host`, unused for a reply.
     pub timeout_ns: u64,
-    /// Unused for a reply.
     pub host: u8,
     /// The last byte of the destination address. `None` for a name, a `PeerId` or a reply.
     pub suffix: Option<u8>,

@@ -70,6 +70,9 @@ class Node:
     def _create_config(self, interface: str, engine_count: int) -> str:
         scenario, daemon = self.fleet.scenario, self.fleet.daemons.get(self.host)
         settings: dict[str, object] = {"spin_us": 0}
+        if scenario.long_outage_s:
+            # Overlapping outages last longer than the default.
+            settings["silence_timeout_s"] = 120
         if daemon:
             settings["daemon"] = str(daemon.socket_path)
         elif interface == "endpoint":

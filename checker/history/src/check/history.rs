@@ -149,6 +149,7 @@ pub struct Message {
     pub dequeue: Option<Observed<Dequeue>>,
     pub cancel_ns: Option<u64>,
     pub store_ns: Option<u64>,
+    pub abandon_ns: Option<u64>,
     pub cancellation_notice_ns: Option<u64>,
 }
 
@@ -165,7 +166,7 @@ impl Message {
         self.outcome.is_some() && self.get_reason().is_none()
     }
 
-    /// A lower bound, because the record precedes the submission.
+    /// Returns a lower bound, because the record precedes the submission. A reply has its request's.
     pub fn get_deadline(&self) -> u64 {
         self.send.time_ns + self.send.value.timeout_ns
     }
@@ -277,6 +278,9 @@ impl History {
                         each.time_ns,
                     )
                 }),
+                message
+                    .abandon_ns
+                    .map(|time_ns| ("abandoned".into(), time_ns)),
                 message.store_ns.map(|time_ns| ("stored".into(), time_ns)),
                 message
                     .cancellation_notice_ns
@@ -378,6 +382,7 @@ impl History {
                     dequeue: None,
                     cancel_ns: None,
                     store_ns: None,
+                    abandon_ns: None,
                     cancellation_notice_ns: None,
                 };
                 if id & REPLY_BIT == 0 {
@@ -414,6 +419,7 @@ impl History {
                 return previous.map_or(Ok(()), |_| Err("two_outcomes"));
             }
             Step::Cancel => self.find_message(id)?.cancel_ns = Some(time_ns),
+            Step::Abandon => self.find_message(id)?.abandon_ns = Some(time_ns),
             Step::Store => self.find_message(id)?.store_ns = Some(time_ns),
             Step::CancellationNotice => {
                 self.find_message(id)?.cancellation_notice_ns = Some(time_ns)

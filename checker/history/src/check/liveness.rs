@@ -47,6 +47,12 @@ pub fn check_liveness(history: &History, report: &mut Report) {
         if !(message.send.value.is_dropped && message.cancel_ns.is_some()) {
             liveness.check_delay(exchange, message, rules);
         }
+        if message.send.value.role == Role::Reply {
+            rules.forbid(
+                "dead_caller_unnoticed",
+                liveness.misses_dead_caller(exchange, message),
+            );
+        }
         if let Some(reason) = message.get_reason() {
             liveness.check_failure(exchange, message, reason, rules);
         }
@@ -72,13 +78,6 @@ fn get_route(message: &Message) -> (usize, u8, bool) {
         message.send.value.host,
         message.send.value.suffix.is_some(),
     )
-}
-
-fn has_long_timeouts(exchange: &Exchange) -> bool {
-    [Some(exchange.request), exchange.reply]
-        .iter()
-        .flatten()
-        .all(|each| each.send.value.timeout_ns >= LONG_TIMEOUT_NS)
 }
 
 impl Liveness<'_> {
@@ -111,16 +110,11 @@ impl Liveness<'_> {
         let first_read_ns = send.time_ns + u64::from(send.value.read_delay_ms) * MILLISECOND;
         let is_later_than =
             |time_ns: u64| end_ns > time_ns + sender.get_paused_ns(send.time_ns..end_ns);
-        // A reply may have its call's deadline, and that call was submitted earlier.
-        let deadline = send.time_ns
-            + send
-                .value
-                .timeout_ns
-                .max(exchange.request.send.value.timeout_ns);
+        // For a reply, this is later than the deadline of its call.
+        let deadline = send.time_ns + exchange.request.send.value.timeout_ns;
         rules.forbid(
             "late_outcome",
-            !send.value.waits_for_capacity
-                && is_later_than(deadline.max(first_read_ns) + OUTCOME_TOLERANCE_NS),
+            is_later_than(deadline.max(first_read_ns) + OUTCOME_TOLERANCE_NS),
         );
         rules.forbid(
             "no_outcome_after_drain",
@@ -159,7 +153,10 @@ impl Liveness<'_> {
             let receiver = &self.history.processes[dequeue.process];
             let response_ns = match dequeue.value.role {
                 Role::Reply => return None,
-                Role::Request => exchange.reply.map(|reply| reply.send.time_ns),
+                Role::Request => exchange
+                    .reply
+                    .map(|reply| reply.send.time_ns)
+                    .or(message.abandon_ns),
                 Role::OneWay if message.is_successful() => Some(message.store_ns?),
                 Role::OneWay => message.store_ns,
             };
@@ -177,6 +174,22 @@ impl Liveness<'_> {
             cursor = cursor.max(interval.1);
         }
         longest_ns
+    }
+
+    /// Returns whether a server replied, without a notice, long after the caller's successor was ready.
+    fn misses_dead_caller(&self, exchange: &Exchange, reply: &Message) -> bool {
+        let (processes, reply_ns) = (&self.history.processes, reply.send.time_ns);
+        let caller = &processes[exchange.request.send.process];
+        let ready_ns = caller
+            .successors
+            .iter()
+            .find_map(|&index| processes[index].ready_ns);
+        exchange.request.cancellation_notice_ns.is_none()
+            && ready_ns.is_some_and(|ready_ns| ready_ns.max(caller.end_ns) + STALL_NS < reply_ns)
+            && self
+                .list_disruptions(exchange, reply_ns - STALL_NS, reply_ns)
+                .next()
+                .is_none()
     }
 
     /// Returns whether a session may have ended since the sender last had evidence of it.
@@ -232,7 +245,7 @@ impl Liveness<'_> {
         let is_cancelled = reason == Reason::Cancelled
             && (request.cancel_ns.is_some()
                 || send.value.role == Role::Reply && !request.is_successful());
-        if !has_long_timeouts(exchange)
+        if request.send.value.timeout_ns < LONG_TIMEOUT_NS
             || is_cancelled
             || is_oversized && reason == Reason::TooLarge
         {
@@ -246,6 +259,7 @@ impl Liveness<'_> {
         let is_explained = match reason {
             Reason::Backpressure => is_refusal || history.expectations.is_overloaded,
             Reason::Unreachable => send.value.is_fail_fast && follows_disruption,
+            Reason::ReplyFailed => request.abandon_ns.is_some(),
             // `check_safety` covers it.
             Reason::Superseded => true,
             _ => false,

@@ -150,6 +150,12 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
     ("late_outcome", |subject| subject.delay_outcome(99 * SECOND)),
     ("stalled_without_fault", |subject| subject.delay_outcome(2 * SECOND)),
     ("cancellation_ignored", |subject| subject.add_step(-1000, Step::Cancel)),
+    ("dead_caller_unnoticed", |subject| {
+        let (id, send) = (subject.call.request.id | REPLY_BIT, subject.call.request.send);
+        subject.add_successor(2);
+        subject.run.events.push(Event::End { process: send.process, time_ns: send.time_ns });
+        subject.find_record(id, |step| matches!(step, Step::Send(_))).time_ns += 2 * SECOND;
+    }),
     ("unjustified_failure", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
     ("unknown_despite_drain", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
     ("fallback_without_block", |subject| subject.add_peer_change(PeerChange::Fallback)),

@@ -103,9 +103,9 @@ impl Safety<'_> {
             return;
         };
         let (request, reason) = (&exchange.request, message.get_reason());
-        let deadline = message.get_deadline().min(request.get_deadline());
+        let deadline = request.get_deadline();
         // A replier's estimate of the call's deadline is early by up to a lease.
-        let tolerance_ns = if deadline == message.get_deadline() {
+        let tolerance_ns = if message.send.value.role != Role::Reply {
             DEADLINE_TOLERANCE_NS
         } else {
             START_DELAY_NS

@@ -102,10 +102,10 @@ async fn respond_to_message(node: &Node, endpoint: Endpoint, message: Received, 
     if endpoint.is_cancelled(&message) {
         node.recorder.append_record(id, Step::CancellationNotice);
     }
-    let payload = node.create_reply(id, &response);
-    let result = endpoint
-        .with_timeout(Duration::from_nanos(response.timeout_ns))
-        .reply(&message, &payload);
+    if response.is_abandoned {
+        return node.recorder.append_record(id, Step::Abandon);
+    }
+    let result = endpoint.reply(&message, &node.create_reply(id, &response));
     drop(message);
     match result {
         Ok(receipt) => node.record_outcome(id | REPLY_BIT, receipt.await),

@@ -105,7 +105,7 @@ impl Application {
         }) as u64;
         let options = SendOptions {
             tag,
-            timeout_ns: response.timeout_ns,
+            ..SendOptions::default()
         };
         if let Err(error) = submit(&self.node.create_reply(id, &response), options) {
             self.node.record_refusal(self.end_send(tag), error);
@@ -132,7 +132,12 @@ impl Application {
         }
         let is_request = kind != MessageKind::OneWay;
         let id = node.record_message(data, is_request, incarnation, self.earliest_ns);
-        let Some(delay_ns) = node.plan_response(id).delay_ns else {
+        let response = node.plan_response(id);
+        // A `Handler` cannot abandon a request, so that waits for the next pass.
+        let Some(delay_ns) = response
+            .delay_ns
+            .or((is_request && response.is_abandoned).then_some(0))
+        else {
             return is_request.then_some(id);
         };
         if is_request || node.options.interface == Interface::Poller {
@@ -167,7 +172,10 @@ impl Application {
             .extract_if(.., |each| each.time_ns <= now)
             .collect();
         for due in responses {
-            if due.is_request {
+            if due.is_request && self.node.plan_response(due.id).is_abandoned {
+                recorder.append_record(due.id, Step::Abandon);
+                poller.abandon_request(due.message);
+            } else if due.is_request {
                 self.submit_reply(due.id, |payload, options| {
                     poller.reply(due.message, payload, options)
                 });

@@ -62,7 +62,8 @@ pub struct Request {
 pub struct Response {
     /// Of the reply, or of a deferred receipt.
     pub delay_ns: Option<u64>,
-    pub timeout_ns: u64,
+    /// Whether the request is dropped without a reply.
+    pub is_abandoned: bool,
     length: usize,
 }
 
@@ -229,15 +230,12 @@ impl Node {
     pub fn plan_response(&self, id: u64) -> Response {
         let (options, mut random) = (&self.options, Rng::with_seed(id));
         let is_late = id != 0 && options.slow_reply_ms > 0 && random.u32(..DELAY_PERIOD) == 0;
-        let expires = options.has_variety && options.has_client_faults && random.u8(..211) == 0;
+        let is_abandoned =
+            options.has_variety && options.has_client_faults && random.u8(..211) == 0;
         let is_oversized = options.has_variety && random.u32(..5000) == 0;
         Response {
             delay_ns: is_late.then(|| random.u64(..options.slow_reply_ms * MILLISECOND)),
-            timeout_ns: if expires {
-                random.u64(..3 * MILLISECOND)
-            } else {
-                options.timeout_ms * MILLISECOND
-            },
+            is_abandoned,
             length: if is_oversized {
                 MAX_MESSAGE_BYTES + 1
             } else {
@@ -251,7 +249,7 @@ impl Node {
         let submission = Submission {
             role: Role::Reply,
             length: response.length as u32,
-            timeout_ns: response.timeout_ns,
+            timeout_ns: 0,
             host: 0,
             suffix: None,
             is_fail_fast: false,
