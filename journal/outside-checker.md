@@ -211,7 +211,7 @@ reaches 2 to 5 million sends a minute on three cores. It shares the checker's ne
 model-written, by a model that wrote none of the transport.
 
 It can fail. On f4fef28, a run of 60 s found both wrong answers of that release: thousands of deliveries after a
-supersession, and 2 of 4.8 million sends that failed as `cancelled` with a reused tag. One test also plants 33
+supersession, and 2 of 4.8 million sends that failed as `cancelled` with a reused tag. One test also plants 39
 violations in a clean history, and each rule reports its own.
 
 A reply is delivered when it arrives, which the caller's application cannot observe. So the rules bound that time by

@@ -56,6 +56,14 @@ SCENARIOS = {
         rotation=1,
         fault_gap_s=6,
     ),
+    "streams": Scenario(streams_per_second=50, long_per_100k=100, daemon_hosts=(1,), has_client_faults=False),
+    "stream_drains": replace(
+        NO_FAULTS,
+        streams_per_second=50,
+        process_faults=("drain", "pause"),
+        forbids_unknown=True,
+        forbids_fallback=False,
+    ),
     "overload": Scenario(
         host_faults=("slow_reader", "slow_reader", "send_burst"),
         anonymous_host=2,
@@ -69,7 +77,7 @@ def run_scenario(lab: Lab, scenario: Scenario) -> tuple[Fleet, dict[str, Any]]:
     fleet = Fleet(lab, Path(os.environ["TFRAME_HISTORY"]), scenario)
     inject_faults(fleet)
     # The rules on stalls and failures require that every pair recovers in this time.
-    time.sleep(8 if scenario.process_faults else 1)
+    time.sleep(10 if scenario.process_faults else 1)
     fleet.stop()
     *violations, last_line = fleet.run_program("check").splitlines()
     summary: dict[str, Any] = orjson.loads(last_line)

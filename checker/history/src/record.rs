@@ -58,6 +58,33 @@ pub enum Step {
     Abandon,
     /// The server was told that the request's caller no longer waits.
     CancellationNotice,
+    Stream(StreamStep),
+}
+
+/// A step of one direction of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum StreamStep {
+    Open {
+        host: u8,
+    },
+    OpenFailed {
+        is_undelivered: bool,
+    },
+    Accept,
+    /// Precedes `finish`, after `count` messages.
+    Finish {
+        count: u32,
+    },
+    Finished,
+    SendFailed,
+    DropSender,
+    /// The receiver has got the regular end, after `count` messages.
+    End {
+        count: u32,
+    },
+    WrongMessage,
+    ReceiveFailed,
+    DropReceiver,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

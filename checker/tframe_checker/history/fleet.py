@@ -44,6 +44,8 @@ class Node:
         self.fleet, self.index, self.host, self.suffix = fleet, index, host, suffix
         self._pause_ns = 0
         interface, engine_count = PROFILES[(host + fleet.scenario.rotation) % HOST_COUNT]
+        if fleet.scenario.streams_per_second:
+            interface = "endpoint"
         config_path = fleet.directory / f"{index}.toml"
         config_path.write_text(self._create_config(interface, engine_count))
         options = dataclasses.asdict(fleet.scenario) | {

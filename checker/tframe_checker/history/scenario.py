@@ -15,6 +15,8 @@ class Scenario:
 
     # Of each process, without replies.
     messages_per_second: int = 3000
+    # If set, every process is an `Endpoint` that opens this many ordered streams, and sends nothing else.
+    streams_per_second: int = 0
     long_per_100k: int = 60
     timeout_ms: int = 4000
     # The longest delay of the rare replies and receipts that are late, and of the rare late reads of a reply.

@@ -1,6 +1,6 @@
 //! A run's files, and the steps of each message collected from all processes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::Report;
 use crate::record::{
     Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, Step,
-    Submission, read_records,
+    StreamStep, Submission, read_records,
 };
 
 /// A line of `events.jsonl`. Processes are numbered from 0, in the order of their starts.
@@ -194,6 +194,8 @@ pub struct History {
     pub peer_changes: Vec<Observed<PeerChange>>,
     /// The dequeues of messages that are too short for an identifier.
     pub anonymous_dequeues: Vec<Observed<Dequeue>>,
+    /// By the identifier of a direction.
+    pub stream_steps: BTreeMap<u64, Vec<Observed<StreamStep>>>,
     /// Indexed by the two parts of an identifier.
     exchanges: Vec<Vec<Option<Exchange>>>,
 }
@@ -418,6 +420,11 @@ impl History {
                 });
                 return previous.map_or(Ok(()), |_| Err("two_outcomes"));
             }
+            Step::Stream(value) => self.stream_steps.entry(id).or_default().push(Observed {
+                process,
+                time_ns,
+                value,
+            }),
             Step::Cancel => self.find_message(id)?.cancel_ns = Some(time_ns),
             Step::Abandon => self.find_message(id)?.abandon_ns = Some(time_ns),
             Step::Store => self.find_message(id)?.store_ns = Some(time_ns),

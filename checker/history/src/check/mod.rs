@@ -4,12 +4,13 @@ mod history;
 mod liveness;
 mod planted;
 mod safety;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
-use crate::record::{MILLISECOND, PeerChange, Step};
+use crate::record::{MILLISECOND, PeerChange, Step, StreamStep};
 use history::{Event, Exchange, History, Message, Run};
 pub use planted::plant_violations;
 
@@ -89,6 +90,7 @@ fn check_run(run: &Run) -> (History, Report) {
     let history = History::new(run, &mut report);
     safety::check_safety(&history, &mut report);
     liveness::check_liveness(&history, &mut report);
+    streams::check_streams(&history, &mut report);
     (history, report)
 }
 
@@ -106,6 +108,8 @@ pub fn print_report(directory: &Path) -> anyhow::Result<()> {
         match record.step {
             Step::Send(_) => sent_count += 1,
             Step::Dequeue(_) => dequeued_count += 1,
+            Step::Stream(StreamStep::Finish { count }) => sent_count += count,
+            Step::Stream(StreamStep::End { count }) => dequeued_count += count,
             Step::Outcome(outcome) => *outcome_counts.entry(outcome).or_insert(0) += 1,
             _ => {}
         }

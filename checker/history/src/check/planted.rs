@@ -6,7 +6,7 @@ use super::check_run;
 use super::history::{Event, Exchange, History, Run};
 use crate::record::{
     Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, Role, Step,
-    Submission,
+    StreamStep, Submission,
 };
 
 const SECOND: u64 = 1000 * MILLISECOND;
@@ -89,6 +89,10 @@ impl Subject {
             is_endpoint: false,
             is_attached: false,
         });
+        self.run.events.push(Event::End {
+            process,
+            time_ns: time_ns + 9 * SECOND,
+        });
         let create_record = |step| Record { time_ns, id, step };
         self.run.records.push(
             [Step::Ready, Step::Send(request.send.value)]
@@ -97,6 +101,16 @@ impl Subject {
         );
         let dequeue = request.dequeue.expect("the call was delivered");
         self.run.records[dequeue.process].push(create_record(Step::Dequeue(dequeue.value)));
+    }
+
+    /// Adds a stream of the caller, whose forward direction has `steps`.
+    fn add_stream(&mut self, steps: &[StreamStep]) {
+        let open = StreamStep::Open {
+            host: self.call.request.send.value.host,
+        };
+        for &step in [open].iter().chain(steps) {
+            self.add_step(0, Step::Stream(step));
+        }
     }
 
     fn delay_outcome(&mut self, delay_ns: u64) {
@@ -158,6 +172,14 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
     }),
     ("unjustified_failure", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
     ("unknown_despite_drain", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
+    ("corrupt_stream", |subject| subject.add_stream(&[StreamStep::WrongMessage])),
+    ("truncated_stream", |subject| subject.add_stream(&[StreamStep::Finish { count: 2 }, StreamStep::End { count: 1 }])),
+    ("finished_stream_failed", |subject| subject.add_stream(&[StreamStep::Finished, StreamStep::ReceiveFailed])),
+    ("unjustified_stream_failure", |subject| subject.add_stream(&[StreamStep::SendFailed])),
+    ("stalled_stream", |subject| {
+        subject.add_stream(&[]);
+        subject.delay_outcome(99 * SECOND);
+    }),
     ("fallback_without_block", |subject| subject.add_peer_change(PeerChange::Fallback)),
 ];
 

@@ -141,21 +141,26 @@ async fn receive_messages(node: &'static Node, endpoint: Endpoint, is_deferred: 
     }
 }
 
-pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, random: fastrand::Rng) {
+/// Starts the tasks that record the readiness and the peer events.
+pub fn record_endpoint_events(node: &'static Node, endpoint: &Endpoint) {
     let mut changes = endpoint.subscribe_to_peers();
     tokio::spawn(async move {
         while let Ok(change) = changes.recv().await {
             node.record_peer_event(change.peer, &change.identity, change.event);
         }
     });
-    for is_deferred in [true, false] {
-        tokio::spawn(receive_messages(node, endpoint.clone(), is_deferred));
-    }
     let observer = endpoint.clone();
     tokio::spawn(async move {
         observer.wait_until_ready().await;
         node.recorder.append_record(0, Step::Ready);
     });
+}
+
+pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, random: fastrand::Rng) {
+    record_endpoint_events(node, &endpoint);
+    for is_deferred in [true, false] {
+        tokio::spawn(receive_messages(node, endpoint.clone(), is_deferred));
+    }
     let (control, mut generator) = (node.get_control(), Generator::new(node, random, 1));
     let (mut reconnect_count, mut forces_tcp) = (control.reconnect_count.load(Relaxed), 0);
     while !node.is_terminated.load(Relaxed) {

@@ -2,6 +2,7 @@
 
 mod endpoint;
 mod poller;
+mod streams;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -49,6 +50,7 @@ pub struct Options {
     config: PathBuf,
     seed: u64,
     messages_per_second: u64,
+    streams_per_second: u32,
     long_per_100k: u32,
     timeout_ms: u64,
     slow_reply_ms: u64,
@@ -179,7 +181,11 @@ pub fn run_node(options: Options) -> anyhow::Result<()> {
             .worker_threads(thread_count)
             .enable_all()
             .build()?;
-        runtime.block_on(endpoint::run_endpoint(node, endpoint, random));
+        if options.streams_per_second > 0 {
+            runtime.block_on(streams::run_streams(node, endpoint, random));
+        } else {
+            runtime.block_on(endpoint::run_endpoint(node, endpoint, random));
+        }
     } else {
         let pollers = retry_bind(&config, || Poller::bind(options.address, &config))?;
         let (first, second) = (pollers[0].get_monitor(), pollers[0].get_monitor());

@@ -43,6 +43,10 @@ impl Workload {
         }
     }
 
+    pub fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Relaxed)
+    }
+
     /// Follows the outcome of each [`Request`].
     pub fn end_send(&self, host: u8) {
         self.open_counts[usize::from(host)].fetch_sub(1, Relaxed);
@@ -140,7 +144,7 @@ impl Generator {
     }
 
     /// Returns the destination, and its suffix if it is an address.
-    fn draw_destination(&mut self, host: u8) -> (Destination<'static>, Option<u8>) {
+    pub fn draw_destination(&mut self, host: u8) -> (Destination<'static>, Option<u8>) {
         let (node, random) = (self.node, &mut self.random);
         let to_address = |suffix| {
             let network = if [FORWARDED_HOST, VIRTUAL_HOST].contains(&host) {
@@ -207,7 +211,7 @@ impl Generator {
                 0
             },
         };
-        let id = node.workload.next_id.fetch_add(1, Relaxed);
+        let id = node.workload.allocate_id();
         let payload = build_payload(id, length).into();
         node.recorder.append_record(id, Step::Send(submission));
         Request {
