@@ -33,8 +33,9 @@ Each core reads the whole schedule, and must send exactly the messages to its ow
 | **The sender transfers a peer, with its schedule position** (kept) | Exactly once, with no shared write in a steady state |
 
 The first version transferred at any lateness. A core that was seconds behind then made each new owner read seconds of the
-schedule, which took 10% and 31% of the host's time in two profiles, and deepened every overload. A core now keeps its peers' messages until
-it is within 200 µs of the schedule.
+schedule, which took 10% and 31% of the host's time in two profiles, and deepened every overload. A limit of 200 µs on the lateness ended that, but a late core then kept
+submitting for peers that had moved away, so no move relieved it. A moved peer is now transferred at up to 20 ms, and only the continual
+rotation of a split peer's messages stops at 200 µs.
 
 ## Faults of the rig that looked like faults of the host
 
@@ -61,9 +62,39 @@ The prototype failed 4 of 10 runs of five seconds. It had no record of time, so 
 
 1. **The hypervisor takes the CPUs.** In runs whose vCPUs waited for 2 to 348 s in total, passes took 3 to 100 ms on every kind of thread, and
    the idle p99 was up to 545,000. The report now has `suspended_time_ratio`, and warns above 0.003. Quiet runs have 0.0002 to 0.001.
-2. **The abrupt start.** The host takes 6,000 to 14,000 page faults in the first 150 ms, and a guest's first touch of a page suspends it for
-   up to 16 ms in one pass. Most failed runs on a quiet machine have their first errors there.
+2. **The abrupt start.** The host takes 6,000 to 14,000 page faults in the first 150 ms, during which its threads are suspended for 3 to 90 ms in total and a pass takes
+   1 to 20 ms. The likely cause is that the hypervisor must also map a page that the guest touches first. Most failed runs on a quiet machine have their first errors there.
 3. **One core stays overloaded after such a stall.** Its ring overflows, and its backlog lowers its capacity. The median stays at 40 to 50, and the
    cores are about 40% idle on average. That is the engine's: see `stable-ownership.md`.
 
 An injected stall of 20 ms on eight cores cost 5,494 packets at the full ring, a p99 of 35,000 in its slice, and no message.
+
+## What the p99 consists of
+
+These runs precede the bounded long-message work. On eight cores, six of ten 3 s runs had no error.
+
+| Traffic, eight cores | p50 | p99 | Send lateness p99 |
+|---|---|---|---|
+| 1% load, quiet runs | 13 to 16 | 40 to 62 | |
+| `lanmark-short`, one run (the same on six cores) | 17 | 76 | 41 |
+| `lanmark` at 0.80, five runs without an error or a later stall | 32 to 41 | 176 to 239 | 71 to 82 |
+
+So the long messages add about 100. In one later run at 0.797, which the hypervisor disturbed, the wait for the links had a p99 of 66 on the
+uplink and 114 on the downlink.
+
+An experiment with 36 runs was to separate steering, the comparison of long messages, and `burst_ns`. The hypervisor took 1 to 6% of
+the time in most of them, so it says little. In the four runs on six cores with about 0.2% or less, ideal steering delivered 0.69 and 0.73 without that
+comparison, and 0.63 and 0.65 with bursts of 4 µs. None held, so steering alone does not make six cores suffice.
+
+## Steering: not built
+
+Engines forward 9 to 28% of the packets at 0.80 on eight cores. The rig's NIC cannot yet offer what real ones do:
+
+| Means | Obstacle |
+|---|---|
+| The RSS indirection table | DPDK's virtio-user driver takes only the queue count from `VIRTIO_NET_CTRL_MQ_RSS_CONFIG`, and passes the table only to a vDPA device. An entry also holds about six of 799 flows, which would have to move together |
+| `rte_flow` rules | The virtio driver has none, and Debian 12 ships no driver headers with which the rig could add them. The device would need a small trait for its rule table, which the rig implements |
+| A dial port chosen by its hash | It needs nothing of the NIC but its key, and a redial for each move |
+
+A rule is worth its cost only for a flow whose owner has received many forwarded packets, which the engine can count where it notes the
+arrival engine. That also repairs a stale rule after a move.

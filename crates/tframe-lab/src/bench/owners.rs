@@ -16,6 +16,8 @@ use crate::workload::{Arrival, Schedule, mix_bits};
 /// A peer with several subflows has several owners, which the transport names in turn. So its
 /// messages form this many classes, which move separately.
 const CLASS_COUNT: u64 = 12;
+/// Those classes move continually, and each move makes the new owner read the backlog. So they stay at a later core.
+const MAX_ROTATION_LATENESS_NS: u64 = 200_000;
 
 /// A bit for each class of a peer's messages.
 type Classes = u16;
@@ -163,8 +165,13 @@ impl ScheduleShare {
     }
 
     /// Transfers this core's messages to `peer` if `get_owner` names another core: all of them, or
-    /// one class if the peer has several owners.
-    pub fn follow_owner(&mut self, peer: u32, mut get_owner: impl FnMut() -> Option<usize>) {
+    /// one class if the peer has several owners. `lateness_ns` is how far this core is behind the schedule.
+    pub fn follow_owner(
+        &mut self,
+        peer: u32,
+        lateness_ns: u64,
+        mut get_owner: impl FnMut() -> Option<usize>,
+    ) {
         let Division::Owner(ownership) = &mut self.division else {
             return;
         };
@@ -177,6 +184,7 @@ impl ScheduleShare {
         };
         let classes = match get_owner() == Some(owner) {
             true => *own_classes,
+            false if lateness_ns > MAX_ROTATION_LATENESS_NS => return,
             false => 1 << own_classes.trailing_zeros(),
         };
         *own_classes &= !classes;
@@ -253,7 +261,8 @@ mod tests {
                 let Some(arrival) = shares[core].pop_due(times_ns[core]) else {
                     break;
                 };
-                shares[core].follow_owner(arrival.destination, || Some(random.usize(..CORE_COUNT)));
+                shares[core]
+                    .follow_owner(arrival.destination, 0, || Some(random.usize(..CORE_COUNT)));
                 sent.push(arrival);
             }
             shares.iter_mut().for_each(ScheduleShare::take_transfers);
@@ -265,7 +274,7 @@ mod tests {
     #[test]
     fn new_owner_sends_all_later_messages_of_a_moved_peer() {
         let (mut shares, schedule) = create_shares();
-        shares[1].follow_owner(1, || Some(2));
+        shares[1].follow_owner(1, 0, || Some(2));
         shares[2].take_transfers();
         let is_expected = |arrival: &Arrival| [1, 2].contains(&arrival.destination);
         assert!(

@@ -77,3 +77,36 @@ impl Workload {
         application
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::report::RunOptions;
+    use crate::workload::WorkloadName;
+
+    #[test]
+    fn inbound_arrivals_have_the_rates_that_the_other_hosts_send_to_host_0() {
+        for name in [
+            WorkloadName::Lanmark,
+            WorkloadName::Bursty,
+            WorkloadName::FanOut,
+        ] {
+            let options = RunOptions {
+                hosts: 6,
+                workload: name,
+                ..RunOptions::default()
+            };
+            let (workload, _) = options.create_workload(25.0, 1, 400.0).unwrap();
+            let mut counts = [0.0_f64; 6];
+            (workload.list_inbound_arrivals())
+                .for_each(|(source, _)| counts[source as usize] += 1.0);
+            for (source, count) in (0..).zip(counts) {
+                let arrivals = workload.create_schedule(source);
+                let expected = arrivals.filter(|arrival| arrival.destination == 0).count() as f64;
+                assert!(
+                    (count - expected).abs() <= 0.05 * expected,
+                    "{name:?}: {count} from host {source}, expected {expected}"
+                );
+            }
+        }
+    }
+}

@@ -14,6 +14,8 @@ const PS_PER_NS: u64 = 1000;
 /// How many frames ahead the uplink loads a payload into the cache, and how much of it.
 const PREFETCH_DISTANCE: usize = 2;
 const PREFETCH_BYTES: usize = 1536;
+/// A later downlink writes faster than the link rate for so long that a full receive ring is its own fault.
+const MAX_RING_LATENESS_NS: u64 = 2_000_000;
 
 /// Returns when a packet is due whose batch ends with it at `end_ps`, and which was sent at `sent_ns`.
 #[inline]
@@ -210,9 +212,13 @@ impl Downlink {
             };
             let queue = &mut self.queues[usize::from(descriptor.target)];
             if !queue.write_frame(ETHERNET_HEADER.len() + packet.len(), write_frame) {
-                result
-                    .stats
-                    .count_drop(DropReason::RxQueueFull, packet.len());
+                if now_ns - queued.time_ns > MAX_RING_LATENESS_NS {
+                    result.overload_drops += 1;
+                } else {
+                    result
+                        .stats
+                        .count_drop(DropReason::RxQueueFull, packet.len());
+                }
             }
             if is_measured {
                 result.delivery_lateness.record(now_ns - queued.time_ns);

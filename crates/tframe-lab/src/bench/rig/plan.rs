@@ -159,3 +159,37 @@ fn estimate_cost(arrival: &Arrival) -> u64 {
     let message_count = 1 + u64::from(arrival.reply_bytes > 0);
     message_count * MESSAGE_COST_BYTES + u64::from(arrival.request_bytes + arrival.reply_bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::RunOptions;
+    use crate::transport::TransportKind;
+
+    #[test]
+    fn each_thread_has_a_cpu_and_each_nic_group_has_a_queue() {
+        let run = RunOptions {
+            hosts: 800,
+            ..RunOptions::default()
+        };
+        let mut options = BenchOptions::new(run, TransportKind::Framed);
+        for (cpu_count, cores, link_gbps) in itertools::iproduct!(1..70, 1..=8, [0.1, 25.0, 100.0])
+        {
+            options.cores = Some(cores);
+            let result = ThreadPlan::new(&options, link_gbps, cpu_count);
+            assert_eq!(result.is_ok(), cpu_count > cores.into());
+            let Ok(plan) = result else { continue };
+            assert!(plan.host_cores + plan.thread_count <= cpu_count, "{plan:?}");
+            assert!(
+                plan.shard_count > 0 && plan.group_count <= plan.engine_count,
+                "{plan:?}"
+            );
+            let [_, last_nic_thread] = plan.get_nic_threads(plan.group_count - 1);
+            assert_eq!(
+                last_nic_thread + 1,
+                plan.get_first_shard_thread().max(1),
+                "{plan:?}"
+            );
+        }
+    }
+}
