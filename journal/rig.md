@@ -34,8 +34,10 @@ Each core reads the whole schedule, and must send exactly the messages to its ow
 
 The first version transferred at any lateness. A core that was seconds behind then made each new owner read seconds of the
 schedule, which took 10% and 31% of the host's time in two profiles, and deepened every overload. A limit of 200 µs on the lateness ended that, but a late core then kept
-submitting for peers that had moved away, so no move relieved it. A moved peer is now transferred at up to 20 ms, and only the continual
-rotation of a split peer's messages stops at 200 µs.
+submitting for peers that had moved away, so no move relieved it. A peer is now transferred at up to 20 ms.
+
+A split peer's messages form twelve classes. At first a core passed one class to whichever owner the transport named next, so classes moved
+continually, and at a late core not at all. Now it asks twelve times and sorts the answers, which gives equal shares that do not move.
 
 ## Faults of the rig that looked like faults of the host
 

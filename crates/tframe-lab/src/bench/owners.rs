@@ -14,10 +14,8 @@ use crossbeam_utils::CachePadded;
 use crate::workload::{Arrival, Schedule, mix_bits};
 
 /// A peer with several subflows has several owners, which the transport names in turn. So its
-/// messages form this many classes, which move separately.
+/// messages form this many classes, which divide equally among up to four.
 const CLASS_COUNT: u64 = 12;
-/// Those classes move continually, and each move makes the new owner read the backlog. So they stay at a later core.
-const MAX_ROTATION_LATENESS_NS: u64 = 200_000;
 
 /// A bit for each class of a peer's messages.
 type Classes = u16;
@@ -164,14 +162,8 @@ impl ScheduleShare {
         }
     }
 
-    /// Transfers this core's messages to `peer` if `get_owner` names another core: all of them, or
-    /// one class if the peer has several owners. `lateness_ns` is how far this core is behind the schedule.
-    pub fn follow_owner(
-        &mut self,
-        peer: u32,
-        lateness_ns: u64,
-        mut get_owner: impl FnMut() -> Option<usize>,
-    ) {
+    /// Transfers those of this core's messages to `peer` for which `get_owner` names another core.
+    pub fn follow_owner(&mut self, peer: u32, mut get_owner: impl FnMut() -> Option<usize>) {
         let Division::Owner(ownership) = &mut self.division else {
             return;
         };
@@ -179,23 +171,25 @@ impl ScheduleShare {
         if *own_classes == 0 {
             return;
         }
-        let Some(owner) = get_owner().filter(|&owner| owner != self.core) else {
-            return;
-        };
-        let classes = match get_owner() == Some(owner) {
-            true => *own_classes,
-            false if lateness_ns > MAX_ROTATION_LATENESS_NS => return,
-            false => 1 << own_classes.trailing_zeros(),
-        };
-        *own_classes &= !classes;
-        let (inbox, rest) = (&ownership.inboxes[owner], self.schedule.clone());
-        // This fails only if that core has ended.
-        let _ = inbox.sender.send(Transfer {
-            peer,
-            classes,
-            rest,
-        });
-        inbox.length.fetch_add(1, Ordering::Release);
+        // Sorting gives each class the same owner on every core, wherever the turns begin.
+        let mut owners = [(); CLASS_COUNT as usize].map(|()| get_owner().unwrap_or(self.core));
+        owners.sort_unstable();
+        let mut first_class = 0;
+        for run in owners.chunk_by(|first, second| first == second) {
+            let classes = *own_classes & (((1 << run.len()) - 1) << first_class);
+            first_class += run.len();
+            if classes != 0 && run[0] != self.core {
+                *own_classes &= !classes;
+                let (inbox, rest) = (&ownership.inboxes[run[0]], self.schedule.clone());
+                // This fails only if that core has ended.
+                let _ = inbox.sender.send(Transfer {
+                    peer,
+                    classes,
+                    rest,
+                });
+                inbox.length.fetch_add(1, Ordering::Release);
+            }
+        }
     }
 }
 
@@ -261,8 +255,7 @@ mod tests {
                 let Some(arrival) = shares[core].pop_due(times_ns[core]) else {
                     break;
                 };
-                shares[core]
-                    .follow_owner(arrival.destination, 0, || Some(random.usize(..CORE_COUNT)));
+                shares[core].follow_owner(arrival.destination, || Some(random.usize(..CORE_COUNT)));
                 sent.push(arrival);
             }
             shares.iter_mut().for_each(ScheduleShare::take_transfers);
@@ -274,12 +267,33 @@ mod tests {
     #[test]
     fn new_owner_sends_all_later_messages_of_a_moved_peer() {
         let (mut shares, schedule) = create_shares();
-        shares[1].follow_owner(1, 0, || Some(2));
+        shares[1].follow_owner(1, || Some(2));
         shares[2].take_transfers();
         let is_expected = |arrival: &Arrival| [1, 2].contains(&arrival.destination);
         assert!(
             std::iter::from_fn(|| shares[2].pop_due(u64::MAX)).eq(schedule.filter(is_expected))
         );
         assert_eq!(shares[1].pop_due(u64::MAX), None);
+    }
+
+    #[test]
+    fn owners_of_a_split_peer_share_its_messages_equally() {
+        let (mut shares, _) = create_shares();
+        let mut turns = (0..CORE_COUNT).cycle();
+        for core in [1, 0, 2, 1] {
+            turns.next();
+            shares[core].follow_owner(1, || turns.next());
+            shares.iter_mut().for_each(ScheduleShare::take_transfers);
+        }
+        let count_messages = |share: &mut ScheduleShare| {
+            let arrivals = std::iter::from_fn(|| share.pop_due(u64::MAX));
+            arrivals.filter(|arrival| arrival.destination == 1).count()
+        };
+        let mut counts: Vec<_> = shares.iter_mut().map(count_messages).collect();
+        counts.sort_unstable();
+        assert!(
+            counts[0] > 1000 && counts[2] < counts[0] * 6 / 5,
+            "{counts:?}"
+        );
     }
 }
