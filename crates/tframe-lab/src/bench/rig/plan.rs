@@ -14,6 +14,8 @@ const GBPS_PER_HOST_CORE: f64 = 3.2;
 const GBPS_PER_NIC_THREAD: f64 = 6.25;
 /// Link rate whose peers leave a shard mostly idle.
 const GBPS_PER_SHARD: f64 = 1.25;
+/// At a low link rate, the handshakes and timers of this many peers do.
+const PEERS_PER_SHARD: usize = 200;
 /// With this many spare CPUs, one is left to sleeping threads, which would otherwise preempt a polling one.
 const MIN_CPUS_FOR_RESERVE: usize = 6;
 /// A message costs a shard as much as this many of its bytes.
@@ -76,7 +78,8 @@ impl ThreadPlan {
         let spare_cpus = cpu_count - host_cores;
         let spare_cpus = spare_cpus - usize::from(spare_cpus >= MIN_CPUS_FOR_RESERVE);
         let useful_nic_threads = 2 * count_threads(GBPS_PER_NIC_THREAD).min(engine_count);
-        let useful_shards = shards.unwrap_or(count_threads(GBPS_PER_SHARD).min(peer_count));
+        let useful_shards = count_threads(GBPS_PER_SHARD).max(peer_count / PEERS_PER_SHARD);
+        let useful_shards = shards.unwrap_or(useful_shards.min(peer_count));
         let total = threads.unwrap_or(
             spare_cpus
                 .min(useful_nic_threads + useful_shards)
