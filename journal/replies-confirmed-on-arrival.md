@@ -25,7 +25,7 @@ The options for a reply that finds the budget full were compared by reasoning, n
 | --- | --- |
 | Refuse it at once | At 25 Gb/s, 256 MiB arrive in 86 ms. A reader that is descheduled for that long would lose replies |
 | Let it wait at its server | The server's budget again depends on the caller's order of reading, which is the deadlock |
-| Wait, and refuse after 1 s without a read | `for call in calls { call.await }` over more than 256 MiB stalls as soon as one reply is late, and loses the rest. It worked before |
+| Wait, and refuse after a timeout without a read | `for call in calls { call.await }` over more than 256 MiB stalls as soon as one reply is late, and loses the rest. It worked before |
 | Let the oldest call's reply pass | That needs the call times again, and is a guess |
 | **The same timeout, and an awaited reply passes** | Chosen |
 
@@ -33,6 +33,9 @@ That a future waits is a fact which the handle has. It reports it only while unr
 so other calls pay one load of a flag when they wait. The timeout remains for the one case that no fact decides: whether an
 application that neither reads nor gets its awaited reply will do so soon. It runs only while the engine does, so a `Poller`
 with slow handlers loses nothing.
+
+The timeout was 1 s at first. An ordered caller then lost a reply once, in a test at a load of 40. That was not reproduced, but one
+slow handler has the same effect, so it is now 10 s. A server could instead report that its budget is full, which would need a new frame.
 
 ## The checker
 

@@ -40,9 +40,10 @@ fn run_with_reader(
     duration: Nanos,
     mut read_events: impl FnMut(&mut Engine, Nanos),
 ) {
-    const STEP_NS: Nanos = 20 * MICROSECOND;
-    for _ in 0..duration / STEP_NS {
+    let end = pair.now + duration;
+    while pair.now < end {
         let now = pair.now;
+        let mut step_ns = 200 * MICROSECOND;
         read_events(&mut pair.engines[0], now);
         pair.events[1].extend(std::iter::from_fn(|| pair.engines[1].poll_event(now)));
         for side in 0..2 {
@@ -51,9 +52,10 @@ fn run_with_reader(
             pair.engines[side].transmit(now, &mut packets);
             for packet in packets.0 {
                 pair.engines[1 - side].handle_packet(now, &packet, true);
+                step_ns = 20 * MICROSECOND;
             }
         }
-        pair.now += STEP_NS;
+        pair.now += step_ns;
     }
 }
 
@@ -186,7 +188,7 @@ fn replies_beyond_a_budget_of_unread_ones_fail_their_calls() {
     // The shorter reply needs no grant.
     for length in [4000, 65_536] {
         let mut pair = create_pair_with_replies(length);
-        run_with_reader(&mut pair, 2 * SECOND, |engine, _| {
+        run_with_reader(&mut pair, 11 * SECOND, |engine, _| {
             assert!(engine.get_receive_usage().1 <= BUDGETED_REPLY_COUNT * length);
         });
         let refused_count = CALL_COUNT - BUDGETED_REPLY_COUNT;
@@ -208,8 +210,8 @@ fn replies_beyond_a_budget_of_unread_ones_fail_their_calls() {
 #[test]
 fn slow_reader_loses_no_reply() {
     let mut pair = create_pair_with_replies(65_536);
-    for _ in 0..6 {
-        run_with_reader(&mut pair, 700 * MILLISECOND, |_, _| {});
+    for _ in 0..2 {
+        run_with_reader(&mut pair, 9 * SECOND, |_, _| {});
         pair.events[0].extend(pair.engines[0].poll_event(pair.now));
     }
     pair.run(SECOND);

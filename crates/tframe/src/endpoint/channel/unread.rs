@@ -2,8 +2,8 @@
 //!
 //! An application that awaits its calls in order reads none of those replies before the awaited one.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use tframe_io::queue::Urgency;
@@ -13,12 +13,14 @@ use super::{Channel, State};
 use crate::endpoint::slots::Progress;
 use crate::interface::Command;
 
+/// While this bit of [`UnreadReplies::state`] is set, each call whose future waits has been reported.
+const SCARCE_BIT: usize = 1 << (usize::BITS - 1);
+
 /// The long replies in the slots of all channels.
 #[derive(Default)]
 pub(in crate::endpoint) struct UnreadReplies {
-    byte_count: AtomicUsize,
-    /// While it is set, each call whose future waits has been reported.
-    is_memory_scarce: AtomicBool,
+    /// Their bytes and [`SCARCE_BIT`]. As one word, no channel can clear the bit because of an earlier count.
+    state: AtomicUsize,
     channels: OnceLock<Vec<Weak<Channel>>>,
 }
 
@@ -34,23 +36,27 @@ impl UnreadReplies {
 
     #[inline(always)]
     pub(super) fn is_memory_scarce(&self) -> bool {
-        self.is_memory_scarce.load(Relaxed)
+        self.state.load(Relaxed) & SCARCE_BIT != 0
     }
 
     /// Returns whether [`report_awaited_calls`](Self::report_awaited_calls) must follow.
     #[inline(always)]
     pub(super) fn add_reply(&self, length: usize, limits: &Limits) -> bool {
         is_budgeted_reply(length)
-            && self.byte_count.fetch_add(length, Relaxed) + length > compute_threshold(limits)
-            && !self.is_memory_scarce.swap(true, Relaxed)
+            && self.state.fetch_add(length, Relaxed) + length > compute_threshold(limits)
+            && self.state.fetch_or(SCARCE_BIT, Relaxed) & SCARCE_BIT == 0
     }
 
     #[inline(always)]
     pub(super) fn remove_reply(&self, length: usize, limits: &Limits) {
-        if is_budgeted_reply(length)
-            && self.byte_count.fetch_sub(length, Relaxed) - length <= compute_threshold(limits) / 2
-        {
-            self.is_memory_scarce.store(false, Relaxed);
+        if is_budgeted_reply(length) {
+            _ = self.state.fetch_update(Relaxed, Relaxed, |state| {
+                let byte_count = (state - length) & !SCARCE_BIT;
+                Some(match byte_count <= compute_threshold(limits) / 2 {
+                    true => byte_count,
+                    false => state - length,
+                })
+            });
         }
     }
 
