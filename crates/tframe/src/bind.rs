@@ -202,17 +202,21 @@ impl EndpointInfo {
     /// Resolves `HOST:PORT` to an address of this endpoint's IP version, with the blocking system
     /// resolver.
     pub fn resolve_peer(&self, address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
+        Ok(self.resolve_peers(address)?[0])
+    }
+
+    /// Like `resolve_peer`, for all such addresses. There is at least one.
+    pub(crate) fn resolve_peers(&self, name: impl ToSocketAddrs) -> io::Result<Vec<SocketAddr>> {
         let has_same_version =
             |candidate: &SocketAddr| candidate.is_ipv4() == self.address.is_ipv4();
-        address
-            .to_socket_addrs()?
-            .find(has_same_version)
-            .ok_or_else(|| {
-                io::Error::other(format!(
-                    "the name has no address of the same IP version as {}",
-                    self.address
-                ))
-            })
+        let addresses = Vec::from_iter(name.to_socket_addrs()?.filter(has_same_version));
+        if addresses.is_empty() {
+            return Err(io::Error::other(format!(
+                "the name has no address of the same IP version as {}",
+                self.address
+            )));
+        }
+        Ok(addresses)
     }
 }
 

@@ -171,6 +171,19 @@ impl Endpoint {
         })
     }
 
+    pub(crate) fn get_timeout_ns(&self) -> Nanos {
+        self.timeout_ns
+    }
+
+    /// Returns a future that completes within 1 ms after `deadline`, or once the endpoint has closed. It needs no executor's timer.
+    pub(crate) fn sleep_until(
+        &self,
+        deadline: Nanos,
+    ) -> impl Future<Output = ()> + Unpin + use<'_> {
+        let shared = self.get_shared();
+        (shared.notifications.cancellations).watch(&shared.channels[0], None, deadline)
+    }
+
     fn get_shared(&self) -> &Shared {
         &self.threads.shared
     }
@@ -443,9 +456,7 @@ impl Endpoint {
         deadline: Nanos,
         mut submit: impl FnMut() -> Result<T, SendError>,
     ) -> Result<T, SendError> {
-        let shared = self.get_shared();
-        let mut timer =
-            (shared.notifications.cancellations).watch(&shared.channels[0], None, deadline);
+        let mut timer = self.sleep_until(deadline);
         loop {
             let listener = channel.capacity.listen();
             match submit() {

@@ -9,6 +9,7 @@ mod isolation;
 mod metrics;
 mod network;
 mod poller;
+mod replicas;
 mod rpc;
 mod shutdown;
 mod supersession;
