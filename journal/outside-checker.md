@@ -216,3 +216,22 @@ violations in a clean history, and each rule reports its own.
 
 A reply is delivered when it arrives, which the caller's application cannot observe. So the rules bound that time by
 the reply's submission and its receipt, and require that a call whose reply was confirmed never fails.
+
+| Promise of the brief or the docs | Rules |
+| --- | --- |
+| Whole, intact, and from the stated sender | `corrupt`, `wrong_length_or_role`, `wrong_sender`, `never_sent` |
+| At most once, at the right receiver | `duplicate`, `wrong_receiver`, `wrong_count_of_tiny_messages` |
+| One outcome, by the timeout | `two_outcomes`, `late_outcome`, `early_timeout`, `no_outcome_after_drain` |
+| An outcome states the delivery | `confirmed_not_delivered`, `confirmed_before_delivery`, `confirmed_before_stored`, `delivery_no_but_delivered` |
+| Nothing expired is delivered | `expired_delivered`, `reply_after_deadline` |
+| No previous incarnation | `delivered_after_successor_was_ready`, `…_was_accepted`, `delivered_after_reattachment` |
+| A superseded process, and no other, stops | `delivered_after_supersession`, `dequeued_after_supersession`, `send_after_supersession`, `late_outcome_after_supersession`, `superseded_without_successor` |
+| A cancellation hits its own send, and only that | `cancellation_ignored`, `cancelled_without_cancellation` |
+| A confirmed reply ends its call | `call_failed_but_reply_confirmed` |
+| Only a dead caller's requests are cancelled | `dead_caller_unnoticed`, `false_cancellation_notice` |
+| Recovery and fallback within a second, and no failure without a fault | `stalled_without_fault` (1.5 s), `unjustified_failure`, `when_ready_refused`, `fallback_without_block` |
+| A drain gives no `unknown` | `unknown_despite_drain` |
+| A stream is ordered, and never looks complete when it is not | `corrupt_stream`, `truncated_stream`, `finished_stream_failed`, `unjustified_stream_failure`, `stalled_stream` |
+
+It cannot check the latency target, that short messages pass long ones, memory bounds or host policy. Other tests of the
+checker and the simulator do.
