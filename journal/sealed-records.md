@@ -89,3 +89,45 @@ The whole run also includes changed inlining in the simulator; send and receive 
 send side. The separate receive loop gained nothing, and its 24 instructions are spread over a dozen source files.
 
 Sealing each burst into a new vector took 78,646 page faults in `benches/sealing.rs`, and a pooled buffer 4,548.
+
+## Cost with sealing
+
+All figures are wall-clock, on three cores of an EPYC guest with VAES whose load average was 40 to 49 on 32 CPUs.
+They show where the time goes. They do not settle the targets, which need an idle machine and DPDK.
+
+`cargo bench -p tframe-proto --bench sealing` has one peer, so its keys stay in the cache. Nanoseconds to send and
+receive, in three runs:
+
+| Unit | Checksums | Added by sealing | The cipher alone |
+| --- | --- | --- | --- |
+| A message of 600 bytes | 726, 703, 805 | 587, 597, 622 | 469, 470, 485 |
+| A segment of a 4 MiB message | 648, 694, 602 | 536, 455, 543 | 637, 619, 648 |
+
+A message adds 1.27 times the cipher's own time. A segment adds less than the cipher's, which replaces two hashes and a copy.
+
+For `tframe rate --peer-threads 2`, a temporary change made `Config::new` set `test_secrets`. The sealed rate over
+the plain one, in five alternated pairs:
+
+| Options | Ratios | Median | Target |
+| --- | --- | --- | --- |
+| `--device packet` | 0.60, 0.68, 1.72, 0.74, 0.50 | 0.68 | 0.87 |
+| `--device ring` | 0.45, 0.40, 0.16, 0.42, 0.46 | 0.42 | 0.6, with DPDK |
+| `--device ring --peers 8` | 0.83, 0.65, 0.51, 0.63, 0.81 | 0.65 | |
+| `--device ring --peers 4 --size 4194304` | 0.69, 0.54, 0.63, 0.56, 0.40 | 0.56 | 0.7, with DPDK |
+
+All are below their targets. The peers' two cores seal too, which may shrink the host's batches. With 800 peers, the
+profile points at cache misses: aws-lc's set-up, which first reads a key's context, takes 14 to 17% of the host's time,
+and the encryption itself 7 to 11%. Prefetching `Ciphers` cut the two functions that first touch it from 7.6% to 4.4% of the time; the
+rates changed by +13, +9, −3 and −1%. aws-lc-rs does not expose the context's address, so that cannot be prefetched. The next things
+to try are a cipher whose expanded keys are plain memory, such as ipsec-mb, and sealing straight into the device's buffer.
+
+## Checks
+
+- 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
+  does so without sealing too.
+- With the temporary change, the outside checker's fault, fallback, middlebox, conntrack and head-of-line tests passed 103 of 104.
+  The other one requires the payload in a capture.
+- libFuzzer ran `sealed` 4.6 million times and `flow` 337,000 times, without a finding.
+
+Before users can turn it on: the simulator charges no time for the cipher, the Wireshark dissector does not know sealed
+records, and the ring emulator recognizes a flow's first record by `FIRST_RECORD_BYTES`, which is 8 bytes too few.

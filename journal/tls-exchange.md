@@ -16,7 +16,9 @@ them. It does no I/O, and nothing uses it until the handshake carries its bytes.
 | The server's name | A dial knows only an address | Any chain under the roots is accepted, and `Policy` then checks the principal against the hello's name and the address. So the roots must be private |
 | Reading certificates | webpki lists names, but not the expiry, and it skips malformed names | `x509-cert`, only after webpki has verified the chain |
 
-The flights have about 1,400, 2,300 and 1,030 bytes with P-256 and one intermediate.
+The flights have about 1,400, 2,300 and 1,030 bytes with P-256 and one intermediate. Both sides together took
+2.0 to 2.2 ms (medians of three runs; at best 1.6 ms) in the test profile on a busy EPYC guest, and 0.76 ms in an optimized build on the Xeon,
+with rustls alone. The target is 0.9 ms, and this crate has not been measured on an idle machine.
 
 ## Where the first design was wrong or silent
 
