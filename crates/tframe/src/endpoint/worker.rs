@@ -89,6 +89,10 @@ impl Worker {
                 self.sleep();
             }
         }
+        // Dropping the poller can wait for the kernel, so the last outcomes precede it.
+        let adapter = &mut get_runner(&mut self.runner).adapter;
+        publish_completions(adapter, &self.channel);
+        drain_completions(adapter, &self.channel);
     }
 
     /// Publishes the completions and applies the commands. Returns whether there were commands.
