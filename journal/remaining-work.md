@@ -22,5 +22,5 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Latency at scale | 25 µs; three cores, 90% load, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
 | Client | CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
+| Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bug-queueing-firewall-refuses-short-messages.md) |
 | Not started | gRPC, C, Python, replicas and TLS; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
-- Behind a [firewall that queues out-of-order segments](bug-queueing-firewall-refuses-short-messages.md), 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated).

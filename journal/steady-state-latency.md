@@ -64,3 +64,71 @@ A fifth of the packets were acknowledgments of single segments; letting them wai
 
 Beside eight busy loops on two cores (wall-clock), 4 MiB calls ran at 6 to 88 messages a second against TCP's 76 to 94.
 Letting a window's host delay fall only once per time slice made that 2 to 8, and was dropped.
+
+## One rule for throughput
+
+The lasting-backlog mode began after 200 ms without an empty queue, which an ordinary 80% load reaches. It added 7.5 µs to the p99 of 800 hosts. On the
+[rig](bounded-long-work.md#on-the-rig) the opposite failed: at wall-clock round trips of 60 µs, inbound utilization stayed at 0.76 to 0.79. The aim was to favour throughput only while the backlog grows.
+A backlog of messages up to 4 MiB rises and falls at any load, so its slope is noise. One that keeps growing passes any limit, so the rule tests its size.
+
+Cells are utilization; short p99; slowdown p99. The variants also have a slack of 0.5 and the [pacer changes](#two-pacer-changes-that-are-not-in) below.
+
+| Rule | 16 hosts, racks of 8, 200 to 330 ms | 12 hosts, `--load 0.9` (0.889 offered), 250 to 450 ms |
+| --- | --- | --- |
+| f4fef28 | 0.805; 30.7; 56 | 0.881; 38.7; 213 |
+| Never | | 0.854; 25.7; 274 |
+| Above 32 MB | 0.805; 29.1; 54 | 0.884; 35.3; 131 |
+| The same without doubled grants | | 0.872; 29.1; 222 |
+| Above 64 MB | 0.804; 25.6; 50 | |
+| **As built**, with stable peer ownership and without the pacer changes | 0.807; 30.8; 49 | 0.868; 43.0; 285 |
+| The same with them | 0.806; 26.0; 44 | 0.867; 37.6; 201 |
+
+So the limit of 64 MiB suits 80% load, and costs 0.013 at 90%, if the new balancer does not; they were not measured apart. A budget that rises gradually from 32 MB is untried. Three details came from other cases:
+
+- Each message adds 512 KiB. Otherwise `key-value` would queue about 2,500 messages before the rule applied.
+- A slow link's limit is 50 ms of its rate. The small `overload` scenario at 1 Gb/s, whose senders' limits keep the backlog under 64 MiB, delivered 0.897.
+- The excess must last for 24 MB of arrivals, and a dip counts against it without resetting it. With 64 MB and a reset, that scenario delivered 0.896 in fallback.
+
+## A busy sender keeps its window
+
+A grant that waits at its sender shrank the window as a queue on the path does, to below one segment. A peer whose last round trip queued for under three bursts now keeps its slack. The earlier
+attempt in the table above had shown no gain.
+
+| Least slack on such a path | 32 hosts, `--oversubscription 2.5`, 15 to 40 ms: utilization; short p99; 32–64 KiB p99 | Goodput at 5% loss and 25 Gb/s, six seeds |
+| --- | --- | --- |
+| None | 0.739; 32.1; 549 | 0.66 to 0.75 |
+| 0.5 | 0.749; 33.0; 227 | 0.66 to 0.75 (five) |
+| **1** | 0.756; 33.3; 264 | 0.68 to 0.77 |
+| 1.5 | 0.753; 34.3; 251 | 0.78 to 0.81 |
+
+The loss figures are without the backlog rule; with a limit of 6 MB they were 0.81 to 0.86. The `loss` scenario's target of 0.7 therefore still has little margin.
+
+## Two pacer changes that are not in
+
+1. **Arbitration.** An engine that waits for the pacer publishes the logarithm of its message's length, and engines with longer messages then send only on an idle link.
+2. **A short NIC queue on a busy core.** The first 8 µs of host delay add nothing to the NIC's backlog, unless long messages are behind or no short ones pass. Ignoring that delay in the windows too gained at most 0.5 µs, except with one dominant peer.
+
+Cells are short p99; 32–64 KiB p99; utilization. The traces are those of `benchmarks/create_trace.py --hosts 32 --duration-ms 25`, on racks of 16 with four spines.
+
+| From time 0 | f4fef28 | Now | With both |
+| --- | --- | --- | --- |
+| `lanmark`, 32 hosts, 60 ms | 28.5; 537; 0.732 | 29.8; 979; 0.744 | 26.0; 255; 0.739 |
+| `hot-spots` | 32.6; 725; 0.744 | 33.0; 696; 0.745 | 26.9; 287; 0.743 |
+| `waves` | 36.4; 987; 0.790 | 43.5; 950; 0.790 | 29.6; 590; 0.788 |
+| `mid-sized` | 32.0; 1,352; 0.797 | 35.3; 2,097; 0.797 | 28.0; 3,883; 0.795 |
+| `dominant-peer` | 545; 5,210; 0.668 | 1,122; 9,110; 0.653 | 1,073; 8,356; 0.651 |
+| `key-value`, 16 hosts, 80 ms | 48.1; 16,450; 0.772 | 49.2; 4,096; 0.779 | 35.3; 9,437; 0.752 |
+| 50 µs moderation, 16 hosts, from 50 to 150 ms | 136; 5,669; 0.752 | 143; 3,228; 0.738 | 104; 2,310; 0.734 |
+
+The middle column's losses come mostly with stable peer ownership, which starts more slowly: on the previous balancer, the slack and arbitration alone gave 28.2, 31.0, 33.0, 30.8 and 496 in the first five rows.
+Arbitration by itself mainly helps mid-sized messages, and the short queue gives most of the p99. With six engines instead of four, both together gain only 0.7 µs.
+
+In wall-clock time their throughput is unproven, so they wait. Three alternated rounds on 32 AMD vCPUs, of which the hypervisor took 0.1 to 1.8%:
+
+| Utilization | Without | With both |
+| --- | --- | --- |
+| The rig, eight cores, 3 s | 0.792, 0.792, 0.788, 0.800, 0.704, 0.626 | 0.813, 0.794, 0.318\*, 0.590\*, 0.718, 0.709 |
+| `bench --hosts 2 --attach ring --cores 1 --link-gbps 7` | 0.792, 0.795, 0.792; p99 381, 129, 108 | 0.792, 0.675\*, 0.774; p99 93, 168\*, 78 |
+| The same at 12 Gb/s, an overload | 0.365, 0.538, 0.570 | 0.602, 0.267\*, 0.567 |
+
+\* The round with the most stolen time. The last two runs with both changes collapsed on a quiet machine. The NIC queue's p99 fell from 48–82 to 36–58 µs in the other rounds.

@@ -1,4 +1,4 @@
-use super::scenarios::{Case, Scenario, ScenarioOptions};
+use super::scenarios::{Case, CaseResult, Scenario, ScenarioOptions};
 use super::*;
 use crate::report::RunOptions;
 use crate::workload::{Parameters, Workload};
@@ -191,15 +191,14 @@ fn a_stalled_long_message_delays_no_short_one() {
     check_scenario(Scenario::HeadOfLine);
 }
 
-/// Runs the failure cases with `names`, and returns the figures that miss their targets. Only those
-/// in `known_misses` may.
-fn run_failure_cases(names: &[&str], known_misses: &[&str]) -> Vec<String> {
+/// Runs the failure cases with `names`. Only the figures in `known_misses` may miss their targets.
+fn run_failure_cases(names: &[&str], known_misses: &[&str]) -> Vec<CaseResult> {
     let mut cases = create_small_cases(Scenario::Failure);
     cases.retain(|case| names.contains(&case.name.as_str()));
     assert_eq!(cases.len(), names.len());
-    let mut misses = Vec::new();
-    for result in cases.into_iter().map(Case::run) {
-        let impact = result.report.fault_impact.unwrap();
+    let results: Vec<_> = cases.into_iter().map(Case::run).collect();
+    for result in &results {
+        let impact = result.report.fault_impact.as_ref().unwrap();
         assert!(impact.victim_share > 0.05, "{} has no victims", result.case);
         for figure in result.figures.iter().filter(|figure| !figure.is_met()) {
             assert!(
@@ -207,8 +206,16 @@ fn run_failure_cases(names: &[&str], known_misses: &[&str]) -> Vec<String> {
                 "{}: {figure}",
                 result.case
             );
-            misses.push(format!("{}: {figure}", result.case));
         }
+    }
+    results
+}
+
+fn list_misses(results: &[CaseResult]) -> Vec<String> {
+    let mut misses = Vec::new();
+    for result in results {
+        let figures = result.figures.iter().filter(|figure| !figure.is_met());
+        misses.extend(figures.map(|figure| format!("{}: {figure}", result.case)));
     }
     misses
 }
@@ -226,7 +233,10 @@ fn a_stalled_core_costs_only_a_delay() {
 #[test]
 #[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
 fn flows_leave_a_failed_spine_link_within_25_ms() {
-    let misses = run_failure_cases(&["black-hole", "lossy-spine"], &["victims' recovery, ms"]);
+    let misses = list_misses(&run_failure_cases(
+        &["black-hole", "lossy-spine"],
+        &["victims' recovery, ms"],
+    ));
     assert!(
         misses.is_empty(),
         "{misses:?}: journal/bug-failed-path-is-left-late.md"
@@ -236,14 +246,14 @@ fn flows_leave_a_failed_spine_link_within_25_ms() {
 #[test]
 #[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
 fn flows_recover_from_a_firewall_failure_within_25_ms() {
-    let misses = run_failure_cases(
+    let misses = list_misses(&run_failure_cases(
         &["firewall-flush", "failover", "firewall-outage", "syn-limit"],
         &[
             "victims' recovery, ms",
             "drops at a full firewall table",
             "failed",
         ],
-    );
+    ));
     assert!(
         misses.is_empty(),
         "{misses:?}: journal/bug-failed-path-is-left-late.md"
@@ -253,14 +263,19 @@ fn flows_recover_from_a_firewall_failure_within_25_ms() {
 #[test]
 #[should_panic(expected = "journal/bug-restart-delays-bystanders.md")]
 fn a_restart_leaves_the_bystanders_unharmed() {
-    let misses = run_failure_cases(
+    let results = run_failure_cases(
         &["host-restart", "rack-restart"],
         &["bystanders' p99 in the worst 5 ms, µs"],
     );
-    assert!(
-        misses.is_empty(),
-        "{misses:?}: journal/bug-restart-delays-bystanders.md"
-    );
+    for result in results {
+        // About four times the p99 without a fault. The small cases miss their own, higher target only by chance.
+        let p99_us = result.report.fault_impact.unwrap().worst_bystander_p99_us;
+        assert!(
+            p99_us <= 500.0,
+            "{}: {p99_us} µs: journal/bug-restart-delays-bystanders.md",
+            result.case
+        );
+    }
 }
 
 #[test]
