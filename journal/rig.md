@@ -37,7 +37,10 @@ schedule, which took 10% and 31% of the host's time in two profiles, and deepene
 submitting for peers that had moved away, so no move relieved it. A peer is now transferred at up to 20 ms.
 
 A split peer's messages form twelve classes. At first a core passed one class to whichever owner the transport named next, so classes moved
-continually, and at a late core not at all. Now it asks twelve times and sorts the answers, which gives equal shares that do not move.
+continually, and at a late core not at all. Now it asks twelve times and sorts the answers, which gives equal shares that do not move. On
+`bench --hosts 2 --attach vhost --cores 2 --link-gbps 4`, on five CPUs of a busy Zen 4 machine, the first form left 6,306 to 26,439 messages undelivered in three of
+three runs. The second left 2,112 and 8,389 in two of six, and only the first 200 ms had an infinite p99. The earlier balancer lost none in nine runs, with
+either generator, so the likely remaining cause is that a peer is split later.
 
 ## Faults of the rig that looked like faults of the host
 
