@@ -39,6 +39,10 @@ its first message, so an idle watch looks like a slow unary RPC. Moving the exce
 needs no timer, but 64 peers with 1,024 each would still fill an endpoint's total. So an RPC moves to a stream after 100 ms,
 which costs it five further short messages.
 
+That also frees the caller's budget. An open loop of 1 MB RPCs to a server at its concurrency limit grew that server to 2.2 GB
+in 12 s, without a refusal. Keeping the call while `poll_ready` is pending would miss a limit inside tonic's router, which
+is always ready. So requests count from their complete arrival until their body is read, and the excess is refused.
+
 ## Ending streams without a call
 
 `Disconnected` covers a killed peer, but the library checks a peer without open work only every 10 s. And a side that has

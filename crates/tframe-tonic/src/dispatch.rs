@@ -44,15 +44,25 @@ pub async fn run_dispatcher(shared: Weak<Shared>, endpoint: Endpoint, mut change
 fn dispatch_request(shared: Arc<Shared>, mut request: Received) {
     let admission = OpenKind::decode_header(&mut request.data).and_then(|(kind, key)| {
         let (handler, activity) = shared.admit_request(kind)?;
-        Ok((kind, key, handler, activity))
+        let entry = shared
+            .backlog
+            .add_request(request.get_peer(), request.data.len());
+        Ok((
+            kind,
+            key,
+            handler,
+            activity,
+            entry.ok_or(StreamError::Overloaded)?,
+        ))
     });
     match admission {
-        Ok((kind, key, handler, activity)) => handler(Incoming {
+        Ok((kind, key, handler, activity, backlog_entry)) => handler(Incoming {
             shared,
             request,
             kind,
             key,
             activity,
+            backlog_entry,
         }),
         Err(error) => refuse_request(shared, request, error),
     }

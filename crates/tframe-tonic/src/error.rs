@@ -27,6 +27,14 @@ pub enum StreamError {
         crate::MAX_STREAMS_PER_PEER
     )]
     TooManyStreams,
+    /// The peer's handlers have too many unread requests, so it refused this one.
+    #[error("the peer has reached its limit of unread requests")]
+    Overloaded,
+    /// The peer's handlers have too many unread requests, so it discarded the rest of this stream.
+    #[error(
+        "the peer has reached its limit of unread requests, and discarded the rest of this one"
+    )]
+    Shed,
     /// A message did not follow the wire format, or exceeded the flow-control window.
     #[error("a message violated the stream protocol; both endpoints must use tframe-tonic")]
     Malformed,
@@ -48,7 +56,7 @@ impl StreamError {
     /// Returns whether the peer's handler has certainly not run, so that a retry is safe.
     pub fn is_undelivered(&self) -> bool {
         match self {
-            Self::NotServing | Self::Draining | Self::TooManyStreams => true,
+            Self::NotServing | Self::Draining | Self::TooManyStreams | Self::Overloaded => true,
             Self::CallFailed(failure) => failure.delivery == Delivery::No,
             _ => false,
         }

@@ -27,6 +27,7 @@
 //! [`Transport::serve_streams`] also offer without gRPC.
 #![forbid(unsafe_code)]
 
+mod backlog;
 mod dispatch;
 mod error;
 mod flow;

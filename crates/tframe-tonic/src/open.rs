@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tframe::{Call, Destination, Endpoint, Receipt, Received, Reply, SendError};
 
+use crate::backlog::BacklogEntry;
 use crate::transport::{Activity, Shared};
 use crate::wire::{ACCEPTOR_BIT, OpenKind, ReplyKind};
 use crate::{Stream, StreamError, StreamSender};
@@ -138,6 +139,7 @@ pub struct Incoming {
     pub kind: OpenKind,
     pub key: u64,
     pub activity: Activity,
+    pub backlog_entry: BacklogEntry,
 }
 
 impl Incoming {

@@ -277,8 +277,7 @@ impl StreamReceiver {
     }
 
     fn close_direction(&self, notice: Notice) {
-        (self.handle)
-            .update_state(|state, key| state.close_receiving(key, StreamError::Cancelled, notice));
+        (self.handle).update_state(|state, key| state.drop_receiver(key, notice));
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
+use crate::backlog::Backlog;
 use crate::dispatch::run_dispatcher;
 use crate::grpc::EncodingQueue;
 use crate::link::{Link, LinkKey};
@@ -47,6 +48,7 @@ pub struct Shared {
     pub runtime: Handle,
     pub max_message_bytes: usize,
     pub openings: Openings,
+    pub backlog: Backlog,
     pub encodings: EncodingQueue,
     peer_timeout_ns: AtomicU64,
     links: Mutex<FxHashMap<LinkKey, Arc<Link>>>,
@@ -204,6 +206,7 @@ impl Transport {
             runtime,
             max_message_bytes: endpoint.get_limits().max_message_bytes,
             openings: Openings::new(),
+            backlog: Backlog::default(),
             peer_timeout_ns: AtomicU64::new(DEFAULT_PEER_TIMEOUT.as_nanos() as u64),
             links: Mutex::default(),
             handlers: RwLock::default(),

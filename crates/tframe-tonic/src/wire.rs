@@ -14,7 +14,7 @@ pub const MAX_AUDIT_KEY_COUNT: usize = 120;
 pub const ACCEPTOR_BIT: u64 = 1;
 
 /// The errors that cross the wire, by reason code. Any other is sent as the first.
-const REASONS: [StreamError; 7] = [
+const REASONS: [StreamError; 9] = [
     StreamError::Cancelled,
     StreamError::DeadlineExceeded,
     StreamError::NotServing,
@@ -22,6 +22,8 @@ const REASONS: [StreamError; 7] = [
     StreamError::TooManyStreams,
     StreamError::Malformed,
     StreamError::TooLarge,
+    StreamError::Overloaded,
+    StreamError::Shed,
 ];
 
 fn encode_reason(error: StreamError) -> u8 {

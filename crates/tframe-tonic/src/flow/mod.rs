@@ -147,10 +147,14 @@ impl Default for ReceiveQueue {
 }
 
 impl ReceiveQueue {
-    /// Returns whether everything has arrived. What is unread then belongs to the application, and no
-    /// longer counts in the pool.
+    /// Returns whether everything has arrived. What is unread then no longer counts in the pool.
     pub fn is_complete(&self) -> bool {
         self.end_offset == Some(self.contiguous_offset)
+    }
+
+    /// Returns the bytes that have arrived in order and are unread.
+    pub fn get_unread_bytes(&self) -> u64 {
+        self.contiguous_offset - self.consumed_offset
     }
 
     pub fn insert_chunk(

@@ -17,6 +17,7 @@ use tonic::{Code, Status};
 
 use super::create_status;
 use super::head::{put_metadata, take_metadata};
+use crate::backlog::BacklogEntry;
 use crate::flow::RESERVED_BYTES;
 use crate::wire::{Chunk, ChunkKind};
 use crate::{StreamError, StreamReceiver, StreamSender};
@@ -191,13 +192,19 @@ impl Buf for BodySource {
 pub struct CompleteBody {
     data: Bytes,
     trailers: HeaderMap,
+    /// Released when `data` is read.
+    backlog_entry: BacklogEntry,
 }
 
 impl CompleteBody {
     /// `data` is what `put_inline` has appended.
-    pub fn decode(mut data: Bytes) -> Result<Body, Status> {
+    pub fn decode(mut data: Bytes, backlog_entry: BacklogEntry) -> Result<Body, Status> {
         let trailers = take_metadata(&mut data)?;
-        Ok(Body::new(Self { data, trailers }))
+        Ok(Body::new(Self {
+            data,
+            trailers,
+            backlog_entry,
+        }))
     }
 }
 
@@ -209,6 +216,7 @@ impl http_body::Body for CompleteBody {
         mut self: Pin<&mut Self>,
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        self.backlog_entry = BacklogEntry::default();
         Poll::Ready(if !self.data.is_empty() {
             Some(Ok(Frame::data(std::mem::take(&mut self.data))))
         } else if !self.trailers.is_empty() {

@@ -169,7 +169,7 @@ impl Channel {
         ) {
             (Opened::Complete(mut data), _) => {
                 let head = take_response_head(&mut data)?;
-                let body = CompleteBody::decode(data)?;
+                let body = CompleteBody::decode(data, Default::default())?;
                 Ok(head.map(|()| body))
             }
             (Opened::Partial(mut data, Stream { sender, receiver }), None) => {

@@ -22,7 +22,10 @@ impl From<StreamError> for Status {
         let code = match error {
             StreamError::Cancelled => Code::Cancelled,
             StreamError::DeadlineExceeded => Code::DeadlineExceeded,
-            StreamError::TooManyStreams | StreamError::TooLarge => Code::ResourceExhausted,
+            StreamError::TooManyStreams
+            | StreamError::Overloaded
+            | StreamError::Shed
+            | StreamError::TooLarge => Code::ResourceExhausted,
             StreamError::Malformed => Code::Internal,
             StreamError::CallFailed(failure) => match (failure.reason, failure.delivery) {
                 (FailureReason::TooLarge, _) | (FailureReason::Backpressure, Delivery::No) => {

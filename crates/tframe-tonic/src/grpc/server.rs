@@ -183,7 +183,10 @@ fn decode_complete_request(
     incoming: &mut Incoming,
 ) -> Result<(Request<Body>, Option<Instant>), Status> {
     let (mut request, deadline) = decode_head(incoming)?;
-    *request.body_mut() = CompleteBody::decode(std::mem::take(&mut incoming.request.data))?;
+    *request.body_mut() = CompleteBody::decode(
+        std::mem::take(&mut incoming.request.data),
+        std::mem::take(&mut incoming.backlog_entry),
+    )?;
     Ok((request, deadline))
 }
 

@@ -52,11 +52,12 @@ impl Link {
         identity: Arc<PeerIdentity>,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (outbox, frames) = mpsc::unbounded_channel();
+        let state = LinkState::new(peer, shared.backlog.clone(), outbox);
         let link = Arc::new(Self {
             shared,
             peer,
             identity,
-            state: Mutex::new(LinkState::new(outbox)),
+            state: Mutex::new(state),
             long_transit: Semaphore::new(MAX_TRANSIT_BYTES).into(),
             short_transit: Semaphore::new(MAX_SHORT_TRANSIT_COUNT).into(),
             loss_reason: OnceLock::new(),

@@ -5,11 +5,15 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tframe::PeerId;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use crate::backlog::{Backlog, BacklogEntry};
 use crate::flow::{Pool, ReceiveQueue, SendWindow};
 use crate::transport::Activity;
-use crate::wire::{ACCEPTOR_BIT, Chunk, Control, KeyList, MAX_AUDIT_KEY_COUNT, StreamFrame};
+use crate::wire::{
+    ACCEPTOR_BIT, Chunk, ChunkKind, Control, KeyList, MAX_AUDIT_KEY_COUNT, StreamFrame,
+};
 use crate::{MAX_STREAMS_PER_PEER, StreamError};
 
 /// A frame from its queueing until its receipt.
@@ -32,6 +36,8 @@ struct Stream {
     queue: ReceiveQueue,
     receive_error: Option<StreamError>,
     receive_waker: Option<Waker>,
+    /// Counts what an accepted stream had unread when it became complete, until its end is read.
+    backlog_entry: BacklogEntry,
     /// Makes a drain wait for an accepted stream.
     activity: Option<Activity>,
 }
@@ -50,6 +56,8 @@ pub enum Notice {
 }
 
 pub struct LinkState {
+    peer: PeerId,
+    backlog: Backlog,
     streams: BTreeMap<u64, Stream>,
     accepted_count: usize,
     send_pool: Pool,
@@ -73,8 +81,10 @@ fn store_waker(slot: &mut Option<Waker>, context: &Context<'_>) {
 }
 
 impl LinkState {
-    pub fn new(outbox: mpsc::UnboundedSender<QueuedFrame>) -> Self {
+    pub fn new(peer: PeerId, backlog: Backlog, outbox: mpsc::UnboundedSender<QueuedFrame>) -> Self {
         Self {
+            peer,
+            backlog,
             streams: BTreeMap::new(),
             accepted_count: 0,
             send_pool: Pool::default(),
@@ -197,6 +207,9 @@ impl LinkState {
             store_waker(&mut stream.receive_waker, context);
             return Poll::Pending;
         };
+        if chunk.kind == ChunkKind::End {
+            stream.backlog_entry = BacklogEntry::default();
+        }
         if let Some(ack) = ack {
             self.queue_control(key, ack);
         }
@@ -220,9 +233,21 @@ impl LinkState {
     /// Fails the receiving direction, unless all of it has arrived.
     pub fn close_receiving(&mut self, key: u64, error: StreamError, notice: Notice) {
         let stream = get_stream(&mut self.streams, key);
-        if !stream.is_receiving() {
-            return;
+        if stream.is_receiving() {
+            self.discard_received(key, error, notice);
         }
+    }
+
+    /// Frees what a dropped receiver has not read.
+    pub fn drop_receiver(&mut self, key: u64, notice: Notice) {
+        let is_receiving = self.streams[&key].is_receiving();
+        let notice = if is_receiving { notice } else { Notice::Omit };
+        self.discard_received(key, StreamError::Cancelled, notice);
+    }
+
+    fn discard_received(&mut self, key: u64, error: StreamError, notice: Notice) {
+        let stream = get_stream(&mut self.streams, key);
+        stream.backlog_entry = BacklogEntry::default();
         stream.receive_error = Some(error);
         stream.queue.discard_chunks(&mut self.receive_pool);
         self.wakers.extend(stream.receive_waker.take());
@@ -262,6 +287,21 @@ impl LinkState {
         }
     }
 
+    /// The peer then stops counting the unread bytes, so those of an accepted stream move to the backlog.
+    fn confirm_reception(&mut self, key: u64) -> Result<(), StreamError> {
+        if key & ACCEPTOR_BIT != 0 {
+            let stream = get_stream(&mut self.streams, key);
+            let unread_bytes = stream.queue.get_unread_bytes() as usize;
+            let Some(entry) = self.backlog.add_request(self.peer, unread_bytes) else {
+                self.discard_received(key, StreamError::Shed, Notice::Send);
+                return Err(StreamError::Shed);
+            };
+            stream.backlog_entry = entry;
+        }
+        self.queue_control(key, Control::Received);
+        Ok(())
+    }
+
     fn apply_frame(&mut self, key: u64, frame: StreamFrame) -> Result<(), StreamError> {
         let stream = get_stream(&mut self.streams, key);
         match frame {
@@ -269,7 +309,7 @@ impl LinkState {
                 (stream.queue).insert_chunk(offset, chunk, &mut self.receive_pool)?;
                 self.wakers.extend(stream.receive_waker.take());
                 if stream.queue.is_complete() {
-                    self.queue_control(key, Control::Received);
+                    self.confirm_reception(key)?;
                 }
             }
             StreamFrame::Control(Control::Ack {

@@ -457,3 +457,40 @@ async fn rotating_channel_repeats_only_undelivered_rpcs() {
     names.sort();
     assert_eq!(names, [&["first"; 2][..], &["second"; 4]].concat());
 }
+
+#[tokio::test]
+async fn unread_requests_are_bounded_until_they_are_read_or_dropped() {
+    let pair = Pair::new();
+    let mut exchanges = collect_exchanges(&pair);
+    let data = Bytes::from([&[0, 0, 0x10, 0, 0][..], &[7; 1 << 20]].concat());
+    let make_rpc = |request| tokio::spawn(create_channel(&pair).oneshot(request));
+    let mut unread_exchanges = Vec::new();
+    for _ in 0..128 {
+        make_rpc(create_request(data.clone()));
+        unread_exchanges.push(exchanges.recv().await.unwrap());
+    }
+    let status = limit_duration(make_rpc(create_request(data.clone())))
+        .await
+        .unwrap()
+        .unwrap_err();
+    assert_eq!(status.code(), Code::ResourceExhausted);
+    assert!(is_undelivered(&status));
+
+    // A short request still reaches its handler, and fails if it ends as a long unread one.
+    let (frames, body) = create_body();
+    let rpc = make_rpc(Request::new(body));
+    let (request, _response) = exchanges.recv().await.unwrap();
+    frames.send(Ok(Frame::data(data.slice(..100_000)))).unwrap();
+    drop(frames);
+    let status = limit_duration(rpc).await.unwrap().unwrap_err();
+    assert_eq!(status.code(), Code::ResourceExhausted);
+    assert!(!is_undelivered(&status));
+    assert!(read_body(request.into_body()).await.is_err());
+
+    let (request, _response) = unread_exchanges.pop().unwrap();
+    assert!(read_body(request.into_body()).await.unwrap() == data);
+    for _ in 0..2 {
+        make_rpc(create_request(data.clone()));
+        drop(limit_duration(exchanges.recv()).await.unwrap());
+    }
+}

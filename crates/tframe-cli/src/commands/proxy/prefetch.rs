@@ -1,5 +1,6 @@
 //! Joins the head of a local HTTP/2 message with the start of its body.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -10,14 +11,15 @@ use http_body::{Body as _, Frame};
 use tonic::Status;
 use tonic::body::Body;
 
-/// HTTP/2 does not say whether a message follows a head at once. Only a stream that opens without one
-/// waits this long.
-const FIRST_FRAME_TIMEOUT: Duration = Duration::from_millis(1);
+/// HTTP/2 does not say whether more follows at once. Only the start of a stream waits this long.
+const PREFETCH_TIMEOUT: Duration = Duration::from_millis(1);
+/// A unary body has one message, and then its trailers or its end.
+const MAX_PREFETCH_COUNT: usize = 2;
 
 type FrameResult = Option<Result<Frame<Bytes>, Status>>;
 
 struct PrefetchedBody {
-    first_result: Option<FrameResult>,
+    results: VecDeque<FrameResult>,
     rest: Body,
 }
 
@@ -26,21 +28,25 @@ impl http_body::Body for PrefetchedBody {
     type Error = Status;
 
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<FrameResult> {
-        match self.first_result.take() {
+        match self.results.pop_front() {
             Some(result) => Poll::Ready(result),
             None => Pin::new(&mut self.rest).poll_frame(context),
         }
     }
 }
 
-/// Waits briefly for the first frame of `body`. Programs often write a unary RPC's head and message
-/// separately, and the RPC would then take a stream and a second round trip instead of one call.
+/// Waits briefly for the first frames of `body`. Programs often write the parts of a unary RPC separately,
+/// and the RPC would then take a stream and a second round trip instead of one call.
 pub async fn prefetch_body(body: &mut Body) {
-    let first_frame = poll_fn(|context| Pin::new(&mut *body).poll_frame(context));
-    if let Ok(result) = tokio::time::timeout(FIRST_FRAME_TIMEOUT, first_frame).await {
-        *body = Body::new(PrefetchedBody {
-            first_result: Some(result),
-            rest: std::mem::take(body),
-        });
-    }
+    let mut results = VecDeque::new();
+    let read_frames = async {
+        while results.len() < MAX_PREFETCH_COUNT
+            && matches!(results.back(), None | Some(Some(Ok(_))))
+        {
+            results.push_back(poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await);
+        }
+    };
+    _ = tokio::time::timeout(PREFETCH_TIMEOUT, read_frames).await;
+    let rest = std::mem::take(body);
+    *body = Body::new(PrefetchedBody { results, rest });
 }
