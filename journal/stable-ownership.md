@@ -47,6 +47,65 @@ Wall-clock, prototype rig, 32-vCPU AMD EPYC guest, eight cores, three alternated
 | Before | 61, 72, 62 | 5,341, 392,167, 4,686 | 24–31% | 1,734, 1,184, 1,541 | 6,157–7,783 |
 | After | 32, 33, 29 | 287, 187, 131 | 10–19% | 11, 2, 2 | 11–54 |
 
+## An engine that stays behind
+
+On the rig, some runs on eight cores still collapsed with at most one move a second: one core stayed overloaded while the others were
+40% idle. Three causes were found by reading, and fixed together.
+
+- A saturated engine does less work than it is offered, defers its grants, and merges messages into fewer packets. So its load looked ordinary.
+  After 6 ms of backlog, its load now counts 1% higher for each further millisecond, up to 50%. That wears off in about a second.
+- One millisecond of backlog barred an engine from taking peers for 20 ms, and each long message causes one. That now takes 6 ms.
+- The rig's load generator kept submitting on a late core for the peers that had left it.
+
+The first fix alone, in six alternated runs of 3 s on eight cores of a machine that the hypervisor often suspended:
+
+| | Held | Short p99, µs | Moves/s |
+|---|---|---|---|
+| Without | 1 of 6 | 713, 30,802, 692, 792,723, 344, 153 | 2–18 |
+| With | 5 of 6 | 3,178, 782, 1,098, 393, 193, 157 | 21–36 |
+
+It costs moves, and it gained nothing on six cores, where every engine is saturated.
+
+## Input before sends
+
+A pass reads 32 packets, and the rig makes up to 64 calls between two polls. Each call brings about two packets. So a core that was behind
+turned its schedule's backlog into one of the receive ring, which overflowed. After four full batches in a row, `poll_with` now runs
+further passes for 200 µs. Overloaded, on six cores, in runs of 3 s:
+
+| | Utilization | Packets dropped |
+|---|---|---|
+| One pass per poll | 0.562, 0.602 | 102,915, 74,209 |
+| **Further passes** | 0.728, 0.657 | 8,283, 32,940 |
+| The same, and no catch-up after a late pass | 0.737, 0.698 | 14,230, 21,286 |
+
+On eight cores, two of three runs collapsed without it. With it none dropped a packet, but one fell 300 ms behind.
+
+## Tried without a clear gain
+
+Three runs of 3 s each on eight cores; the first round was suspended too often and is left out. Unchanged, p99 was 187 and 214 µs.
+
+| Change | Short p99, µs | Verdict |
+|---|---|---|
+| Receipts of replies after 4 ms instead of 1 | 162, 151 | Promising, but it delays the probe for a lost reply, and needs the loss scenarios |
+| 24 KiB of long data per pass instead of 192 | 157, 152 | Promising, but it lowered the goodput of an overloaded core before |
+| Tolerate 1.2 times the mean load | 147, and a collapse | Rejected |
+| Prefetch the next record's buffer | 181, 326 | No gain |
+| No split for an excess alone | 218, 163 | No gain |
+
+With the first, fourth and fifth together, one run on eight cores had 130 µs, and one on six reached a utilization of 0.789 at 230 µs.
+
+## What is left
+
+- Most runs that fail on eight cores lose no packet. After 1 to 3 s the peers get a few dozen sends refused in each slice, and utilization
+  is 0.01 short. That fits one peer's long messages reaching `long_bytes_per_peer`, because its engine defers grants while its batches are full. It was not traced.
+- On a machine without AVX-512, four cores do not carry the short messages alone. The profile is flat: copies 10%, checksums 5%, the clock 3–4%,
+  the load generator over 12%, and no other function of the engine above 7%.
+- The first half second takes about 16,000 page faults, because the reserve follows the demand.
+- With `--submit any`, the one run on eight cores reached 0.637, before sends stopped waiting for the hand-off locks.
+- The cheaper hand-off of packets, in whole batches and without reference counts, was not measured by itself.
+- On 32 simulated hosts, p99 of the first 60 ms was 26.5 and 26.6 µs against 27.0 and 27.1 before, but the worst receiver's rose from 34 to 116 µs in one
+  run. On four hosts with four saturated cores it was 565, 65 and 101 µs against 459, 33 and 279.
+
 ## Wrong guesses
 
 - With the margin of the mean engine, a load of 1% moved 8 to 27 peers a second: one long message is many deviations of a mean
