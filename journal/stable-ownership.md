@@ -94,6 +94,21 @@ Three runs of 3 s each on eight cores; the first round was suspended too often a
 
 With the first, fourth and fifth together, one run on eight cores had 130 µs, and one on six reached a utilization of 0.789 at 230 µs.
 
+## Cost elsewhere
+
+Three alternated runs against f4fef28, with all other changes since then. The machine was suspended often in the first run of the new code.
+
+| | f4fef28 | Now |
+|---|---|---|
+| `rate --device dpdk`, million calls/s | 0.87, 1.37, 1.24 | 0.76, 1.12, 1.09 |
+| The same with `--cores 4` | 4.00, 3.43, 3.20 | 2.73, 3.51, 2.99 |
+| `bench --hosts 4 --attach vhost --link-gbps 10 --cores 3`, short p99 in µs | 133, 160, 122 | 44,564, 122, 17,302 |
+| `demo --link-gbps 1`, short p99 in µs | 274, 268, 272 | 285, 283, 281 |
+
+The loss in `rate` is not attributed. On a shared machine with the ring device, five rounds gave 0.67–0.92 of f4fef28 before the
+further passes for input, and 0.67–0.96 with them. The `bench` runs had a load generator that did not divide a split peer's messages on a late
+core, which has been fixed since.
+
 ## What is left
 
 - Most runs that fail on eight cores lose no packet. After 1 to 3 s the peers get a few dozen sends refused in each slice, and utilization
