@@ -16,3 +16,13 @@ now double its latency.
 
 `cargo bench -p tframe --bench replica_failover` measures the worst query while one of three replicas is killed, paused, rolled
 or cut off.
+
+These are single runs of 5,000 queries at 1,000 per second, in the `dev` profile on three cores of a loaded machine.
+
+| Worst query, ms (memory network / TCP) | No fault | Killed | Paused | Rolled | Cut off |
+| --- | --- | --- | --- | --- | --- |
+| Idempotent | 2.1 / 2.1 | 6.7 / 2.4 | 6.1 / 6.7 | 2.3 / 2.8 | 6.7 |
+| Not idempotent | 15.1 / 3.9 | 403 / 14.6 | 902 / 1,000 | 4.6 / 4.1 | 505 |
+
+No idempotent query failed, and at most 0.06% more calls were made. Each of the four worst other cases failed one query.
+The machine's load was about half that of the first run, so the difference is not the backoff's alone.

@@ -41,3 +41,8 @@ slow handler has the same effect, so it is now 10 s. A server could instead repo
 
 No application sees the time of a confirmation. The fault simulator takes the dequeue, or the start of an absence of the caller
 just before it, but no time before the send or within a pause. It also requires that a confirmed reply ends its call.
+
+## Instructions
+
+One run each of `benchmarks/count_instructions.py`, f4fef28 against 80374bd: the caller went from 3,204 to 3,076, and the replier
+from 3,524 to 3,630. Other changes lie between those commits, so neither difference is attributed.
