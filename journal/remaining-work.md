@@ -24,3 +24,4 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bug-queueing-firewall-refuses-short-messages.md) |
 | Not started | gRPC, C, Python, replicas and TLS; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
+- When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms, more often than with the [previous balancer](stable-ownership.md#what-is-left).

@@ -115,6 +115,9 @@ core, which has been fixed since.
   is 0.01 short. That fits one peer's long messages reaching `long_bytes_per_peer`, because its engine defers grants while its batches are full. It was not traced.
 - On a machine without AVX-512, four cores do not carry the short messages alone. The profile is flat: copies 10%, checksums 5%, the clock 3–4%,
   the load generator over 12%, and no other function of the engine above 7%.
+- `tframe bench --hosts 2 --attach vhost --cores 2 --link-gbps 4` refused 2,000 to 8,000 sends in the first 200 ms in 2 of 6 runs on five loaded CPUs,
+  and in none of 9 with the previous balancer. A peer that saturates its engine with twice the mean load is now split at once. Whether that suffices is
+  unknown: on four loaded CPUs, both versions then refused sends in 5 of 6 runs.
 - The first half second takes about 16,000 page faults, because the reserve follows the demand.
 - With `--submit any`, the one run on eight cores reached 0.637, before sends stopped waiting for the hand-off locks.
 - The cheaper hand-off of packets, in whole batches and without reference counts, was not measured by itself.
