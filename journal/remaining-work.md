@@ -9,6 +9,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
+| When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms | [2 of 6 runs, and none of 9 with the previous balancer](stable-ownership.md#what-is-left) |
 
 ## Speed and features
 
@@ -24,4 +25,3 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bug-queueing-firewall-refuses-short-messages.md) |
 | Not started | gRPC, C, Python, replicas and TLS; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
-- When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms, more often than with the [previous balancer](stable-ownership.md#what-is-left).
