@@ -55,6 +55,34 @@ A stream stays in the table until its last frame has a receipt, and audits and t
 dequeues frames. So an answer cannot overtake the regular end of a stream. `finish` waits for a frame from the peer, because
 a receipt could come from its successor.
 
+## Speed
+
+All figures are wall-clock, from `benchmarks/grpc_comparison.py`, with every run listed. Runs marked * lost CPU time to the
+virtual machine's host, mostly in their first round. [docs/grpc.md](../docs/grpc.md#figures) has the current table.
+
+**The worst gap was the short p99 beside 100 streams.** I had expected the limit of bytes in transit to pace all encoding.
+But a response's first message is encoded before any window applies, because only that shows whether the RPC is unary. A
+burst of 100 `DoGet`s ran 100 encodings ahead of every later RPC. Methods whose last response was long now take turns, and
+yield before each encoding.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| Turns for long methods: p99 in ms beside 100 streams | 65, 128, 106 | 1.8, 13, 17, 2.7, 12, 2.2 | Kept |
+| Yield after each long frame: `DoGet` in Gb/s | 7.7, 7.2, 7.8 | 7.0, 9.1, 11.4 | Kept |
+| The proxy waits for a body's first two frames: p50 in µs* | 1,089, 1,101, 861 | 2,369, 844, 826 | Kept: 1.0 instead of 1.6 to 2.6 messages per RPC. One frame left 1.3 to 2.2 |
+| A smaller task and client future: thousand calls/s* | 114, 85, 99 | 133, 108, 104 | Kept |
+| Poll a handler once in the receiving task: thousand calls/s* | 36, 88, 57; 133, 108, 104 | 75, 102, 116; 141, 121, 109 | Ahead in all six, but by 5 to 13% in the steadier series, and it serializes handlers unless the runtime has one worker. Not kept |
+| Spawn the task without its own box* | The same | 76, 95, 118; 181, 99, 111 | Undecided |
+| 1 MiB in transit instead of 4: `DoPut` in Gb/s | 8.0, 9.9, 9.7 | 10.7, 11.8, 10.0 | Not kept: through proxies, `DoGet` fell from 3.7, 3.6, 3.3 to 2.9, 3.4, 1.9 |
+| An initial window of 8 MB: `DoGet` in Gb/s | 7.0, 9.1, 11.4 | 8.1, 8.7, 13.1 | Within the noise |
+| Frames of 1 MiB: `DoGet` in Gb/s* | 5.0, 7.4, 6.7 | 3.6, 5.2, 4.5 | Worse |
+
+The unary ratio against HTTP/2 on four connections was 1.7, 3.4 and, in a single run, 4.2 in three disturbed series, so it needs
+an idle machine. In a profile of the first version, `memmove` and the allocator took 32% of the server and the kernel 13%.
+In `DoGet`, both sides were about 80% busy. The server spent 47% in the kernel, 28% in copies (Arrow's, prost's and this
+crate's) and 10% in the checksum, and the client 31% in copies. A send that takes a header and a payload separately would
+remove one of the server's copies; twice HTTP/2's rate needs a cheaper device as well.
+
 ## Traps
 
 - tonic presents a request body's error with the code `CANCELLED` to the handler as the end of the stream, so a truncated
