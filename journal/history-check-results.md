@@ -38,4 +38,4 @@ that its daemon confirmed within 50 ms of the deadline, which happened in 5 of 1
 | --- | --- | --- |
 | e48db07 | 30,000,000 to 30,014,999 | 30013972, an error of the checker: it dated a reply by the pass in which it was read |
 | cf4cad2 | 30,015,000 to 30,049,999 | 30025036: a reply timed out 184 ms before its call's deadline |
-| 956ec5d | 30,050,000 to 30,052,999 | None |
+| 956ec5d | 30,050,000 to 30,102,999 | None |
