@@ -110,7 +110,8 @@ impl Channel {
         })
     }
 
-    /// Tries each address with fail-fast, and then the first without it, unless the channel is fail-fast.
+    /// Tries each address with fail-fast, and then each without it, unless the channel is fail-fast. An
+    /// address that is known to be down may have restarted, while the others are draining.
     async fn call_server(
         &self,
         kind: OpenKind,
@@ -126,7 +127,7 @@ impl Channel {
             1 => (0, 0),
             count => (
                 next_index.fetch_add(1, Ordering::Relaxed) % count,
-                count - usize::from(self.is_fail_fast),
+                count * (2 - usize::from(self.is_fail_fast)) - 1,
             ),
         };
         loop {
@@ -135,7 +136,7 @@ impl Channel {
                 deadline - Instant::now()
             });
             let mut endpoint = shared.endpoint.with_timeout(timeout);
-            if self.is_fail_fast || retry_count > 0 {
+            if self.is_fail_fast || retry_count >= addresses.len() {
                 endpoint = endpoint.with_fail_fast();
             }
             let message = if retry_count > 0 {

@@ -432,7 +432,7 @@ async fn drain_timeout_fails_open_streams_at_both_ends() {
 #[tokio::test]
 async fn rotating_channel_repeats_only_undelivered_rpcs() {
     let pair = Pair::new();
-    let bind_server = |name: &'static str| {
+    let bind_server = async |name: &'static str| {
         let endpoint = pair
             .network
             .bind_endpoint("192.0.2.3:0", &Default::default());
@@ -440,10 +440,16 @@ async fn rotating_channel_repeats_only_undelivered_rpcs() {
         let respond =
             move |_| std::future::ready(Err::<Response<Body>, _>(Status::unavailable(name)));
         tokio::spawn(server.serve(service_fn(respond)));
+        // The channel skips a server that is still starting.
+        assert!(server.get_endpoint().wait_until_ready().await);
         server.get_endpoint().get_info().address
     };
     // The pair's server has no service.
-    let addresses = [bind_server("first"), pair.address, bind_server("second")];
+    let addresses = [
+        bind_server("first").await,
+        pair.address,
+        bind_server("second").await,
+    ];
     let channel = pair.client.create_rotating_channel(&addresses);
     let mut names = Vec::new();
     for _ in 0..6 {
