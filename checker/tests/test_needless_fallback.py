@@ -2,8 +2,11 @@
 
 import time
 
+import pytest
+
+from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, PORT, SYN_ONLY
@@ -48,8 +51,36 @@ def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab)
     cluster.check_promises()
 
 
-@expect_failure("framing-never-resumes-behind-hashing-balancer")
-def test_framing_resumes_if_only_the_streams_port_selects_its_backend(lab: Lab) -> None:
+def list_listening_ports(process: PipeProcess) -> set[str]:
+    sockets = process.host.namespace.run_command("ss --no-header --tcp --numeric --listening")
+    return {line.split()[3].rpartition(":")[2] for line in sockets.splitlines()}
+
+
+@pytest.mark.parametrize("mode", ["embedded", "three_engines", "without_capabilities", "attached"])
+def test_flow_leaves_a_failed_path_that_every_reserved_port_selects(lab: Lab, mode: str) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    config = APPLICATIONS.get(mode, "")
+    server = cluster.start_process("server", network.hosts[1], config=config)
+    if mode == "attached":
+        client = Daemon(lab, network.hosts[0]).start_client("client")
+    elif mode == "without_capabilities":
+        wrapper = ["setpriv", "--bounding-set=-bpf,-sys_admin"]
+        client = cluster.start_process(
+            "client", network.hosts[0], config="drop_capabilities = true", wrapper=wrapper
+        )
+    else:
+        client = cluster.start_process("client", network.hosts[0], config=config)
+    lab.check_delivery(client, by_address(server), server)
+    ports = ", ".join(list_listening_ports(client))
+    # That includes the client's own port, so the server cannot dial it.
+    network.set_rules("failure", f"ip saddr {client.host.address} tcp sport {{ {ports} }} drop")
+    for _ in range(4):
+        lab.check_delivery(client, by_address(server), server)
+    require_no_fallback(lab)
+    assert all(event.get("change") != "fallback" for event in client.events), client.events
+
+
+def test_framing_resumes_if_no_other_reserved_port_selects_the_streams_backend(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     client, first, second = cluster.start_processes(network.hosts)
     to_first, to_second = (f"ip daddr 10.88.100.1 dnat to {each.host.address}" for each in (first, second))
@@ -59,9 +90,10 @@ def test_framing_resumes_if_only_the_streams_port_selects_its_backend(lab: Lab) 
     assert cluster.send_and_wait(client, service) == CONFIRMED_TCP
     sockets = client.host.namespace.run_command("ss --no-header --tcp --numeric state established")
     port = sockets.split()[2].rpartition(":")[2]
-    network.set_rules("balancer", f"tcp sport {port} {to_first}", to_second, hook=DESTINATION_NAT_HOOK)
+    ports = f"tcp sport {{ {', '.join(list_listening_ports(client) - {port})} }}"
+    network.set_rules("balancer", f"{ports} {to_second}", to_first, hook=DESTINATION_NAT_HOOK)
     # The entry of an earlier probe must not keep its port at the first backend.
-    network.set_rules("block", f"ip daddr {first.host.address} tcp sport != {port} drop")
+    network.set_rules("block", f"ip daddr {first.host.address} {ports} drop")
     require_framing(lab, [client], service, 5)
 
 

@@ -247,6 +247,18 @@ impl Device for ClientDevice {
         }
     }
 
+    fn set_port_open(&mut self, port: u16, is_open: bool) -> io::Result<()> {
+        if is_open {
+            // The worker must not wait.
+            (self.shared).add_routes_until(std::time::Instant::now(), &[port], &self.queue)?;
+            self.ports.push(port);
+        } else {
+            self.shared.remove_routes(&[port], &self.queue);
+            self.ports.retain(|&other| other != port);
+        }
+        Ok(())
+    }
+
     fn get_counters(&mut self) -> DeviceCounters {
         self.counters
     }

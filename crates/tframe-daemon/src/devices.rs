@@ -106,7 +106,16 @@ impl SharedDevice {
 
     /// Fails if another client holds one of `ports`, which `SO_REUSEPORT` makes possible.
     pub(crate) fn add_routes(&self, ports: &[u16], packets: &Arc<PacketQueue>) -> io::Result<()> {
-        let deadline = Instant::now() + PORT_DISPUTE_TIMEOUT;
+        self.add_routes_until(Instant::now() + PORT_DISPUTE_TIMEOUT, ports, packets)
+    }
+
+    /// Like [`add_routes`](Self::add_routes), and waits until `deadline` for a holder that has lost its port.
+    pub(crate) fn add_routes_until(
+        &self,
+        deadline: Instant,
+        ports: &[u16],
+        packets: &Arc<PacketQueue>,
+    ) -> io::Result<()> {
         loop {
             let mut routes = self.routes.write();
             let Some((port, holder)) = ports.iter().find_map(|port| {

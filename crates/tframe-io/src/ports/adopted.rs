@@ -4,72 +4,20 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
-    bind_dial_sockets, bind_socket, describe_failure, replace_port,
+    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, PortSet, Ports, RawSockets,
+    SequenceReader, bind_dial_socket, bind_socket, describe_failure, replace_port,
 };
-use crate::bpf::PortTable;
-use crate::error::{Context, Error};
+use crate::error::Error;
 use crate::interface::{get_bound_interface, get_process_vrf};
 use crate::ipsec::IpsecPolicies;
 use crate::{KernelStream, filter, sys};
 
 const SO_NETNS_COOKIE: libc::c_int = 71;
-
-/// A set of ports that its clones share.
-#[derive(Clone)]
-pub struct PortSet {
-    words: Arc<[AtomicU64; 1024]>,
-    /// A copy for eBPF programs.
-    table: Arc<OnceLock<PortTable>>,
-}
-
-impl FromIterator<u16> for PortSet {
-    fn from_iter<T: IntoIterator<Item = u16>>(ports: T) -> Self {
-        let set = Self {
-            words: Arc::new([const { AtomicU64::new(0) }; _]),
-            table: Arc::default(),
-        };
-        ports.into_iter().for_each(|port| set.insert(port));
-        set
-    }
-}
-
-impl PortSet {
-    /// Adds `port`.
-    pub fn insert(&self, port: u16) {
-        self.words[usize::from(port / 64)].fetch_or(1 << (port % 64), Ordering::Relaxed);
-        self.update_table(port, true);
-    }
-
-    /// Removes `port`.
-    pub fn remove(&self, port: u16) {
-        self.words[usize::from(port / 64)].fetch_and(!(1 << (port % 64)), Ordering::Relaxed);
-        self.update_table(port, false);
-    }
-
-    #[inline(always)]
-    pub(crate) fn contains(&self, port: u16) -> bool {
-        self.words[usize::from(port / 64)].load(Ordering::Relaxed) >> (port % 64) & 1 != 0
-    }
-
-    /// Returns an eBPF table of the ports that are inserted from now on.
-    pub(crate) fn open_table(&self) -> io::Result<&PortTable> {
-        let table = PortTable::create()?;
-        Ok(self.table.get_or_init(|| table))
-    }
-
-    fn update_table(&self, port: u16, is_member: bool) {
-        if let Some(table) = self.table.get() {
-            table.set_member(port, is_member);
-        }
-    }
-}
 
 /// Returns the process and the user at the other end of a Unix socket. The process is 0 if it is outside
 /// this PID namespace.
@@ -98,6 +46,8 @@ impl Ports {
             address,
             listener,
             dial_listeners: Vec::new(),
+            added_listeners: Mutex::default(),
+            port_set: PortSet::from_iter([]),
             is_filtered: false,
             raw_sockets: None,
             policy_routes: None,
@@ -113,9 +63,8 @@ impl Ports {
         let (port, listener) = bind_socket(address)?;
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
-        for (port, socket) in bind_dial_sockets(address, dial_port_count)? {
-            socket.set_reuse_port(true).context("share a dial port")?;
-            ports.dial_listeners.push((port, socket));
+        for _ in 0..dial_port_count {
+            ports.dial_listeners.push(bind_dial_socket(address)?);
         }
         Ok(ports)
     }
@@ -160,18 +109,8 @@ impl Ports {
             return Ok(ports);
         }
         for socket in sockets {
-            let bound = get_tcp_address(&socket)?;
-            if bound.ip() != address.ip()
-                || bound.port() == 0
-                || get_namespace(&socket)? != namespace
-            {
-                return Err(io::Error::other(format!(
-                    "the dial socket at {bound} does not belong to {address}"
-                )));
-            }
-            socket.attach_filter(&filter::build_dial_filter())?;
-            socket.listen(0)?;
-            ports.dial_listeners.push((bound.port(), socket));
+            let port = ports.listen_on_dial_socket(&socket)?;
+            ports.dial_listeners.push((port, socket));
         }
         ports
             .listener
@@ -184,6 +123,23 @@ impl Ports {
         Ok(ports)
     }
 
+    /// Makes another process's `socket` the listener of a dial port, and returns that port.
+    pub(super) fn listen_on_dial_socket(&self, socket: &Socket) -> io::Result<u16> {
+        let bound = get_tcp_address(socket)?;
+        if bound.ip() != self.address.ip()
+            || bound.port() == 0
+            || get_namespace(socket)? != get_namespace(&self.listener)?
+        {
+            return Err(io::Error::other(format!(
+                "the dial socket at {bound} does not belong to {}",
+                self.address
+            )));
+        }
+        socket.attach_filter(&filter::build_dial_filter())?;
+        socket.listen(0)?;
+        Ok(bound.port())
+    }
+
     /// Sets the source of the sequence numbers for [`abandon_connect`](Self::abandon_connect).
     pub fn set_sequence_reader(&mut self, reader: Option<Arc<SequenceReader>>) {
         self.sequence_reader = reader;
@@ -192,7 +148,9 @@ impl Ports {
     /// Fails if an adopted socket no longer holds its port. The other process can shut a listener down,
     /// and one that the kernel bound to an ephemeral port can then listen on another.
     pub fn check_listeners(&self) -> io::Result<()> {
-        let dial_listeners = (self.dial_listeners.iter()).map(|(port, socket)| (*port, socket));
+        let added_listeners = self.lock_added_listeners();
+        let dial_listeners = (self.dial_listeners.iter().chain(&*added_listeners))
+            .map(|(port, socket)| (*port, socket));
         for (port, socket) in dial_listeners.chain([(self.address.port(), &self.listener)]) {
             let address = replace_port(self.address, port);
             if !socket.is_listener()? || socket.local_addr()?.as_socket() != Some(address) {
@@ -208,7 +166,11 @@ impl Ports {
     /// and the process may have called `setuid`.
     fn follow_owner(&self, stream: &Socket) -> io::Result<()> {
         let user_id = rustix::fs::fstat(stream)?.st_uid;
-        for (_, listener) in &self.dial_listeners {
+        for (_, listener) in self
+            .dial_listeners
+            .iter()
+            .chain(&*self.lock_added_listeners())
+        {
             if rustix::fs::fstat(listener)?.st_uid == user_id {
                 break;
             }

@@ -43,6 +43,41 @@ fn framed_packets_skip_the_ip_layer() {
     wait_until(|| (read_kernel_counter("Ip:", "InReceives") == expected_count + 1).then_some(()));
 }
 
+#[test]
+fn port_that_is_added_without_capabilities_receives_framed_packets_until_it_is_closed() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let peer = create_link(IPV4, 1500);
+    let mut receiver = Host::open(IPV4[0]);
+    let mut sender = peer.run(|| Host::open(IPV4[1])).unwrap();
+    tframe_io::drop_capabilities().unwrap();
+    let port = receiver.ports.open_dial_port().unwrap();
+    receiver.device.set_port_open(port, true).unwrap();
+    let destination = SocketAddr::new(receiver.address.ip(), port);
+    let segment = Segment::new(sender.address, destination, 10);
+    // The first copy is of an unknown flow, and so reaches the port's listener.
+    for _ in 0..2 {
+        segment.send(&mut sender.device, None);
+        assert_eq!(
+            receive_segments(&mut receiver.device),
+            std::slice::from_ref(&segment)
+        );
+        (receiver.device).steer_flow(sender.address, port, Some(0));
+    }
+    let expected_count = if receiver.has_bpf() { 1 } else { 2 };
+    wait_until(|| {
+        (read_kernel_counter("TcpExt:", "TCPMinTTLDrop") == expected_count).then_some(())
+    });
+    assert_eq!(read_kernel_counter("Tcp:", "OutRsts"), 0);
+
+    receiver.device.set_port_open(port, false).unwrap();
+    receiver.ports.close_dial_port(port);
+    segment.send(&mut sender.device, None);
+    wait_until(|| (read_kernel_counter("Tcp:", "OutRsts") == 1).then_some(()));
+    assert_eq!(receiver.device.receive(|_, _| {}), 0);
+}
+
 /// The host may forward such a segment to a container.
 #[test]
 fn segments_of_unknown_flows_without_framed_timestamps_reach_the_ip_layer() {

@@ -382,8 +382,7 @@ fn default_port_range_has_room_for_the_daemons_limit_of_clients() {
     let port_counts = endpoints
         .each_ref()
         .map(|ports| ports.get_dial_ports().len());
-    assert_eq!(port_counts[..4], [count; 4]);
-    assert!(port_counts.iter().all(|&count| count >= 8));
+    assert_eq!(port_counts, [count; 256]);
 }
 
 fn run_ip(arguments: String) {

@@ -109,6 +109,17 @@ impl Kernel {
         self.bound_ports = [&[listener_port], dial_ports].concat();
     }
 
+    /// Returns false if `port` is in use.
+    pub fn bind_dial_port(&mut self, port: u16) -> bool {
+        let is_free = !self.is_bound(port) && self.sockets.keys().all(|key| key.0 != port);
+        self.bound_ports.extend(is_free.then_some(port));
+        is_free
+    }
+
+    pub fn release_dial_port(&mut self, port: u16) {
+        self.bound_ports.retain(|&other| other != port);
+    }
+
     pub fn is_bound(&self, port: u16) -> bool {
         self.bound_ports.contains(&port)
     }

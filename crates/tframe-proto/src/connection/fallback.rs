@@ -9,7 +9,10 @@ use crate::timeouts::{
     FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, REDIAL_NS, TAG_PENALTY_NS,
 };
 use crate::wire::frame::Rejection;
-use crate::{Config, Nanos, PathKind};
+use crate::{Nanos, PathKind};
+
+/// This many probes of a stream may reach another endpoint, each from another port, without a backoff.
+const MAX_MISROUTED_PROBES: u8 = 32;
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
@@ -212,10 +215,9 @@ impl FallbackPolicy {
         self.early_failure_count = self.early_failure_count.saturating_sub(1);
     }
 
-    /// Probes that reach another endpoint cause no backoff until each dial port has been tried.
     pub(super) fn handle_probe_failed(&mut self, is_misrouted: bool) {
         self.size_index = 0;
-        if is_misrouted && usize::from(self.misrouted_probe_count) < Config::DIAL_PORT_COUNT {
+        if is_misrouted && self.misrouted_probe_count < MAX_MISROUTED_PROBES {
             self.misrouted_probe_count += 1;
         } else {
             self.failed_probe_count = self.failed_probe_count.saturating_add(1);

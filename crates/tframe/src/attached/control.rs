@@ -48,6 +48,8 @@ pub(super) enum DaemonMessage {
     Drain { deadline: Nanos },
     /// That drain may depend on those sends. The client submits them, and shuts its engine down again.
     ReleaseSends { deadline: Nanos },
+    /// [`tframe_proto::Action::OpenPort`].
+    OpenPort,
 }
 
 /// What an attached client sends to the daemon.
@@ -63,6 +65,8 @@ pub(super) enum ClientMessage {
     },
     /// Asks for any message, as proof that the engine's thread runs.
     Ping,
+    /// Has a socket that is bound to a further dial port, unless the bind has failed.
+    PortOpened,
 }
 
 fn open_socket() -> io::Result<OwnedFd> {

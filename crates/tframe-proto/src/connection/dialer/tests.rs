@@ -2,13 +2,14 @@ use super::*;
 use crate::FailureReason;
 use crate::SECOND;
 
-const PORTS: [u16; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 const REFUSED: DialFailure = DialFailure::Lost(PathLoss::Refused);
 const UNREACHABLE: Option<MessageFailure> = Some(MessageFailure::All(FailureReason::Unreachable));
 
 struct Fixture {
     now: Nanos,
     dialer: Dialer,
+    /// It grows when a dial asks for that.
+    dial_ports: Vec<u16>,
     random: fastrand::Rng,
 }
 
@@ -18,12 +19,21 @@ impl Fixture {
         Self {
             now: SECOND,
             dialer: Dialer::new(0, &mut random),
+            dial_ports: (0..INITIAL_PORT_COUNT as u16).collect(),
             random,
         }
     }
 
     fn plan_dial(&mut self) -> DialPlan {
-        self.dialer.plan_dial(self.now, false, &PORTS, |_| true)
+        self.plan_attempt(false, |_| true)
+    }
+
+    fn plan_attempt(&mut self, is_probe: bool, is_free: impl Fn(u16) -> bool) -> DialPlan {
+        let plan = (self.dialer).plan_dial(self.now, is_probe, &self.dial_ports, is_free);
+        if plan.needs_further_port {
+            self.dial_ports.push(self.dial_ports.len() as u16);
+        }
+        plan
     }
 
     fn fail_dial(&mut self, failure: DialFailure) -> Option<MessageFailure> {
@@ -73,9 +83,7 @@ fn blocked_framing_falls_back_on_the_same_port_after_two_handshakes() {
         [(port, true), (port, false)]
     );
     fixture.open_path(PathKind::Tcp, true);
-    let probe = fixture
-        .dialer
-        .plan_dial(fixture.now, true, &PORTS, |other| Some(other) != port);
+    let probe = fixture.plan_attempt(true, |other| Some(other) != port);
     assert!(
         probe.segment_limit.is_some() && probe.local_port.is_some() && probe.local_port != port
     );
@@ -170,10 +178,10 @@ fn no_number_of_outages_leaves_a_half_open_entry_on_every_dial_port() {
     let mut half_open_ports = Vec::new();
     for _ in 0..50 {
         let mut plan = fixture.plan_dial();
-        for _ in 0..10 {
+        for index in 1..=10 {
             half_open_ports.extend(plan.local_port);
             plan = fixture.plan_after(DialFailure::Unanswered);
-            assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, false));
+            assert!(!plan.keeps_ephemeral_port && (plan.local_port.is_none() || index < 3));
             assert!(
                 fixture.dialer.get_deadline() + plan.connect_timeout_ns
                     < fixture.now + 700 * MILLISECOND
@@ -189,14 +197,33 @@ fn no_number_of_outages_leaves_a_half_open_entry_on_every_dial_port() {
 }
 
 #[test]
-fn an_ephemeral_port_carries_the_session_if_no_dial_port_is_answered() {
+fn lost_syn_is_repeated_from_another_dial_port() {
     let mut fixture = Fixture::new();
+    let ports = [
+        fixture.plan_dial(),
+        fixture.plan_after(DialFailure::Unanswered),
+    ]
+    .map(|plan| plan.local_port.unwrap());
+    assert_ne!(ports[0], ports[1]);
+    assert_eq!(fixture.dial_ports.len(), INITIAL_PORT_COUNT);
+}
+
+#[test]
+fn an_ephemeral_port_carries_the_session_if_no_dial_port_is_answered() {
+    let mut known = Fixture::new();
+    known.stall_flow(true, SECOND);
+    [Fixture::new(), known]
+        .into_iter()
+        .for_each(check_time_to_stream);
+}
+
+fn check_time_to_stream(mut fixture: Fixture) {
     let (mut plan, mut total_ns) = (fixture.plan_dial(), 0);
     while plan.local_port.is_some() || !plan.keeps_ephemeral_port {
         total_ns += plan
             .local_port
             .map_or(MILLISECOND, |_| plan.connect_timeout_ns);
-        assert!(total_ns < 700 * MILLISECOND);
+        assert!(total_ns < 950 * MILLISECOND);
         plan = fixture.plan_after(
             plan.local_port
                 .map_or(DialFailure::EphemeralPort, |_| DialFailure::Unanswered),
@@ -290,20 +317,6 @@ fn wait_for_the_flow_budget_is_bounded_once_per_path() {
 }
 
 #[test]
-fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
-    let mut selector = PortSelector::new(0);
-    let ports = std::array::from_fn::<_, 13, _>(|step| {
-        let now = step as Nanos * 10 * SECOND;
-        selector.handle_ephemeral_answer();
-        let port = selector.select_port(now, true, &PORTS, |_| true);
-        selector.handle_unanswered(now);
-        port.unwrap()
-    });
-    let count_distinct = |ports: &[u16]| std::collections::BTreeSet::from_iter(ports).len();
-    assert_eq!([&ports[..8], &ports[8..]].map(count_distinct), [8, 4]);
-}
-
-#[test]
 fn stalled_handshakes_cycle_through_four_ports() {
     let mut fixture = Fixture::new();
     let ports = [(); 20].map(|()| fixture.plan_after(PathLoss::Stalled.into()).local_port);
@@ -320,23 +333,6 @@ fn a_distant_peer_gets_one_framed_attempt_and_a_round_trip_for_its_resets() {
             fixture.dialer.get_deadline(),
             fixture.now + 40 * MILLISECOND
         );
-    }
-}
-
-#[test]
-fn unanswered_probes_keep_trying_ports_without_a_half_open_entry() {
-    let mut selector = PortSelector::new(0);
-    let (mut used_times, mut fresh_at) = ([0; 9], 0);
-    for now in (50..400).map(|step| step * 2 * SECOND) {
-        selector.finish_series();
-        selector.handle_ephemeral_answer();
-        let port = selector.select_port(now, true, &PORTS, |_| true).unwrap();
-        selector.handle_unanswered(now);
-        let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
-        if now >= used_at + 30 * SECOND {
-            fresh_at = now;
-        }
-        assert!(now < 300 * SECOND || now <= fresh_at + 12 * SECOND, "{now}");
     }
 }
 
@@ -367,7 +363,7 @@ fn five_lost_syns_after_any_number_of_outages_cause_no_fallback() {
     for _ in 0..10 {
         fixture.stall_flow(true, SECOND);
         fixture.plan_dial();
-        assert_eq!(fixture.plan_after(DialFailure::Unanswered).local_port, None);
+        while (fixture.plan_after(DialFailure::Unanswered).local_port).is_some() {}
         fixture.plan_after(DialFailure::EphemeralPort);
         for _ in 0..5 {
             assert!(
@@ -448,40 +444,50 @@ fn one_stale_port_does_not_make_a_responder_wait_again() {
     assert!(fixture.dialer.get_deadline() < fixture.now + MIN_DIAL_BACKOFF_NS);
 }
 
-#[test]
-fn probes_find_a_port_without_a_half_open_entry_soon_after_lasting_loss() {
-    const STEP_NS: Nanos = SECOND / 4;
-    let ports = Vec::from_iter(0..28);
-    for end in (40..400).map(|seconds| seconds * SECOND) {
-        let (mut selector, mut used_times) = (PortSelector::new(0), [0; 28]);
-        for now in (120..).map(|step| step * STEP_NS) {
-            selector.finish_series();
-            selector.handle_ephemeral_answer();
-            let port = (selector.select_port(now, now >= end, &ports, |_| true)).unwrap();
-            let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
-            if now >= end.max(used_at + 30 * SECOND) {
-                break;
-            }
-            assert!(now < end + 10 * SECOND, "the loss ended at {end} ns");
-            selector.handle_unanswered(now);
+/// Returns the dial ports of 100 probes that each end in `failure`.
+fn list_probe_ports(failure: DialFailure) -> std::collections::BTreeSet<u16> {
+    let mut fixture = Fixture::new();
+    fixture.open_path(PathKind::Tcp, true);
+    let run_probe = |_| loop {
+        fixture.now += SECOND / 4;
+        let port = fixture.plan_attempt(true, |_| true).local_port;
+        let failure = port.map_or(DialFailure::EphemeralPort, |_| failure);
+        (fixture.dialer).handle_failure(fixture.now, failure, true, &mut fixture.random);
+        if let Some(port) = port {
+            return port;
         }
+    };
+    (0..100).map(run_probe).collect()
+}
+
+#[test]
+fn each_probe_after_an_unanswered_or_misrouted_one_has_a_new_port() {
+    for failure in [
+        DialFailure::Unanswered,
+        PathLoss::Rejected(Rejection::Retry).into(),
+    ] {
+        assert_eq!(list_probe_ports(failure).len(), 100, "{failure:?}");
     }
 }
 
 /// Restarts a peer behind a firewall that drops every SYN from a port that has been used.
-fn check_restarts(restart_count: u64) {
-    let dial_ports = Vec::from_iter(0..28);
-    let (mut table, mut is_used) = (PortMarkTable::default(), [false; 28]);
-    for start_time in (1..=restart_count).map(|index| index * 2 * SECOND) {
+#[test]
+fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
+    let mut dial_ports = Fixture::new().dial_ports;
+    let (mut table, mut is_used) = (PortMarkTable::default(), [false; 1000]);
+    for start_time in (1..=60).map(|index| index * 2 * SECOND) {
         // Each incarnation of the peer has its own subflow.
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture {
+            dial_ports,
+            ..Fixture::new()
+        };
         let path = fixture.open_path(PathKind::Framed, true);
         fixture.now = start_time;
         let dialer = &mut fixture.dialer;
         dialer.handle_path_lost(start_time, path, PathLoss::Finished, &mut fixture.random);
         dialer.share_port_marks(start_time, ([192, 0, 2, 1], 7000).into(), &mut table);
         loop {
-            let plan = (fixture.dialer).plan_dial(fixture.now, false, &dial_ports, |_| true);
+            let plan = fixture.plan_dial();
             let failure = match plan.local_port.map(usize::from) {
                 None if plan.keeps_ephemeral_port => panic!("fallback at {} ns", fixture.now),
                 None => DialFailure::EphemeralPort,
@@ -496,19 +502,8 @@ fn check_restarts(restart_count: u64) {
             fixture.now = fixture.dialer.get_dial_time();
         }
         assert!(fixture.now < start_time + SECOND);
+        dial_ports = fixture.dial_ports;
     }
-}
-
-#[test]
-fn restarts_cause_no_fallback_behind_a_rule_that_drops_recently_used_ports() {
-    check_restarts(20);
-}
-
-/// See `journal/bug-reused-tuple-refused.md`.
-#[test]
-#[should_panic(expected = "fallback at")]
-fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
-    check_restarts(30);
 }
 
 #[test]

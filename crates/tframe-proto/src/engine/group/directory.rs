@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
+use super::dial_ports::DialPorts;
 use crate::connection::{PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
-use crate::{Config, Nanos, StreamId};
+use crate::{Action, Config, Nanos, StreamId};
 
 /// With this many sessions in fallback, probes are rationed to spare the firewall's table.
 const RATIONED_FALLBACK_COUNT: usize = 8;
@@ -25,6 +26,7 @@ pub struct Directory {
     pub fallback_count: usize,
     /// Until this time, `path_count` may include the paths that one engine has evicted together.
     pub evicting_until: Nanos,
+    pub dial_ports: DialPorts,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
     /// By engine, the incarnations that its drain waits for.
@@ -36,7 +38,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(registry: Registry) -> Self {
+    pub fn new(registry: Registry, config: &Config) -> Self {
         Self {
             nonces: FxHashMap::default(),
             registry,
@@ -45,6 +47,7 @@ impl Directory {
             path_count: 0,
             fallback_count: 0,
             evicting_until: 0,
+            dial_ports: DialPorts::new(config),
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
             draining_peers: FxHashMap::default(),
@@ -59,6 +62,12 @@ impl Directory {
         !self.flows.contains_key(&key)
             && !self.streams.contains_key(&key)
             && !self.pings.has_key(key)
+    }
+
+    /// Returns the actions that add a dial port.
+    pub fn request_port(&mut self) -> Vec<Action> {
+        let keys = self.flows.keys().chain(self.streams.keys());
+        (self.dial_ports).request_port(|| keys.map(|key| key.local_port).collect())
     }
 
     /// Prefers the same port every time, so that a firewall which keeps half-open entries blocks no other.

@@ -12,25 +12,39 @@ use tframe_proto::{Engine, Nanos, StreamId};
 
 use super::Streams;
 
-/// The arguments of [`Streams::connect`] that the daemon's interface carries.
-type DialRequest = (StreamId, SocketAddr, Option<u16>);
+/// A socket that the application must open.
+#[derive(Clone, Copy)]
+pub(crate) enum SocketRequest {
+    /// The arguments of [`Streams::connect`] that the daemon's interface carries.
+    Dial(StreamId, SocketAddr, Option<u16>),
+    /// See [`tframe_proto::Action::OpenPort`].
+    Port,
+}
 
 #[derive(Default)]
 pub(super) struct DelegatedDials {
-    unsent: VecDeque<DialRequest>,
+    unsent: VecDeque<SocketRequest>,
     /// The remote address of each dial whose socket the engine waits for.
     pending: FxHashMap<StreamId, SocketAddr>,
 }
 
 impl DelegatedDials {
-    pub(super) fn request_dial(&mut self, request: DialRequest) {
-        self.pending.insert(request.0, request.1);
-        self.unsent.push_back(request);
+    pub(super) fn request_dial(
+        &mut self,
+        id: StreamId,
+        remote: SocketAddr,
+        local_port: Option<u16>,
+    ) {
+        self.pending.insert(id, remote);
+        self.unsent
+            .push_back(SocketRequest::Dial(id, remote, local_port));
     }
 
     pub(super) fn cancel_dial(&mut self, id: StreamId) {
         if self.pending.remove(&id).is_some() {
-            self.unsent.retain(|request| request.0 != id);
+            self.unsent.retain(
+                |request| !matches!(request, SocketRequest::Dial(other, ..) if *other == id),
+            );
         }
     }
 }
@@ -46,8 +60,12 @@ impl Streams {
         self.delegated.is_some()
     }
 
-    /// Returns the dials that the application has not been asked for.
-    pub(crate) fn get_dial_requests(&mut self) -> &mut VecDeque<DialRequest> {
+    pub(crate) fn request_port(&mut self) {
+        self.get_socket_requests().push_back(SocketRequest::Port);
+    }
+
+    /// Returns the sockets that the application has not been asked for.
+    pub(crate) fn get_socket_requests(&mut self) -> &mut VecDeque<SocketRequest> {
         &mut self.delegated.get_or_insert_default().unsent
     }
 
