@@ -45,6 +45,9 @@ One of four ECMP paths drops every packet between a sender and 100 receivers, ea
 
 The longest stalls did not improve. Probably they are the peers whose first three SYNs are lost: their ephemeral dials wait 400 ms each.
 
+With fewer listeners a server had 63 descriptors, and its first `accept` took about 30 ms: in a process with threads, the
+kernel waits for an RCU grace period whenever the descriptor table doubles. A bind now grows the table by 512 entries.
+
 ## Limits
 
 - If flows keep all 64 ports open and one address has spoiled them all, its dials reuse the oldest.

@@ -10,7 +10,8 @@ use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
     ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, PortSet, Ports, RawSockets,
-    SequenceReader, bind_dial_socket, bind_socket, describe_failure, replace_port,
+    SequenceReader, bind_dial_socket, bind_socket, describe_failure, grow_descriptor_table,
+    replace_port,
 };
 use crate::error::Error;
 use crate::interface::{get_bound_interface, get_process_vrf};
@@ -61,6 +62,7 @@ impl Ports {
     /// Like [`reserve`](Self::reserve), and leaves what needs privileges to [`adopt`](Self::adopt).
     pub fn reserve_for_daemon(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
         let (port, listener) = bind_socket(address)?;
+        grow_descriptor_table(&listener);
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
         for _ in 0..dial_port_count {
