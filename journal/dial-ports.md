@@ -52,3 +52,11 @@ kernel waits for an RCU grace period whenever the descriptor table doubles. A bi
 
 - If flows keep all 64 ports open and one address has spoiled them all, its dials reuse the oldest.
 - `plan_dial` takes a predicate for the ports that a dial may use. Nothing selects by the receive hash yet.
+
+## Two tests that fail with this change
+
+- `drain_waits_for_messages_that_were_sent_during_an_outage` depends on which side dials first after the outage. If the
+  draining side does, the message waits for a successor and fails as `unreachable` with delivery `no`. Before this change,
+  outages of 505 to 800 ms had that result. Now the test's 1,000 ms leave the message unconfirmed, probably for the same reason.
+- `senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput` has 0.734 against its bound of 0.738. With 180 senders,
+  four seeds gave 0.688 to 0.748. One seed gave 0.736 without the change, which is too few to exclude a regression.
