@@ -27,3 +27,10 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bug-queueing-firewall-refuses-short-messages.md) |
 | Not started | C, Python and the TLS handshake; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
+
+## Changes that are in history and not applied
+
+| Commits | Change | Why it is not applied |
+| --- | --- | --- |
+| dd5ce1c to cf8ec4c | Eleven reserved dial ports, and up to 64 on demand. Their `journal/dial-ports.md` has the cost of a port per flow: 0.2 to 1.3 ms per filter change and engine | The goodput of 90 senders is 0.734 against a bound of 0.738, and a drain test fails. It also loosens one test's bound from 700 to 950 ms |
+| 108d4d8 | Arbitration of the NIC between engines | The simulated short p99 falls from 30.8 to 26.0 µs, but four of six runs on the rig collapsed |
