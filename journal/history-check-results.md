@@ -19,7 +19,7 @@ No message was lost, duplicated, corrupted or stale, and no outcome was false. `
 `fencing_without_tokens` last ran on ac1473d or just before it, with the safety rules clean.
 
 They then ran on 956ec5d with seed 4, beside a CI run. `stream_drains` and `fencing_without_tokens` were clean. `paths` had 87 unexplained
-failures, as `peer_restarted` or `unreachable`. `overload` reported about 300 messages as `delivered_after_successor_was_accepted`, all from one
+failures, as `peer_restarted` or `unreachable`. `overload` reported 1,845 messages as `delivered_after_successor_was_accepted`; the 295 that it lists are from one
 process of its `anonymous_host`. That is an error of the rule, which is not fixed: a default name has no successor, but the check
 treats every later process of a host as one.
 

@@ -70,7 +70,9 @@ def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> No
     for packet in dissect_capture(path, "tframe.offset", "tframe.offset", "tframe.data"):
         for offset, data in zip(map(int, packet["tframe.offset"]), packet["tframe.data"], strict=True):
             reassembled[offset : offset + len(data) // 2] = bytes.fromhex(data)
-    assert reassembled == messages[1]
+    # In CI, pytest would take many minutes to print the difference of two such values.
+    is_equal = reassembled == messages[1]
+    assert is_equal, "the dissected segments differ from the long message"
 
 
 def capture_messages(lab: Lab, config: str, host_index: int) -> tuple[Path, list[bytes]]:
