@@ -8,11 +8,11 @@ With several engines, a send and its cancellation are separate hand-offs, and a 
   `reconnect_all` every 50 ms. In three runs of 8 to 10 million sends, 487, 512 and 838 sends failed as `cancelled`
   without a cancellation; with one engine or unique tags, none did. Only a repeated copy of a cancellation compared
   times. The first command could be late too, when it had missed the owner.
-- **A cancellation [missed its send](bug-cancellation-misses-rerouted-send.md)** while the send's address moved to
+- **A cancellation [missed its send](bugs/cancellation-misses-rerouted-send.md)** while the send's address moved to
   another subflow.
 
-Both came from making a cancellation follow its send by [copies through each former owner](bug-cancellation-overtakes-hand-off.md),
-which had already needed [two corrections](bug-cancellation-copies-multiply.md).
+Both came from making a cancellation follow its send by [copies through each former owner](bugs/cancellation-overtakes-hand-off.md),
+which had already needed [two corrections](bugs/cancellation-copies-multiply.md).
 
 ## Options
 

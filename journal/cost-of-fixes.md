@@ -1,6 +1,6 @@
 # What the fixes cost
 
-aa69945 and 05b1b9f, which has every fix and [one that was then undone](bug-closed-loop-of-long-calls-is-shed.md), ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine. Each figure is the median, with the range.
+aa69945 and 05b1b9f, which has every fix and [one that was then undone](bugs/closed-loop-of-long-calls-is-shed.md), ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine. Each figure is the median, with the range.
 
 | Command | Figure | aa69945 | 05b1b9f |
 | --- | --- | --- | --- |

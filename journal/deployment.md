@@ -64,7 +64,7 @@ Glibc applies `setuid` to every thread, and aborts if it fails on only some. The
 
 | Option for an embedded process | Why not |
 |---|---|
-| Open the dial listeners again as the new user | Their filters need `CAP_NET_ADMIN`. [Chosen later](bug-setuid-embedded.md), without filters |
+| Open the dial listeners again as the new user | Their filters need `CAP_NET_ADMIN`. [Chosen later](bugs/setuid-embedded.md), without filters |
 | Stop listening during each bind | Meanwhile the kernel resets the port's other flows |
 | Create the dial sockets before `setuid` | A finite pool only postpones the fallback |
 | Keep a privileged thread | It defeats the `setuid` |

@@ -4,8 +4,8 @@
 
 A process that had been told that it was superseded refused only the peer that had told it, and whatever it guessed to be
 that peer's successor. On a plain routed network it then delivered 10 of 10 messages at other receivers. Three known stale
-deliveries were cases of this, and [one of them](bug-silent-port-admits-rescheduled-receiver.md) proves that no guess by
-address closes them all without locking out unrelated peers. The eleven `bug-fence-*` entries are that mechanism's history.
+deliveries were cases of this, and [one of them](bugs/silent-port-admits-rescheduled-receiver.md) proves that no guess by
+address closes them all without locking out unrelated peers. The eleven `bugs/fence-*` entries are that mechanism's history.
 
 ## Options
 

@@ -31,8 +31,8 @@ treats every later process of a host as one.
   a true outcome, which the rule should probably excuse. Dating a session's last success by its delivery removed only 2 of the 54 reports, so that change
   was dropped. The last three runs above had it.
 - **`daemons`.** The examples are sends by name that failed at once as `unreachable` with delivery `no`. They resemble
-  [a known issue](bug-daemon-kill-fails-sends-to-idle-initiator.md).
-- **`outages`.** The fallback followed five flushes of the firewall in 2 s, as in [a known issue](bug-two-rebindings-cause-fallback.md).
+  [a known issue](bugs/daemon-kill-fails-sends-to-idle-initiator.md).
+- **`outages`.** The fallback followed five flushes of the firewall in 2 s, as in [a known issue](bugs/two-rebindings-cause-fallback.md).
 
 Two rules have an allowance. A reply may time out a lease early, which is a known issue. An attached caller may get `timeout` for a reply
 that its daemon confirmed within 50 ms of the deadline, which happened in 5 of 1.8 million sends.

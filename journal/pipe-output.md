@@ -9,7 +9,7 @@
 | Option | Result |
 |---|---|
 | A writer thread with blocking writes | Rejected by reasoning, not built. A blocked `write` of a batch emits its later lines whenever the reader resumes, long after the lease check. Limiting writes to `PIPE_BUF` after `poll` fixes that, at two system calls per four lines. |
-| Non-blocking writes on the engine's thread, with the lease checked before each write | **Chosen.** Lines that have not begun when their lease ends are cut from the buffer and requeued. A thread waits for `POLLOUT` only after `EAGAIN`. It first set `O_NONBLOCK` on the shared descriptor, which [was a bug](bug-pipe-shared-output-expired.md). |
+| Non-blocking writes on the engine's thread, with the lease checked before each write | **Chosen.** Lines that have not begun when their lease ends are cut from the buffer and requeued. A thread waits for `POLLOUT` only after `EAGAIN`. It first set `O_NONBLOCK` on the shared descriptor, which [was a bug](bugs/pipe-shared-output-expired.md). |
 | Put `"event"` last, and end a line as `withdrawn` if the lease ends while it is being written | Rejected by reasoning. It would make the last byte the moment of delivery, but a slow reader of a 5.6 MB line could never finish within one lease, and a script that reads only `data` would see duplicates. The first byte is the moment of delivery instead. |
 
 Parsing and base64 decoding run on a second thread, and hand over the lines of one `read` at a time, through a channel of two batches.

@@ -17,7 +17,7 @@ A model-run comparison of the documents with their history found these. One limi
 | Further addresses | A load balancer may choose a backend for each new connection, so only an entry with that address shows who answers there |
 | Extra subflows | A firewall that queues segments behind a hole delays every message of that 4-tuple, and a NIC hashes a 4-tuple to one core. One entry would break the promise on short messages, and limit a pair to one core |
 | A closed entry where probes cannot pass | Only a dial can then prove the address, and the firewall decides how long its entry stays |
-| NAT without `advertised_address` | A system could keep one entry. It is [an open bug](bug-unadvertised-port-takes-second-entry.md) |
+| NAT without `advertised_address` | A system could keep one entry. It is [an open bug](bugs/unadvertised-port-takes-second-entry.md) |
 
 ## "Answered at that address between the send and the delivery"
 
@@ -32,7 +32,7 @@ A receiver that has restarted without a disk has the state of one that never met
 | Limit | Finding |
 |---|---|
 | The receiver knows it | A receiver that has never heard of the first process sees the same packets as if there were none |
-| It answers | A paused or cut-off process is as silent as one that was powered off, whose successor must be accepted within a second. See also [the impostor](bug-impostor-replaces-paused-peer.md) |
+| It answers | A paused or cut-off process is as silent as one that was powered off, whose successor must be accepted within a second. See also [the impostor](bugs/impostor-replaces-paused-peer.md) |
 | At equal tokens | A higher `fencing_token` is the operator's request to evict. Without tokens, this limit does not apply |
 
 ## Failure within a second of a restart, and short messages that do not wait

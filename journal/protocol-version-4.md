@@ -12,4 +12,4 @@ The only new restriction, 1,460 bytes per `Message`, is one that the version 3 i
 
 **Check.** The outside checker's quick tests of faults, fallback, conntrack, incarnations and rolling restarts ran with each process drawn at random from aa69945 and the new code (337 and 368 starts). 124 of 125 passed. In the other, an old client attached to a new daemon, and was refused with both interface versions, as it should be. CI does not build the old version; `versions_3_and_4_are_offered_and_accepted` covers the handshake.
 
-A model-run test of a mixed fleet found [one bug](bug-old-client-blocked-by-unanswered-calls.md), which is fixed.
+A model-run test of a mixed fleet found [one bug](bugs/old-client-blocked-by-unanswered-calls.md), which is fixed.

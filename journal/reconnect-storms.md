@@ -15,4 +15,4 @@ Two `pipe` processes on a bridge that drops 3% of the TCP packets exchanged 100 
 
 The pair is close to its capacity: only 15 to 20 paths open per second, each lives for at most 15 ms, and an unfinished long message restarts on the next. Whether the backlog reaches the timeout depends on the losses and the CPU, so single runs differ by more than the versions do. Every send had one outcome.
 
-One difference is consistent. With the receiver's reconnects on idle cores, the median latency is 72 to 203 ms, against 23 to 48 ms at aa69945. That version [took reconnects for failures of framing](bug-repeated-reconnects-cause-fallback.md) and fell back three to eleven times per run, and kernel TCP suits such short paths better: with `tcp_only`, both versions take 17 to 28 ms.
+One difference is consistent. With the receiver's reconnects on idle cores, the median latency is 72 to 203 ms, against 23 to 48 ms at aa69945. That version [took reconnects for failures of framing](bugs/repeated-reconnects-cause-fallback.md) and fell back three to eleven times per run, and kernel TCP suits such short paths better: with `tcp_only`, both versions take 17 to 28 ms.

@@ -1,6 +1,6 @@
 # What remains
 
-The README's [known issues](../README.md#known-issues) list the open bugs with their tests. Each bug, fixed or open, has a `bug-*.md` file here. This page has the rest.
+The [known issues](../docs/known-issues.md) list the open bugs with their tests. Each bug, fixed or open, has a file in `bugs/`. This page has the rest.
 
 ## Remainders without a test
 
@@ -8,7 +8,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | --- | --- |
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
-| Three checker tests [still need a core within milliseconds](bug-intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
+| Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | An outage of 505 to 800 ms during a drain leaves a message undelivered, as `unreachable` with delivery `no` | In the one traced case, the draining side dialled first and closed. `drain_waits_for_messages_that_were_sent_during_an_outage` uses another length |
 | On the rig, most 10 s runs on eight cores refuse a few sends, and `rate --device dpdk` is 0.82 of f4fef28 | [The runs](full-rate-results.md); not traced |
 | When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms | [2 of 6 runs, and none of 9 with the previous balancer](stable-ownership.md#what-is-left) |
@@ -25,7 +25,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 | Latency at scale | 25 µs; three cores, 90% load, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
 | Client | CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
-| Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bug-queueing-firewall-refuses-short-messages.md) |
+| Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bugs/queueing-firewall-refuses-short-messages.md) |
 | Not started | C, Python and the TLS handshake; the runs on 100 and 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
 
 ## Changes that are in history and not applied

@@ -1,7 +1,7 @@
 # Replies are confirmed when the caller's host holds them
 
 **Problem.** A reply was confirmed when the application read it, so it held its server's send budget until then.
-Callers that await their calls in order [deadlocked servers](bug-several-ordered-callers-deadlock.md): the replies to
+Callers that await their calls in order [deadlocked servers](bugs/several-ordered-callers-deadlock.md): the replies to
 later calls filled the budget, and the first call's reply found no room. Five fixes inferred which reply a caller was
 waiting for: the `CallOrder` frame, call times through three layers, twice the share for an earliest reply, ordered service
 of blocked senders, and a receive reserve in three parts. Three cases still failed. A call with a 60 s timeout that was

@@ -11,13 +11,13 @@ Failing seeds among the first 400 (60 for cancellations), with the new simulator
 | `sparse-sends` | 40 | Passes |
 | `long-timeouts` | 10 | Passes |
 | `periodic-readers` | 2 | Passes |
-| `many-cancellations` | 19 | Passes after [one more fix](bug-cancellation-overtakes-request.md) |
+| `many-cancellations` | 19 | Passes after [one more fix](bugs/cancellation-overtakes-request.md) |
 | `nat-client` | 1 | Passes |
 | `firewalled-client` | 84 | Passes |
-| `firewalled-client-strict` | 204 | See [the bug](bug-one-way-firewall-no-redial.md) |
+| `firewalled-client-strict` | 204 | See [the bug](bugs/one-way-firewall-no-redial.md) |
 | `full-table` | 0 | Passes |
-| `full-table-by-address` | 122 | See [the bug](bug-full-table-ends-established-flow.md) |
-| `flow-churn` | 1 | See [the bug](bug-fail-fast-fails-in-churn.md) |
+| `full-table-by-address` | 122 | See [the bug](bugs/full-table-ends-established-flow.md) |
+| `flow-churn` | 1 | See [the bug](bugs/fail-fast-fails-in-churn.md) |
 
 The first drafts demanded more than is promised, and were corrected:
 

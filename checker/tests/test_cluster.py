@@ -1,4 +1,4 @@
-"""The checker starts and kills few endpoints at once. See `journal/bug-rtnl-queue-stalls-restarts.md`."""
+"""The checker starts and kills few endpoints at once. See `journal/bugs/rtnl-queue-stalls-restarts.md`."""
 
 import signal
 from functools import partial

@@ -1,4 +1,4 @@
-"""Expected failures, for the bugs that the README lists as known issues."""
+"""Expected failures, for the bugs that docs/known-issues.md lists."""
 
 import pytest
 
@@ -13,6 +13,6 @@ def require_promise(is_kept: object, description: str) -> None:
 
 
 def expect_failure(journal_name: str, *, is_race: bool = False) -> pytest.MarkDecorator:
-    """Marks a test that fails in require_promise, because of journal/bug-{journal_name}.md."""
-    reason = f"journal/bug-{journal_name}.md"
+    """Marks a test that fails in require_promise, because of journal/bugs/{journal_name}.md."""
+    reason = f"journal/bugs/{journal_name}.md"
     return pytest.mark.xfail(raises=BrokenPromiseError, strict=not is_race, reason=reason)

@@ -362,7 +362,7 @@ fn drained_client_attaches_to_a_successor_during_a_call_of_another() {
     assert_eq!(call.wait().unwrap(), "reply");
 }
 
-/// See journal/bug-long-call-stalls-daemon-restart.md.
+/// See journal/bugs/long-call-stalls-daemon-restart.md.
 #[test]
 #[should_panic(expected = "the send waits for the call of another client")]
 fn long_call_of_one_client_fails_no_send_of_another_during_a_drain() {
@@ -380,7 +380,7 @@ fn long_call_of_one_client_fails_no_send_of_another_during_a_drain() {
     message.expect("the send waits for the call of another client");
 }
 
-/// See journal/bug-slow-reader-stalls-daemon-drain.md.
+/// See journal/bugs/slow-reader-stalls-daemon-drain.md.
 #[test]
 #[should_panic(expected = "no end of the drain")]
 fn handlers_send_to_a_late_reader_of_the_same_daemon_waits_for_the_next_daemon() {
@@ -470,7 +470,7 @@ fn send_that_precedes_a_drain_reaches_a_client_of_the_same_daemon() {
     });
 }
 
-/// See journal/bug-nested-call-waits-one-second.md.
+/// See journal/bugs/nested-call-waits-one-second.md.
 #[test]
 #[should_panic(expected = "the nested call waits for the end of its peer's unavailability")]
 fn nested_call_follows_the_previous_one_promptly_during_a_drain() {
@@ -493,7 +493,7 @@ fn nested_call_follows_the_previous_one_promptly_during_a_drain() {
     );
 }
 
-/// See journal/bug-nested-call-deadlocks-drain.md.
+/// See journal/bugs/nested-call-deadlocks-drain.md.
 #[test]
 #[should_panic(expected = "the callback waits for the call that depends on it")]
 fn handler_calls_its_caller_back_during_the_daemons_drain() {
@@ -513,7 +513,7 @@ fn handler_calls_its_caller_back_during_the_daemons_drain() {
     );
 }
 
-/// See journal/bug-nested-call-deadlocks-drain.md.
+/// See journal/bugs/nested-call-deadlocks-drain.md.
 #[test]
 #[should_panic(expected = "the remote handler's call waits for the end of the drain")]
 fn remote_handler_calls_another_client_of_its_callers_daemon_during_the_drain() {
@@ -530,7 +530,7 @@ fn remote_handler_calls_another_client_of_its_callers_daemon_during_the_drain() 
     request.expect("the remote handler's call waits for the end of the drain");
 }
 
-/// See journal/bug-idle-client-shut-down-waits-for-drain.md.
+/// See journal/bugs/idle-client-shut-down-waits-for-drain.md.
 #[test]
 #[should_panic(expected = "the shutdown waits for the call of another client")]
 fn idle_client_shuts_down_during_a_call_that_holds_the_daemons_drain() {

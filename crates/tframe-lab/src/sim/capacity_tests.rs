@@ -39,7 +39,7 @@ fn a_wrong_link_rate_costs_little_latency_and_throughput() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-long-messages-fail-on-busy-slow-link.md")]
+#[should_panic(expected = "journal/bugs/long-messages-fail-on-busy-slow-link.md")]
 fn no_message_fails_at_80_percent_of_100_mbps() {
     let run = RunOptions {
         hosts: 4,
@@ -59,12 +59,12 @@ fn no_message_fails_at_80_percent_of_100_mbps() {
     assert!(messages.delivered > messages.offered - 100, "{report}");
     assert_eq!(
         messages.delivered, messages.offered,
-        "journal/bug-long-messages-fail-on-busy-slow-link.md"
+        "journal/bugs/long-messages-fail-on-busy-slow-link.md"
     );
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-proof-burst-takes-firewall-entries.md")]
+#[should_panic(expected = "journal/bugs/proof-burst-takes-firewall-entries.md")]
 fn proofs_of_400_pairs_within_10_ms_take_one_further_firewall_entry() {
     let run = RunOptions {
         hosts: 40,
@@ -90,6 +90,6 @@ fn proofs_of_400_pairs_within_10_ms_take_one_further_firewall_entry() {
     );
     assert!(
         peak_entries <= 401,
-        "{peak_entries} entries: journal/bug-proof-burst-takes-firewall-entries.md"
+        "{peak_entries} entries: journal/bugs/proof-burst-takes-firewall-entries.md"
     );
 }

@@ -231,7 +231,7 @@ fn a_stalled_core_costs_only_a_delay() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
+#[should_panic(expected = "journal/bugs/failed-path-is-left-late.md")]
 fn flows_leave_a_failed_spine_link_within_25_ms() {
     let misses = list_misses(&run_failure_cases(
         &["black-hole", "lossy-spine"],
@@ -239,12 +239,12 @@ fn flows_leave_a_failed_spine_link_within_25_ms() {
     ));
     assert!(
         misses.is_empty(),
-        "{misses:?}: journal/bug-failed-path-is-left-late.md"
+        "{misses:?}: journal/bugs/failed-path-is-left-late.md"
     );
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-failed-path-is-left-late.md")]
+#[should_panic(expected = "journal/bugs/failed-path-is-left-late.md")]
 fn flows_recover_from_a_firewall_failure_within_25_ms() {
     let misses = list_misses(&run_failure_cases(
         &["firewall-flush", "failover", "firewall-outage", "syn-limit"],
@@ -256,12 +256,12 @@ fn flows_recover_from_a_firewall_failure_within_25_ms() {
     ));
     assert!(
         misses.is_empty(),
-        "{misses:?}: journal/bug-failed-path-is-left-late.md"
+        "{misses:?}: journal/bugs/failed-path-is-left-late.md"
     );
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-restart-delays-bystanders.md")]
+#[should_panic(expected = "journal/bugs/restart-delays-bystanders.md")]
 fn a_restart_leaves_the_bystanders_unharmed() {
     let results = run_failure_cases(
         &["host-restart", "rack-restart"],
@@ -272,7 +272,7 @@ fn a_restart_leaves_the_bystanders_unharmed() {
         let p99_us = result.report.fault_impact.unwrap().worst_bystander_p99_us;
         assert!(
             p99_us <= 500.0,
-            "{}: {p99_us} µs: journal/bug-restart-delays-bystanders.md",
+            "{}: {p99_us} µs: journal/bugs/restart-delays-bystanders.md",
             result.case
         );
     }

@@ -59,7 +59,7 @@ fn drain_waits_only_for_a_successor_that_it_can_dial() {
     }
 }
 
-/// See `journal/bug-drain-waits-for-killed-clients-successor.md`.
+/// See `journal/bugs/drain-waits-for-killed-clients-successor.md`.
 #[test]
 fn drain_does_not_wait_for_the_undialable_successor_of_a_killed_client() {
     let mut network = Network::default();
@@ -250,7 +250,7 @@ fn drain_ends_while_prompt_peers_redial() {
     check_drain_with_redialling_peers(|_| 1);
 }
 
-/// See `journal/bug-redialling-peers-hold-drain.md`.
+/// See `journal/bugs/redialling-peers-hold-drain.md`.
 #[test]
 #[should_panic(expected = "refused dials hold a drain that has no open message")]
 fn drain_ends_while_periodically_polled_peers_redial() {
@@ -302,7 +302,7 @@ fn handler_of_a_call_delivered_before_a_shared_drain_reaches_a_third_client() {
     check_nested_call_in_shared_drain(10 * MILLISECOND);
 }
 
-/// See `journal/bug-early-local-call-stalls-drain.md`.
+/// See `journal/bugs/early-local-call-stalls-drain.md`.
 #[test]
 #[should_panic(expected = "the backend has closed while a call between two other clients is open")]
 fn handler_of_a_call_dialled_during_a_shared_drain_reaches_a_third_client() {

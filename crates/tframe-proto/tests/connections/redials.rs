@@ -261,7 +261,7 @@ fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_a
     assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
 }
 
-/// See `journal/bug-full-table-ends-established-flow.md`.
+/// See `journal/bugs/full-table-ends-established-flow.md`.
 #[test]
 #[should_panic(expected = "the proof of the address has expired")]
 fn accepted_connection_carries_addressed_messages_with_a_full_table() {
@@ -348,7 +348,7 @@ fn outage_is_not_taken_for_a_full_table() {
     }
 }
 
-/// See `journal/bug-full-table-closes-one-way-client-path.md`.
+/// See `journal/bugs/full-table-closes-one-way-client-path.md`.
 #[test]
 #[should_panic(expected = "the client has evicted its path and has not redialled")]
 fn client_behind_a_one_way_firewall_is_reachable_a_second_after_a_full_table() {
@@ -415,7 +415,7 @@ fn dialable_client_keeps_no_unused_path_after_a_full_table() {
     assert_eq!((counters.paths_opened, counters.paths_evicted), (2, 2));
 }
 
-/// See `journal/bug-firewall-reset-fails-send-to-absent-client.md`.
+/// See `journal/bugs/firewall-reset-fails-send-to-absent-client.md`.
 #[test]
 #[should_panic(expected = "the refused dials count as an exit")]
 fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
@@ -447,7 +447,7 @@ fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
     assert_eq!(outcome, Ok(()));
 }
 
-/// See `journal/bug-nat-client-stops-redialling-backend.md`.
+/// See `journal/bugs/nat-client-stops-redialling-backend.md`.
 #[test]
 #[should_panic(expected = "no redial after a partition of 3 s")]
 fn undialable_client_redials_its_backend_after_a_partition() {

@@ -205,7 +205,7 @@ mod tests {
         check_many_short_senders(false);
     }
 
-    /// See `journal/bug-slow-link-incast-collapses.md`.
+    /// See `journal/bugs/slow-link-incast-collapses.md`.
     #[test]
     #[should_panic(expected = "goodput in the last third")]
     fn senders_that_connected_on_an_idle_link_keep_their_goodput() {
@@ -213,7 +213,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "journal/bug-link-overload-misses-targets.md")]
+    #[should_panic(expected = "journal/bugs/link-overload-misses-targets.md")]
     fn senders_that_outnumber_the_packets_of_a_timeout_meet_the_targets_of_other_overloads() {
         let figures = run_overload(Overload {
             link_mbps: 5,
@@ -224,7 +224,7 @@ mod tests {
         assert!(figures[0].is_met(), "{figures:?}");
         assert!(
             figures.iter().all(Figure::is_met),
-            "journal/bug-link-overload-misses-targets.md: {figures:?}"
+            "journal/bugs/link-overload-misses-targets.md: {figures:?}"
         );
     }
 
@@ -253,7 +253,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "journal/bug-cpu-bound-receiver-loses-long-goodput.md")]
+    #[should_panic(expected = "journal/bugs/cpu-bound-receiver-loses-long-goodput.md")]
     fn long_messages_with_short_timeouts_keep_the_goodput_of_a_cpu_bound_receiver() {
         let [long_timeout_goodput, goodput] = [500, 50].map(|timeout_ms| {
             let slow_hosts = SimOptions {
@@ -276,7 +276,7 @@ mod tests {
         assert!(long_timeout_goodput > 0.7, "{long_timeout_goodput}");
         assert!(
             goodput >= 0.9 * long_timeout_goodput,
-            "journal/bug-cpu-bound-receiver-loses-long-goodput.md: goodput is {goodput}"
+            "journal/bugs/cpu-bound-receiver-loses-long-goodput.md: goodput is {goodput}"
         );
     }
 
@@ -309,7 +309,7 @@ mod tests {
             wrong_deliveries.is_met() && goodput.is_met() && recovery.is_met(),
             "{figures:?}"
         );
-        // `journal/bug-link-overload-misses-targets.md` explains no lower share.
+        // `journal/bugs/link-overload-misses-targets.md` explains no lower share.
         assert!(refused_share.value >= 0.82, "{refused_share:?}");
     }
 }

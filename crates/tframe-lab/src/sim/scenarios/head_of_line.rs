@@ -167,7 +167,7 @@ mod tests {
         assert_eq!(count_undelivered(3, "priority", 1, 1), 0);
     }
 
-    /// See `journal/bug-queueing-firewall-refuses-short-messages.md`.
+    /// See `journal/bugs/queueing-firewall-refuses-short-messages.md`.
     #[test]
     fn loss_before_a_queueing_firewall_rarely_refuses_a_message() {
         let undelivered_count: u64 = iproduct!(1..=4, [3, 64], [1, 2])

@@ -417,7 +417,7 @@ fn two_restarts_of_a_long_message_are_a_block_only_if_the_second_flow_delivers_a
     }
 }
 
-/// See `journal/bug-slow-link-packet-limit-delays-fallback.md`.
+/// See `journal/bugs/slow-link-packet-limit-delays-fallback.md`.
 #[test]
 #[should_panic(expected = "the fallback needs a third flow")]
 fn packet_limit_on_a_slow_link_causes_a_fallback_at_the_second_stall() {
@@ -504,7 +504,7 @@ fn restarts_cause_no_fallback_behind_a_rule_that_drops_recently_used_ports() {
     check_restarts(20);
 }
 
-/// See `journal/bug-reused-tuple-refused.md`.
+/// See `journal/bugs/reused-tuple-refused.md`.
 #[test]
 #[should_panic(expected = "fallback at")]
 fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
@@ -532,7 +532,7 @@ fn late_blocks_on_a_slow_link_cause_a_fallback() {
     }
 }
 
-/// See `journal/bug-two-rebindings-cause-fallback.md`.
+/// See `journal/bugs/two-rebindings-cause-fallback.md`.
 #[test]
 #[should_panic(expected = "the rebindings count as a block")]
 fn periodic_rebindings_during_a_long_message_cause_no_fallback() {

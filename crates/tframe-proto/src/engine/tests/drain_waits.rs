@@ -18,7 +18,7 @@ fn drain_waits_for_a_peer_that_has_long_been_cut_off() {
     check_drain_after_partition(20 * SECOND);
 }
 
-/// See `journal/bug-drain-skips-long-absent-peer.md`.
+/// See `journal/bugs/drain-skips-long-absent-peer.md`.
 #[test]
 #[should_panic(expected = "the drain has ended before its timeout")]
 fn short_drain_waits_for_a_long_absent_peer_with_a_longer_timeout() {
@@ -166,7 +166,7 @@ fn drain_waits_for_a_busy_peer_that_has_reset_its_flow() {
     check_drain_after_reset(false);
 }
 
-/// See `journal/bug-drain-abandons-client-after-reset.md`.
+/// See `journal/bugs/drain-abandons-client-after-reset.md`.
 #[test]
 #[should_panic(expected = "the drain has ended before its timeout")]
 fn drain_waits_for_a_busy_peer_that_has_reset_its_stream() {
@@ -288,7 +288,7 @@ fn calls_that_follow_a_redial_extend_nested_sends_by_one_second() {
     assert!(!pair.engines[0].admit_nested_sends(pair.now));
 }
 
-/// See `journal/bug-released-sends-livelock-drain.md`.
+/// See `journal/bugs/released-sends-livelock-drain.md`.
 #[test]
 #[should_panic(expected = "the drain has taken a new call")]
 fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
@@ -299,7 +299,7 @@ fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
     );
 }
 
-/// See `journal/bug-released-sends-livelock-drain.md`.
+/// See `journal/bugs/released-sends-livelock-drain.md`.
 #[test]
 #[should_panic(expected = "the drain waits for a call whose nested sends it withholds")]
 fn slow_handler_of_a_call_that_follows_a_redial_can_make_a_nested_call() {

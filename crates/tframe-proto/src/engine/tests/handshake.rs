@@ -348,7 +348,7 @@ fn check_release(forced: Destination<'_>, released: Destination<'_>) {
     }
 }
 
-/// See `journal/bug-reconnects-starve-first-fallback.md`.
+/// See `journal/bugs/reconnects-starve-first-fallback.md`.
 #[test]
 #[should_panic(expected = "no delivery with a reconnect every 100 ms")]
 fn reconnects_of_every_blocked_handshake_cause_a_fallback() {

@@ -167,7 +167,7 @@ fn one_timeout_at_a_periodic_poller_fails_no_later_send() {
     }
 }
 
-/// See `journal/bug-periodic-poller-misses-short-timeouts.md`.
+/// See `journal/bugs/periodic-poller-misses-short-timeouts.md`.
 #[test]
 #[should_panic(expected = "sends failed long after the last missed poll")]
 fn two_timeouts_at_a_periodic_poller_fail_no_later_send() {
@@ -326,7 +326,7 @@ fn rarely_polled_initiator_gets_a_long_message_on_a_slow_link() {
     check_periodic_receiver_on_slow_link(1, false);
 }
 
-/// See `journal/bug-rare-poller-long-message.md`.
+/// See `journal/bugs/rare-poller-long-message.md`.
 #[test]
 #[should_panic(expected = "every path ended before the message")]
 fn rarely_polled_receiver_gets_a_long_fail_fast_message_on_a_slow_link() {

@@ -248,7 +248,7 @@ fn probe_is_confirmed_and_not_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-stray-reset-replaces-flow.md")]
+#[should_panic(expected = "journal/bugs/stray-reset-replaces-flow.md")]
 fn stray_reset_with_the_expected_sequence_number_costs_no_flow() {
     let mut pair = super::deadlines::create_connected_pair([1 << 20; 2]);
     let path_count = pair.engines[0].get_counters().paths_opened;
@@ -269,6 +269,6 @@ fn stray_reset_with_the_expected_sequence_number_costs_no_flow() {
     assert_eq!(
         pair.engines[0].get_counters().paths_opened,
         path_count,
-        "journal/bug-stray-reset-replaces-flow.md"
+        "journal/bugs/stray-reset-replaces-flow.md"
     );
 }

@@ -254,24 +254,24 @@ fn pauses_closed_loops_and_waiting_senders_are_not_refused() {
 
 /// The sender never has more than 2,000 open messages, which the reader takes in 0.2 s.
 #[test]
-#[should_panic(expected = "journal/bug-closed-loop-refused-by-slow-reader.md")]
+#[should_panic(expected = "journal/bugs/closed-loop-refused-by-slow-reader.md")]
 fn closed_loop_that_reaches_its_limit_slowly_is_not_refused() {
     let (refused_count, _) = run_slow_reader(false, 0..0, |step, open_count| {
         (step / 3).min(2000).saturating_sub(open_count).min(2)
     });
     assert_eq!(
         refused_count, 0,
-        "journal/bug-closed-loop-refused-by-slow-reader.md"
+        "journal/bugs/closed-loop-refused-by-slow-reader.md"
     );
 }
 
 #[test]
-#[should_panic(expected = "journal/bug-overload-queue-delay.md")]
+#[should_panic(expected = "journal/bugs/overload-queue-delay.md")]
 fn messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms() {
     let delays = [2, 10].map(|factor| run_slow_reader(false, 0..0, |_, _| factor).1);
     assert!(
         delays.iter().all(|&delay| delay < 200 * MILLISECOND),
-        "{delays:?} ns: journal/bug-overload-queue-delay.md"
+        "{delays:?} ns: journal/bugs/overload-queue-delay.md"
     );
 }
 
@@ -542,14 +542,14 @@ fn closed_loop_of_long_messages_is_not_shed() {
     check_closed_loop_of_long_messages(0);
 }
 
-/// See `journal/bug-closed-loop-of-long-calls-is-shed.md`.
+/// See `journal/bugs/closed-loop-of-long-calls-is-shed.md`.
 #[test]
 #[should_panic(expected = "a send failed as Backpressure")]
 fn closed_loop_of_long_messages_is_not_shed_after_a_slow_start() {
     check_closed_loop_of_long_messages(500);
 }
 
-/// See `journal/bug-closed-loop-of-long-calls-is-shed.md`.
+/// See `journal/bugs/closed-loop-of-long-calls-is-shed.md`.
 #[test]
 #[should_panic(expected = "a send failed as Backpressure")]
 fn closed_loop_of_long_messages_is_not_shed_after_half_a_timeout_of_slow_reading() {

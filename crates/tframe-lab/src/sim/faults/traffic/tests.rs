@@ -60,7 +60,7 @@ fn established_flows_work_with_a_full_table() {
     check_seeds(TrafficKind::FullTable, 0..200);
 }
 
-/// See `journal/bug-full-table-ends-established-flow.md`.
+/// See `journal/bugs/full-table-ends-established-flow.md`.
 #[test]
 #[should_panic(expected = "by Address")]
 fn responders_send_by_address_with_a_full_table() {

@@ -1,0 +1,25 @@
+# Calls fail in a cold start on saturated cores (open)
+
+**Found by** `test_cold_start_of_200_endpoints_on_three_cores`. [silent-connections.md](../silent-connections.md) has the earlier work, which took its failures from 39% to 4.8%.
+
+| Wall-clock, 200 endpoints on three cores | Failed |
+| --- | --- |
+| 100 hosts, 20 calls/s each, an idle machine, three runs each of aa69945 and cd61a2b | None; p99 0.35 to 0.97 s against 0.02 s with tuned TCP |
+| The test at cd61a2b, 20 calls/s, one run on a shared machine | None of 32,001 |
+| The same, 30 calls/s | 3,120 of 26,202 |
+
+**Cause.** About 15,000 handshakes, their probes and the test's router need more CPU time than the three cores have. At 30 calls/s, retransmission timeouts also rise from 5,054 to 27,863, which adds to that.
+
+**Attempts**, at 30 calls/s on a shared machine, whose other load changed the results more than most settings did. An endpoint that does not run skips some of the 48,000 calls.
+
+| Setting | Runs | Calls made | Failed | Retransmission timeouts |
+| --- | --- | --- | --- | --- |
+| None: 32 concurrent dials per engine | 5 | 27,498 to 44,097 | 0 to 5,674 | 10,745 to 56,136 |
+| 4 dials | 2 | 28,065, 44,859 | 2,590, 104 | 20,711, 15,582 |
+| A first probe allowance of 24 ms | 2 | 32,980, 44,125 | 1,751, 141 | 26,843, 14,777 |
+| That allowance and 1 dial | 3 | 48,309, 48,263, 40,728 | 79, 31, 8,400 | 1,306, 1,052, 6,558 |
+
+**Why it is open.** No setting ended the failures, and none was kept. The last does the least needless work, but a fixed limit of one dial would slow every start and recovery on hosts with spare CPU. A limit
+that follows the handshakes' duration was not tried. A prototype with a cheaper handshake (13 packets instead of 19, and announced probes) failed no call in most runs, but it replaces the wire format and the control plane.
+
+**Test.** That test is the expected failure. It saturates three cores, so only `checker/run full` and `benchmark` run it.
