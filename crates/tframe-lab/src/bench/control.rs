@@ -11,7 +11,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tframe_fabric::{Network, NetworkConfig};
 
+use super::core_time::PhaseTimes;
 use super::slices::Slice;
+use super::tracing::MessageLog;
 use super::traffic::Traffic;
 use super::{HostInterface, Submitter};
 use crate::namespace::{self, Namespace};
@@ -143,6 +145,9 @@ pub(super) struct HostResult {
     pub send_lateness: Distribution,
     /// The slices of each core.
     pub slices: Vec<Vec<Slice>>,
+    /// Of each core that runs a load loop in the rig.
+    pub phase_times: Vec<PhaseTimes>,
+    pub message_log: MessageLog,
 }
 
 pub(super) fn write_line(output: &mut impl Write, value: &impl Serialize) -> Result<()> {

@@ -137,6 +137,8 @@ fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
         total.message_counts.extend(core.message_counts);
         total.send_lateness.merge(&core.send_lateness);
         total.slices.extend(core.slices);
+        total.phase_times.extend(core.phase_times);
+        total.message_log.merge(core.message_log);
     }
     HostResult {
         recorder: total.application.into_recorder(),
@@ -144,5 +146,7 @@ fn combine_cores(mut cores: Vec<LoopResult>) -> HostResult {
         core_message_counts: total.message_counts,
         send_lateness: total.send_lateness,
         slices: total.slices,
+        phase_times: total.phase_times,
+        message_log: total.message_log,
     }
 }

@@ -352,6 +352,8 @@ impl TokioHost {
             message_counts: engines.iter().map(count_messages).collect(),
             send_lateness: total.send_lateness,
             slices,
+            phase_times: Vec::new(),
+            message_log: Default::default(),
         };
         load::finish_loop(result, commands, responses)
     }

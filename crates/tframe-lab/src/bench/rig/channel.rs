@@ -14,7 +14,7 @@ const LINE_BYTES: usize = 64;
 const PREFETCH_BYTES: usize = 4096;
 
 /// What precedes the IP packet of an entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Descriptor {
     /// When the packet was sent, or when it is due.
     pub time_ns: u64,
@@ -23,6 +23,12 @@ pub(super) struct Descriptor {
     pub target: u16,
     /// Payload bytes per segment of a burst, or 0.
     pub segment_size: u16,
+    /// From host 0: how long before `time_ns` the NIC read the packet.
+    pub transit_ns: u32,
+    /// From host 0: how long before that the NIC had last found its queues empty.
+    pub read_delay_ns: u32,
+    /// To host 0: the stamp of a traced message in the packet, or 0.
+    pub traced_stamp: u64,
 }
 
 impl Descriptor {
@@ -240,6 +246,7 @@ mod tests {
             length: (number * 7919 % 66_000) as u32,
             target: 1,
             segment_size: 2,
+            ..Descriptor::default()
         };
         let (mut sent_count, mut received_count) = (0, 0);
         for _ in 0..20 {

@@ -6,11 +6,12 @@ use tframe_fabric::{Checksum, DropReason, Header, LinkCursor};
 
 use super::channel::{Consumer, Descriptor, Producer};
 use super::{BATCH_PACKETS, Shared};
+use crate::bench::tracing::{MessageLog, Passage};
 use crate::emulator::EmulatorResult;
 use crate::report::Distribution;
 use crate::vhost::{ETHERNET_HEADER, ReceiveQueue, TransmitQueue};
 
-const PS_PER_NS: u64 = 1000;
+pub(super) const PS_PER_NS: u64 = 1000;
 /// How many frames ahead the uplink loads a payload into the cache, and how much of it.
 const PREFETCH_DISTANCE: usize = 2;
 const PREFETCH_BYTES: usize = 1536;
@@ -99,11 +100,15 @@ impl Uplink {
                     .count_drop(DropReason::TxQueueFull, packet.len()),
                 (Some(peer), Some(end_ps)) => {
                     *end_ps += taken.duration_ps;
+                    let time_ns = compute_due_time(shared, now_ns, taken.duration_ps, *end_ps);
                     match self.producers[shared.get_shard(peer)].push_packet(Descriptor {
-                        time_ns: compute_due_time(shared, now_ns, taken.duration_ps, *end_ps),
+                        time_ns,
                         length: packet.len() as u32,
                         target: peer as u16,
                         segment_size: frame.segment_size.unwrap_or(0),
+                        transit_ns: (time_ns - now_ns) as u32,
+                        read_delay_ns: (now_ns - empty_ns) as u32,
+                        traced_stamp: 0,
                     }) {
                         Some(bytes) => bytes.copy_from_slice(packet),
                         None => result.overload_drops += 1,
@@ -172,6 +177,7 @@ pub(super) struct Downlink {
     cursor: LinkCursor,
     /// How long each measured packet waited for the link.
     pub waits: Distribution,
+    pub message_log: MessageLog,
 }
 
 impl Downlink {
@@ -204,6 +210,17 @@ impl Downlink {
                     .stats
                     .count_drop(DropReason::SwitchBufferFull, packet.len());
                 continue;
+            }
+            if descriptor.traced_stamp != 0 {
+                let origin_ns = shared.get_origin();
+                (self.message_log).record_passage(descriptor.traced_stamp, || Passage {
+                    is_inbound: true,
+                    sent_ns: descriptor.time_ns - origin_ns,
+                    queued_ns: descriptor.time_ns - origin_ns,
+                    wire_ns: shared.delay_ns + queued.duration_ps / PS_PER_NS,
+                    due_ns: queued.time_ns - origin_ns,
+                    received_ns: now_ns - origin_ns,
+                });
             }
             let write_frame = |frame: &mut [u8]| {
                 let (link_header, rest) = frame.split_at_mut(ETHERNET_HEADER.len());

@@ -12,6 +12,9 @@ use crate::emulator::EmulatorResult;
 use crate::rate::PacketSink;
 use crate::vhost::ETHERNET_HEADER;
 
+/// Bounds the search for traced messages, some of which are refused or divided among segments.
+const MAX_TRACED_MESSAGES: usize = 8;
+
 pub(super) struct ShardPort<'a> {
     shared: &'a Shared,
     middleboxes: MiddleboxPath,
@@ -20,6 +23,8 @@ pub(super) struct ShardPort<'a> {
     /// The peer that sends now, and the time.
     sender: (u32, u64),
     buffer: Vec<u8>,
+    /// The senders and stamps of the traced messages that are not yet in a packet.
+    traced_messages: Vec<(u32, u64)>,
     /// Only its drops and firewall counters are used.
     pub result: EmulatorResult,
 }
@@ -32,6 +37,7 @@ impl<'a> ShardPort<'a> {
             producers,
             sender: (0, 0),
             buffer: Vec::new(),
+            traced_messages: Vec::new(),
             result: EmulatorResult::default(),
         }
     }
@@ -40,6 +46,14 @@ impl<'a> ShardPort<'a> {
     #[inline]
     pub fn select_sender(&mut self, peer: u32, now_ns: u64) {
         self.sender = (peer, now_ns);
+    }
+
+    /// Marks the next packet of `peer` that contains the label with `stamp`.
+    pub fn trace_message(&mut self, peer: u32, stamp: u64) {
+        if self.traced_messages.len() == MAX_TRACED_MESSAGES {
+            self.traced_messages.remove(0);
+        }
+        self.traced_messages.push((peer, stamp));
     }
 
     /// Segments a packet of the selected sender, and passes each segment to the thread of its receive queue.
@@ -60,6 +74,10 @@ impl<'a> ShardPort<'a> {
                     None => return,
                 }
             }
+            let is_in_segment = |&mut (sender, stamp): &mut (u32, u64)| {
+                sender == peer && memchr::memmem::find(payload, &stamp.to_le_bytes()).is_some()
+            };
+            let traced_message = self.traced_messages.extract_if(.., is_in_segment).last();
             let rss = shared.network.get_rss();
             let queue = rss.get_queue(rss.get_hash(header.source, header.destination));
             let thread_count = self.producers.len();
@@ -67,7 +85,8 @@ impl<'a> ShardPort<'a> {
                 time_ns,
                 length: (header.get_len() + payload.len()) as u32,
                 target: (queue / thread_count) as u16,
-                segment_size: 0,
+                traced_stamp: traced_message.map_or(0, |(_, stamp)| stamp),
+                ..Descriptor::default()
             }) else {
                 return self.result.overload_drops += 1;
             };

@@ -9,7 +9,9 @@ use super::{Rig, RunResult, get_network_index};
 use crate::bench::control::HostResult;
 use crate::bench::report::{self, MAX_POLLING_NOISE_US, Totals, divide};
 use crate::bench::traffic::Traffic;
-use crate::bench::{EmulatorSummary, HostInterface, Quantiles, Slice, Submitter};
+use crate::bench::{
+    CoreTime, EmulatorSummary, HostInterface, LatencyBreakdown, Quantiles, Slice, Submitter,
+};
 use crate::emulator::{Attachment, EmulatorResult};
 use crate::report::{Distribution, Report};
 
@@ -76,6 +78,10 @@ pub struct RigReport {
     pub peer_lateness_us: Quantiles,
     /// The share of host 0's received records that took the fast path.
     pub fast_path_share: f64,
+    /// How each core of host 0 spent its time. It is empty with the tokio interface.
+    pub core_time: Vec<CoreTime>,
+    /// How the latency of short messages divides, if 1,000 or more were traced.
+    pub latency_breakdown: Option<LatencyBreakdown>,
     /// The rig's own figures. Its shards run the peers.
     pub emulator: EmulatorSummary,
     /// The run over time.
@@ -159,7 +165,7 @@ fn list_violations(report: &Report) -> Vec<String> {
 
 pub(super) fn create_report(
     rig: &Rig,
-    result: RunResult,
+    mut result: RunResult,
     idle_latency_us: Quantiles,
 ) -> Result<RigReport> {
     let (traffic, window) = (&rig.traffic, rig.traffic.window);
@@ -172,11 +178,26 @@ pub(super) fn create_report(
         .iter()
         .map(|core| core.fallback_sessions as u64)
         .sum();
+    // The rates cover the intervals that end after the warm-up.
+    let measured = window.start_ns / interval_ns..window.end_ns.div_ceil(interval_ns);
+    let measured_seconds = ((measured.end - measured.start) * interval_ns) as f64 / 1e9;
+    let core_time = (result.host.phase_times.iter().zip(&result.host.slices))
+        .map(|(times, slices)| {
+            let slices = slices
+                .iter()
+                .take(measured.end as usize)
+                .skip(measured.start as usize);
+            let suspended_us: u64 = slices.map(|slice| slice.get_count("suspended_us")).sum();
+            times.summarize(window, suspended_us as f64 / 1e6 / measured_seconds)
+        })
+        .collect();
+    let mut message_log = std::mem::take(&mut result.host.message_log);
     let mut results = vec![result.host];
     let mut link_waits = <[Distribution; 2]>::default();
     for worker in result.workers {
         (link_waits.iter_mut().zip(&worker.link_waits)).for_each(|(sum, waits)| sum.merge(waits));
         emulated.merge(&worker.network);
+        message_log.merge(worker.message_log);
         if let Some((peers, lateness)) = worker.peers {
             results.push(peers);
             peer_lateness.merge(&lateness);
@@ -192,9 +213,6 @@ pub(super) fn create_report(
         ..totals.create_report(traffic, offered_load, &emulated.stats)
     };
 
-    // The rates cover the intervals that end after the warm-up.
-    let measured = window.start_ns / interval_ns..window.end_ns.div_ceil(interval_ns);
-    let measured_seconds = ((measured.end - measured.start) * interval_ns) as f64 / 1e9;
     let (mut host, mut suspended_us) = (Slice::default(), 0);
     for slice in slices
         .iter()
@@ -252,6 +270,8 @@ pub(super) fn create_report(
             totals.stats.records_fast_path,
             totals.stats.records_received,
         ),
+        core_time,
+        latency_breakdown: message_log.compute_breakdown(window),
         emulator,
         slices,
     })
@@ -273,6 +293,24 @@ impl RigReport {
         .into_iter()
         .filter_map(|(applies, warning)| applies.then_some(warning))
         .collect()
+    }
+
+    fn write_core_time(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "\ncore, % of time   output    input  handler   submit   verify     idle  interrupted  pass p99 µs"
+        )?;
+        for (index, core) in self.core_time.iter().enumerate() {
+            write!(out, "  {index:<13}")?;
+            (core.shares.values()).try_for_each(|share| write!(out, "{:>9.1}", share * 100.0))?;
+            writeln!(
+                out,
+                "{:>13.1}{:>13.1}",
+                core.interrupted_ratio * 100.0,
+                core.pass_us.p99
+            )?;
+        }
+        Ok(())
     }
 
     fn write_slices(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -313,6 +351,12 @@ impl fmt::Display for RigReport {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}", self.report)?;
         self.write_slices(out)?;
+        if !self.core_time.is_empty() {
+            self.write_core_time(out)?;
+        }
+        if let Some(breakdown) = &self.latency_breakdown {
+            write!(out, "\n{breakdown}")?;
+        }
         writeln!(out, "\nidle latency     {}", self.idle_latency_us)?;
         writeln!(
             out,

@@ -10,12 +10,14 @@ use tframe_proto::{
     SendOptions,
 };
 
-use super::channel::Consumer;
+use super::channel::{Consumer, Descriptor};
 use super::kernel::KernelEvent;
+use super::nic::PS_PER_NS;
 use super::port::ShardPort;
 use super::{BATCH_PACKETS, Shared};
 use crate::bench::control::Progress;
 use crate::bench::load::{SEND_BATCH, TimedResponder, VERIFY_BYTES};
+use crate::bench::tracing::{MessageLog, Passage};
 use crate::emulator::EmulatorResult;
 use crate::rate::PeerStreams;
 use crate::report::Distribution;
@@ -37,6 +39,8 @@ struct Peer {
     streams: PeerStreams,
     partner: Partner,
     is_active: bool,
+    /// Its last packet, and when its engine got it.
+    last_packet: (Descriptor, u64),
 }
 
 /// What a peer knows about host 0.
@@ -74,6 +78,7 @@ impl Peer {
             streams: PeerStreams::default(),
             partner: Partner::default(),
             is_active: false,
+            last_packet: Default::default(),
         }
     }
 }
@@ -117,6 +122,9 @@ pub(super) struct PeerLoad {
     /// The peers' messages in time order, with their sources.
     arrivals: Peekable<std::vec::IntoIter<(u32, Arrival)>>,
     options: SendOptions,
+    pub message_log: MessageLog,
+    /// How many of its submissions and deliveries `trace_messages` has seen.
+    traced_counts: (usize, usize),
 }
 
 impl PeerLoad {
@@ -125,6 +133,33 @@ impl PeerLoad {
             application,
             arrivals: arrivals.into_iter().peekable(),
             options: SendOptions { tag: 0, timeout_ns },
+            message_log: MessageLog::reserve_memory(),
+            traced_counts: (0, 0),
+        }
+    }
+
+    /// Relates the messages that `peer` has logged since the last call to their packets.
+    #[inline]
+    fn trace_messages(&mut self, shared: &Shared, peer: &Peer, port: &mut ShardPort<'_>) {
+        let log = &mut self.message_log;
+        let counts = (log.submissions.len(), log.deliveries.len());
+        let previous_counts = std::mem::replace(&mut self.traced_counts, counts);
+        for &(stamp, _) in &log.submissions[previous_counts.0..] {
+            port.trace_message(peer.host, stamp);
+        }
+        for index in previous_counts.1..counts.1 {
+            let ((packet, received_ns), origin_ns) = (peer.last_packet, shared.get_origin());
+            let due_ns = packet.time_ns.saturating_sub(origin_ns);
+            let queued_ns = due_ns.saturating_sub(packet.transit_ns.into());
+            let duration_ps = shared.uplink.get_duration_ps(packet.length as usize, 0, 1);
+            log.record_passage(log.deliveries[index].0, || Passage {
+                is_inbound: false,
+                sent_ns: queued_ns.saturating_sub(packet.read_delay_ns.into()),
+                queued_ns,
+                wire_ns: shared.delay_ns + duration_ps / PS_PER_NS,
+                due_ns,
+                received_ns: received_ns.saturating_sub(origin_ns),
+            });
         }
     }
 
@@ -137,7 +172,11 @@ impl PeerLoad {
     ) -> PeerHandler<'a> {
         self.application.select_peer(host);
         PeerHandler {
-            responder: TimedResponder::new(&mut self.application, shared.get_origin()),
+            responder: TimedResponder::new(
+                &mut self.application,
+                &mut self.message_log,
+                shared.get_origin(),
+            ),
             options: self.options,
             partner,
         }
@@ -250,6 +289,8 @@ impl<'a> Shard<'a> {
                         peer.engine
                             .handle_packets(now_ns, packets, Some(&mut handler), || now_ns);
                     });
+                peer.last_packet = (descriptor, now_ns);
+                self.load.trace_messages(shared, peer, &mut self.port);
                 if is_measured {
                     self.lateness.record(now_ns - descriptor.time_ns);
                 }
@@ -261,12 +302,14 @@ impl<'a> Shard<'a> {
         let Some(time_ns) = now_ns.checked_sub(self.shared.get_origin()) else {
             return;
         };
-        let PeerLoad {
-            application,
-            arrivals,
-            options,
-        } = &mut self.load;
         for _ in 0..SEND_BATCH {
+            let PeerLoad {
+                application,
+                arrivals,
+                options,
+                message_log,
+                ..
+            } = &mut self.load;
             let Some((host, arrival)) = arrivals.next_if(|(_, arrival)| arrival.time_ns <= time_ns)
             else {
                 return;
@@ -276,6 +319,7 @@ impl<'a> Shard<'a> {
                 &mut self.active,
                 self.shared.get_slot(host),
             );
+            message_log.record_submission(arrival.time_ns, arrival.request_bytes, || time_ns);
             application.select_peer(host);
             let message = application.create_message(&arrival);
             let destination = peer
@@ -290,6 +334,7 @@ impl<'a> Shard<'a> {
             if result.is_err() {
                 application.record_refusal();
             }
+            self.load.trace_messages(self.shared, peer, &mut self.port);
             if self.shared.is_measured(now_ns) {
                 self.lateness.record(time_ns - arrival.time_ns);
             }
@@ -345,6 +390,8 @@ impl<'a> Shard<'a> {
                 .load
                 .create_handler(self.shared, peer.host, &mut peer.partner);
             while engine.dispatch_event(now_ns, &mut handler) {}
+            self.load.trace_messages(self.shared, peer, &mut self.port);
+            let engine = &mut peer.engine;
             self.port.select_sender(peer.host, now_ns);
             peer.streams.transmit(now_ns, engine, &mut self.port);
             self.port.publish_packets();

@@ -9,6 +9,7 @@ use super::nic::{Downlink, Uplink};
 use super::shard::Shard;
 use crate::bench::control::HostResult;
 use crate::bench::slices::{Slice, SliceLog};
+use crate::bench::tracing::MessageLog;
 use crate::emulator::EmulatorResult;
 use crate::report::{Distribution, MessageCounts};
 use crate::transport::TransportStats;
@@ -29,6 +30,7 @@ pub(super) struct WorkerResult {
     /// Waits for the uplink and for the downlink.
     pub link_waits: [Distribution; 2],
     pub slices: Vec<Slice>,
+    pub message_log: MessageLog,
     /// Present for a shard: the records of its peers, and its lateness.
     pub peers: Option<(HostResult, Distribution)>,
 }
@@ -38,6 +40,9 @@ impl Worker<'_> {
     pub fn run(mut self, shared: &Shared, cpu: usize, start_up: WaitGroup) -> Result<WorkerResult> {
         tframe_io::pin_thread(cpu)?;
         self.shard.iter_mut().for_each(Shard::create_peers);
+        if let Some(downlink) = &mut self.downlink {
+            downlink.message_log = MessageLog::reserve_memory();
+        }
         drop(start_up);
         let (mut network, mut slices) = (EmulatorResult::default(), SliceLog::new(shared.window));
         let (mut now_ns, mut busy_ns) = (get_time(), 0);
@@ -71,7 +76,19 @@ impl Worker<'_> {
         if let Some(shard) = &self.shard {
             network.merge(shard.get_network_result());
         }
+        let mut message_log = MessageLog::default();
+        (self
+            .shard
+            .iter_mut()
+            .map(|shard| &mut shard.load.message_log))
+        .chain(
+            self.downlink
+                .iter_mut()
+                .map(|downlink| &mut downlink.message_log),
+        )
+        .for_each(|log| message_log.merge(std::mem::take(log)));
         Ok(WorkerResult {
+            message_log,
             network,
             link_waits: [
                 self.uplink.map(|uplink| uplink.waits),
@@ -116,6 +133,8 @@ fn finish_shard(shard: Shard<'_>) -> (HostResult, Distribution) {
         core_message_counts: vec![0],
         send_lateness: Distribution::default(),
         slices: Vec::new(),
+        phase_times: Vec::new(),
+        message_log: MessageLog::default(),
     };
     (result, shard.lateness)
 }
