@@ -12,6 +12,6 @@ pub(crate) use options::{get_default_args, parse_number};
 pub use plot::{PlotKind, PlotSeries, draw_plot};
 pub use recorder::{Envelope, Recorder, Window};
 pub use summary::{
-    FirewallSummary, Interval, Measurements, MessageCounts, Mode, Report, ShortLatency, SizeClass,
-    Slowdown,
+    FirewallSummary, HostQuantiles, Interval, Measurements, MessageCounts, Mode, Report,
+    ShortLatency, SizeClass, Slowdown,
 };

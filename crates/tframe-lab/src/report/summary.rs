@@ -75,6 +75,33 @@ pub struct ShortLatency {
     pub worst_receiver_p99: f64,
 }
 
+/// How a figure varies among the hosts that have it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostQuantiles {
+    /// Half of the hosts have at most this value.
+    #[serde(deserialize_with = "read_infinite")]
+    pub p50: f64,
+    /// 90% of the hosts have at most this value.
+    #[serde(deserialize_with = "read_infinite")]
+    pub p90: f64,
+    /// The highest value.
+    #[serde(deserialize_with = "read_infinite")]
+    pub max: f64,
+}
+
+impl HostQuantiles {
+    /// `values` has one entry for each host, which is 0 if the host received nothing.
+    pub(super) fn new(values: impl IntoIterator<Item = f64>) -> Self {
+        let mut values: Vec<f64> = values.into_iter().filter(|&value| value > 0.0).collect();
+        values.sort_by(f64::total_cmp);
+        let [p50, p90, max] = [50, 90, 100].map(|percent| {
+            let rank = (values.len() * percent).div_ceil(100);
+            rank.checked_sub(1).map_or(0.0, |index| values[index])
+        });
+        Self { p50, p90, max }
+    }
+}
+
 /// Completion time of messages over 64 KiB, divided by their time on the idle network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Slowdown {
@@ -126,12 +153,18 @@ pub struct Measurements {
     pub messages: MessageCounts,
     /// Latency of messages of at most 1,024 bytes.
     pub short_latency_us: ShortLatency,
+    /// The receivers' 99th percentiles of that latency.
+    #[serde(default)]
+    pub receiver_p99_us: HostQuantiles,
     /// Short messages scheduled after the warm-up that never arrived.
     pub undelivered_short_messages: u64,
     /// Slowdown of messages over 64 KiB.
     pub long_slowdown: Slowdown,
     /// Time of the last delivery.
     pub completion_us: f64,
+    /// Times of the receivers' last deliveries.
+    #[serde(default)]
+    pub receiver_completion_us: HostQuantiles,
     /// Latency by message length.
     pub latency_by_size: Vec<SizeClass>,
     /// The run over time, warm-up included.
