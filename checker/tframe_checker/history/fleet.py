@@ -65,6 +65,7 @@ class Node:
             suffix=suffix,
             is_endpoint=interface == "endpoint",
             is_attached=host in fleet.daemons,
+            has_default_name=host == fleet.scenario.anonymous_host,
         )
         command = [str(fleet.program), "node", orjson.dumps(options).decode()]
         self.child = fleet.lab.start_program(fleet.network.hosts[host].namespace, command, f"{index}.log")
@@ -124,6 +125,7 @@ class Node:
 
     def _check_exit(self, expected_status: int) -> None:
         status = self.child.wait(EXIT_TIMEOUT_S)
+        self.fleet.log_event("exit", process=self.index, time_ns=read_clock())
         log = (self.fleet.directory / f"{self.index}.log").read_text()
         assert status == expected_status and "panicked" not in log, (
             f"process {self.index} exited with {status}: {log[-2000:]}"

@@ -23,6 +23,7 @@ pub enum Event {
         suffix: u8,
         is_endpoint: bool,
         is_attached: bool,
+        has_default_name: bool,
     },
     Pause {
         process: usize,
@@ -35,6 +36,11 @@ pub enum Event {
     },
     /// Precedes a kill, or follows an exit.
     End {
+        process: usize,
+        time_ns: u64,
+    },
+    /// Follows an exit, also after a kill.
+    Exit {
         process: usize,
         time_ns: u64,
     },
@@ -109,6 +115,7 @@ pub struct Process {
     pub suffix: u8,
     pub is_endpoint: bool,
     pub is_attached: bool,
+    pub has_default_name: bool,
     pub spawn_ns: u64,
     /// The start time and the identifier of each incarnation.
     pub incarnations: Vec<(u64, u64)>,
@@ -117,12 +124,22 @@ pub struct Process {
     /// When the application learnt that it is superseded.
     pub superseded_ns: Option<u64>,
     pub end_ns: u64,
+    pub exit_ns: Option<u64>,
     pub pauses: Vec<Range<u64>>,
-    /// The later processes of its name.
-    pub successors: Vec<usize>,
+    /// The later processes of its host.
+    pub replacements: Vec<usize>,
 }
 
 impl Process {
+    /// Returns the later processes of its name. A default name has only one incarnation.
+    pub fn get_successors(&self) -> &[usize] {
+        if self.has_default_name {
+            &[]
+        } else {
+            &self.replacements
+        }
+    }
+
     pub fn get_paused_ns(&self, interval: Range<u64>) -> u64 {
         let get_overlap = |pause: &Range<u64>| {
             pause
@@ -311,6 +328,7 @@ impl History {
                 suffix,
                 is_endpoint,
                 is_attached,
+                has_default_name,
             } => {
                 let index = self.processes.len();
                 for process in self
@@ -318,13 +336,14 @@ impl History {
                     .iter_mut()
                     .filter(|process| process.host == host)
                 {
-                    process.successors.push(index);
+                    process.replacements.push(index);
                 }
                 self.processes.push(Process {
                     host,
                     suffix,
                     is_endpoint,
                     is_attached,
+                    has_default_name,
                     spawn_ns: time_ns,
                     ..Process::default()
                 });
@@ -336,6 +355,7 @@ impl History {
             } => self.processes[process].pauses.push(start..end),
             Event::Drain { process, time_ns } => self.processes[process].drain_ns = Some(time_ns),
             Event::End { process, time_ns } => self.processes[process].end_ns = time_ns,
+            Event::Exit { process, time_ns } => self.processes[process].exit_ns = Some(time_ns),
             Event::Disruption(disruption) => self.disruptions.push(disruption),
             Event::Backend {
                 host,
@@ -454,17 +474,17 @@ impl History {
     /// Adds each process's start and pauses, and the time from its replacement until its successor is ready.
     fn add_process_disruptions(&mut self) {
         for process in &self.processes {
-            let successors = || {
+            let replacements = || {
                 process
-                    .successors
+                    .replacements
                     .iter()
                     .map(|&index| &self.processes[index])
             };
-            let replacement_ns = successors()
+            let replacement_ns = replacements()
                 .map(|each| each.spawn_ns)
                 .chain(process.drain_ns)
                 .fold(process.end_ns, u64::min);
-            let next_ready_ns = successors()
+            let next_ready_ns = replacements()
                 .filter_map(|each| each.ready_ns)
                 .min()
                 .unwrap_or(u64::MAX);

@@ -181,7 +181,7 @@ impl Liveness<'_> {
         let (processes, reply_ns) = (&self.history.processes, reply.send.time_ns);
         let caller = &processes[exchange.request.send.process];
         let ready_ns = caller
-            .successors
+            .replacements
             .iter()
             .find_map(|&index| processes[index].ready_ns);
         exchange.request.cancellation_notice_ns.is_none()

@@ -14,8 +14,6 @@ use crate::record::{MILLISECOND, PeerChange, Step, StreamStep};
 use history::{Event, Exchange, History, Message, Run};
 pub use planted::plant_violations;
 
-const MAX_PRINTED_CLASSES: usize = 4;
-
 /// The rules that one message breaks.
 #[derive(Default)]
 struct Rules(Vec<&'static str>);
@@ -98,7 +96,7 @@ pub fn print_report(directory: &Path) -> anyhow::Result<()> {
     let run = Run::load(directory)?;
     let (history, report) = check_run(&run);
     for (rule, classes) in &report.violations {
-        for (class, (count, example)) in classes.iter().take(MAX_PRINTED_CLASSES) {
+        for (class, (count, example)) in classes {
             println!("{rule}: {count} of [{class}], such as {example}");
         }
     }

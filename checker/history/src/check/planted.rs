@@ -88,6 +88,7 @@ impl Subject {
             suffix,
             is_endpoint: false,
             is_attached: false,
+            has_default_name: false,
         });
         self.run.events.push(Event::End {
             process,
@@ -159,6 +160,19 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
         subject.delay_outcome(2 * SECOND);
     }),
     ("delivered_after_reattachment", |subject| subject.add_step(-1000, Step::Start { incarnation: 1 })),
+    ("delivered_after_senders_exit", |subject| {
+        let send = subject.call.request.send;
+        subject.run.events.push(Event::Exit { process: send.process, time_ns: send.time_ns - SECOND });
+    }),
+    ("superseded_without_successor", |subject| {
+        subject.add_successor(3);
+        subject.add_step(0, Step::Peer { change: PeerChange::Superseded, incarnation: 0 });
+        for event in &mut subject.run.events {
+            if let Event::Start { has_default_name, .. } = event {
+                *has_default_name = true;
+            }
+        }
+    }),
     ("delivered_after_successor_was_ready", |subject| subject.add_successor(2)),
     ("delivered_after_successor_was_accepted", |subject| subject.add_successor(3)),
     ("late_outcome", |subject| subject.delay_outcome(99 * SECOND)),

@@ -59,7 +59,7 @@ pub fn check_safety(history: &History, report: &mut Report) {
         .iter()
         .filter(|each| each.value == PeerChange::Superseded)
     {
-        let successors = &history.processes[change.process].successors;
+        let successors = history.processes[change.process].get_successors();
         if !successors
             .iter()
             .any(|&index| history.processes[index].spawn_ns < change.time_ns)
@@ -130,7 +130,7 @@ impl Safety<'_> {
         let sender = &self.history.processes[message.send.process];
         rules.forbid(
             "superseded_without_successor",
-            reason == Some(Reason::Superseded) && sender.successors.is_empty(),
+            reason == Some(Reason::Superseded) && sender.get_successors().is_empty(),
         );
         if sender.superseded_ns < Some(message.send.time_ns) && sender.superseded_ns.is_some() {
             rules.forbid(
@@ -225,7 +225,12 @@ impl Safety<'_> {
             "delivered_after_reattachment",
             precedes(next_incarnation.map(|each| each.0), START_DELAY_NS),
         );
-        for &index in &sender.successors {
+        // Only a live sender renews its lease, whatever its name. A daemon renews its clients' leases.
+        rules.forbid(
+            "delivered_after_senders_exit",
+            !sender.is_attached && precedes(sender.exit_ns, START_DELAY_NS),
+        );
+        for &index in sender.get_successors() {
             let successor = &processes[index];
             rules.forbid(
                 "delivered_after_successor_was_ready",
@@ -357,7 +362,7 @@ impl Safety<'_> {
                 each.host == key.1
                     && each.is_endpoint
                     && each.drain_ns.is_none()
-                    && !each.successors.is_empty()
+                    && !each.replacements.is_empty()
             });
             if counts.dequeued + MAX_UNRECORDED_DEQUEUES * u64::from(was_killed) < counts.confirmed
                 || counts.dequeued > counts.possible
