@@ -1,8 +1,8 @@
 """Framed flows through Linux conntrack and masquerading, with and without offloads."""
 
 import base64
-import signal
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -11,7 +11,7 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
-from tframe_checker.network import HOST_INTERFACE, PORT, Network
+from tframe_checker.network import PORT, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.record import CONFIRMED_FRAMED, REFUSED
 
@@ -119,23 +119,15 @@ def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str
 @pytest.mark.usefixtures("raise_priority")
 def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> None:
     network = create_nat_network(lab)
-    captures, paths = zip(
-        *(
-            lab.start_capture(host.namespace, f"host{host.index}", "-i", HOST_INTERFACE, "-f", "tcp")
-            for host in network.hosts
-        ),
-        strict=True,
-    )
-    pair = lab.start_pair(network)
-    lab.connect_pair(pair)
-    index = lab.cluster.send(pair.client, pair.to_server, MAX_BYTES)
-    assert lab.cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
-    lab.cluster.close_input(pair.client)
-    lab.cluster.wait_until(lambda: not pair.client.has_output, 10, "exit at end of input")
-    lab.check_all_framed()
-    for capture in captures:
-        capture.send_signal(signal.SIGINT)
-        capture.wait(10)
+    with ExitStack() as captures:
+        paths = [captures.enter_context(lab.capture_tcp(host)) for host in network.hosts]
+        pair = lab.start_pair(network)
+        lab.connect_pair(pair)
+        index = lab.cluster.send(pair.client, pair.to_server, MAX_BYTES)
+        assert lab.cluster.wait_for_outcome(index) == CONFIRMED_FRAMED
+        lab.cluster.close_input(pair.client)
+        lab.cluster.wait_until(lambda: not pair.client.has_output, 10, "exit at end of input")
+        lab.check_all_framed()
 
     message = base64.b64decode(encode_payload(index, MAX_BYTES))
     tagged = "tcp.window_size_value >= 0x8400 && tcp.flags.syn == 0 && tcp.len > 0"

@@ -2,7 +2,7 @@
 
 import base64
 import json
-import signal
+import struct
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tframe_checker.lab import Lab
-from tframe_checker.network import HOST_INTERFACE, TAGGED
+from tframe_checker.network import TAGGED
 from tframe_checker.payload import MAX_BYTES, encode_payload
 
 DISSECTOR = Path(__file__).parents[2] / "contrib/wireshark/tframe.lua"
@@ -48,18 +48,14 @@ def test_dissector_recovers_names_and_message_bytes(lab: Lab, config: str) -> No
     network = lab.create_network()
     # Retransmitted segments must be decoded too. On kernel TCP, that is Wireshark's own task.
     network.set_rules("loss", f"{TAGGED} numgen inc mod 200 == 100 drop")
-    capture, path = lab.start_capture(
-        network.hosts[0].namespace, "capture", "-i", HOST_INTERFACE, "-f", "tcp"
-    )
-    pair = lab.start_pair(network, config)
-    messages = []
-    for length in (100, MAX_BYTES):
-        index = lab.cluster.send(pair.client, pair.to_server, length)
-        lab.cluster.wait_for_outcome(index)
-        messages.append(base64.b64decode(encode_payload(index, length)))
-    lab.cluster.check_promises()
-    capture.send_signal(signal.SIGINT)
-    capture.wait(10)
+    with lab.capture_tcp(network.hosts[0]) as path:
+        pair = lab.start_pair(network, config)
+        messages = []
+        for length in (100, MAX_BYTES):
+            index = lab.cluster.send(pair.client, pair.to_server, length)
+            lab.cluster.wait_for_outcome(index)
+            messages.append(base64.b64decode(encode_payload(index, length)))
+        lab.cluster.check_promises()
 
     assert dissect_capture(path, "_ws.malformed || _ws.lua.error || tframe.invalid", "frame.number") == []
     assert set(list_values(path, "tframe.name", "tframe.name")) == {pair.client.name, pair.server.name}
@@ -84,19 +80,15 @@ def capture_messages(lab: Lab, config: str, host_index: int) -> tuple[Path, list
         "tcp sequence @lost drop",
         objects="set lost { typeof tcp sequence; flags dynamic; }",
     )
-    capture, path = lab.start_capture(
-        network.hosts[host_index].namespace, "capture", "-i", HOST_INTERFACE, "-f", "tcp"
-    )
-    pair = lab.start_pair(network, config)
-    indices = [cluster.send(pair.client, pair.to_server, MAX_BYTES)]
-    if config == FRAMED_CONFIG:
-        cluster.wait_until(lambda: network.get_hit_count("loss") > 2000, 5, "segments above the hole")
-        network.clear_rules("loss")
-    cluster.wait_for_outcome(indices[0])
-    indices.append(cluster.send(pair.client, pair.to_server, MAX_BYTES))
-    cluster.check_promises()
-    capture.send_signal(signal.SIGINT)
-    capture.wait(10)
+    with lab.capture_tcp(network.hosts[host_index]) as path:
+        pair = lab.start_pair(network, config)
+        indices = [cluster.send(pair.client, pair.to_server, MAX_BYTES)]
+        if config == FRAMED_CONFIG:
+            cluster.wait_until(lambda: network.get_hit_count("loss") > 2000, 5, "segments above the hole")
+            network.clear_rules("loss")
+        cluster.wait_for_outcome(indices[0])
+        indices.append(cluster.send(pair.client, pair.to_server, MAX_BYTES))
+        cluster.check_promises()
     return path, [base64.b64decode(encode_payload(index, MAX_BYTES)) for index in indices]
 
 
@@ -123,6 +115,41 @@ def test_dissector_locates_a_late_retransmission(lab: Lab, host_index: int) -> N
     incomplete_path = path.with_stem("incomplete")
     subprocess.run(["editcap", path, incomplete_path, f"{gap[0]}-{gap[-1]}"], check=True)
     assert count_located_segments(incomplete_path, messages) > 0
+
+
+def insert_retransmissions(path: Path, segment_bytes: int) -> Path:
+    """Returns a copy of the capture in which each tagged burst is followed by its second segment."""
+    ethernet_bytes, tcp_offset = 14, 34
+    output_path = path.with_name("retransmissions.pcap")
+    subprocess.run(["editcap", "-F", "pcap", path, output_path], check=True)
+    with output_path.open("rb") as file:
+        output = bytearray(file.read(24))
+        while header := file.read(16):
+            packet = file.read(struct.unpack("8xI4x", header)[0])
+            output += header + packet
+            if len(packet) < 4 * segment_bytes:
+                continue
+            sequence, data_offset, window = struct.unpack_from("!4xI4xBxH", packet, tcp_offset)
+            if window >= 0x8400:
+                payload_offset = tcp_offset + (data_offset >> 4) * 4
+                copy = bytearray(
+                    packet[:payload_offset] + packet[payload_offset:][segment_bytes:][:segment_bytes]
+                )
+                struct.pack_into("!H", copy, ethernet_bytes + 2, len(copy) - ethernet_bytes)
+                struct.pack_into("!I", copy, tcp_offset + 4, (sequence + segment_bytes) % 2**32)
+                output += header[:8] + struct.pack("II", len(copy), len(copy)) + copy
+    output_path.write_bytes(output)
+    return output_path
+
+
+def test_dissector_locates_a_burst_that_follows_a_retransmission_from_the_previous_one(lab: Lab) -> None:
+    path, messages = capture_messages(lab, FRAMED_CONFIG, 0)
+    segment_bytes = int(list_values(path, "tframe.segment_size", "tframe.segment_size")[-1])
+    altered_path = insert_retransmissions(path, segment_bytes)
+    original_count, altered_count = (
+        len(list_values(each, "tframe.slot > 0", "frame.number")) for each in (path, altered_path)
+    )
+    assert count_located_segments(altered_path, messages) == altered_count > original_count
 
 
 @pytest.mark.parametrize("config", [FRAMED_CONFIG, "tcp_only = true"], ids=["framed", "fallback"])

@@ -1,9 +1,11 @@
 """The resources of one test, and the steps that several tests share."""
 
+import signal
+import socket
 import subprocess
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,11 +13,13 @@ from .cluster import Cluster
 from .load import Destination, LengthDistribution, Load, by_address, by_name
 from .middlebox import Filter, Middlebox
 from .namespace import Namespace
-from .network import FRAMED, PORT, Host, Network
+from .network import FRAMED, HOST_INTERFACE, PORT, Host, Network
 from .payload import draw_short_length
 from .process import PipeProcess
 from .record import CONFIRMED_FRAMED, CONFIRMED_REPLY, CONFIRMED_TCP, Outcome
 
+DISCARD_PORT = 9
+CAPTURE_END_MARKER = b"end of the capture"
 HAPROXY_CONFIG = """
 global
     maxconn 100
@@ -74,6 +78,21 @@ class Lab:
         )
         self.cluster.wait_until(lambda: path.exists() and path.stat().st_size, 20, "capture file")
         return capture, path
+
+    @contextmanager
+    def capture_tcp(self, host: Host) -> Iterator[Path]:
+        """Captures the TCP packets of host during the block. The file is complete afterwards."""
+        capture_filter = f"tcp or udp dst port {DISCARD_PORT}"
+        capture, path = self.start_capture(
+            host.namespace, f"host{host.index}", "-i", HOST_INTERFACE, "-f", capture_filter
+        )
+        yield path
+        # At SIGINT, dumpcap discards the packets that it has not read yet.
+        with host.namespace.enter(), socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.sendto(CAPTURE_END_MARKER, (host.gateway, DISCARD_PORT))
+        self.cluster.wait_until(lambda: CAPTURE_END_MARKER in path.read_bytes(), 20, "end of the capture")
+        capture.send_signal(signal.SIGINT)
+        capture.wait(10)
 
     def insert_middlebox(self, network: Network, host: Host, *filters: Filter) -> None:
         middlebox = Middlebox(network, host, filters)

@@ -283,6 +283,10 @@ local function resolve_segment_index(direction, binding, position, length, phase
         direction.unknown_bytes = direction.unknown_bytes + length
         return nil
     end
+    -- A retransmission from within a burst must not hide the rest of that burst from later segments.
+    if distance + length <= lower.length then
+        return index
+    end
     table.insert(binding.segments, count + 1, {
         position = position, index = index, length = length,
         unknown_bytes = position < direction.end_position and lower.unknown_bytes or direction.unknown_bytes,
