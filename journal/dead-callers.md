@@ -25,8 +25,8 @@ instructions, so the interval is chosen whenever the session's timer fires. A li
 **The server's own pause** would look like silence. So a peer has at least 2 s from the loss of its path, and from a timer that fires late.
 
 **Measured** (wall-clock, seven runs on three busy cores, with the caller's `Poller` dropped just after its request): 411 to 445 ms on veth,
-299 to 600 ms on loopback, and 400 to 402 ms over kernel TCP. In one further run, beside a build, veth took the whole silence timeout. It was not
-traced; the likely cause is that the slow exit sent no reset before the flow stalled, with no dial-back check yet. An accepted dial has counted since.
+299 to 600 ms on loopback, and 400 to 402 ms over kernel TCP. In one further run, beside a build, veth took the whole silence timeout. The likely
+cause is that the slow exit sent [no reset before the flow stalled, with no dial-back check yet](bugs/unchecked-dead-caller-waits-for-silence.md). An accepted dial has counted since.
 
 **Left.** A caller behind NAT has no address to dial, so only silence cancels its requests. The same holds for one that was never checked,
 sends no reset and accepts no dial: it looks like a paused caller behind a rejecting firewall.

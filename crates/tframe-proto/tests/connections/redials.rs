@@ -246,6 +246,25 @@ fn paused_backend_gives_peer_restarted_only_if_it_exits() {
     }
 }
 
+/// See `journal/bugs/cut-off-backend-reported-restarted.md`.
+#[test]
+#[should_panic(expected = "a live backend is reported as restarted")]
+fn outage_of_a_backend_fails_no_message() {
+    let mut network = Network::default();
+    let [client, backend, _] = start_balanced_client(&mut network);
+    network.processes[backend].is_partitioned = true;
+    let tag = (network.start_send(client, Destination::Name("a"), 20 * SECOND)).unwrap();
+    network.run_for(SECOND);
+    network.processes[backend].is_partitioned = false;
+    let outcome = network.wait_for_outcome(client, tag);
+    assert_ne!(
+        outcome,
+        Err(FailureReason::PeerRestarted),
+        "a live backend is reported as restarted"
+    );
+    assert_eq!(outcome, Ok(()));
+}
+
 #[test]
 fn backend_without_an_own_address_is_reached_when_the_load_balancer_selects_it_again() {
     let mut network = Network::default();

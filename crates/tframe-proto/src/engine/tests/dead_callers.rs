@@ -2,9 +2,9 @@
 
 use super::cancellation::{count_cancellations, list_requests};
 use super::deadlines::{create_connected_pair, list_failures, start_call};
-use super::{Pair, create_engine, get_address};
+use super::{Packets, Pair, create_engine, get_address};
 use crate::timeouts::SILENCE_TIMEOUT_NS;
-use crate::{Delivery, Event, FailureReason, MILLISECOND, PeerEvent, SECOND, SendOptions};
+use crate::{Action, Delivery, Event, FailureReason, MILLISECOND, PeerEvent, SECOND, SendOptions};
 
 fn create_pair_with_request() -> Pair {
     let mut pair = create_connected_pair([1 << 20; 2]);
@@ -98,6 +98,44 @@ fn successor_cancels_the_requests_of_its_predecessor() {
     (pair.engines[0].connect(pair.now, get_address(1))).unwrap();
     pair.run(SECOND);
     assert_eq!(count_events(&pair), (1, 1));
+}
+
+/// Returns the server's cancellations one second after the exit of a caller whose call was open for
+/// `lifetime_ms`. The caller's host refuses dials, but no reset of the flow arrives.
+fn count_cancellations_after_exit(lifetime_ms: u64) -> usize {
+    let mut pair = create_connected_pair([1 << 20; 2]);
+    start_call(&mut pair, 100, 3600 * SECOND);
+    pair.run(lifetime_ms * MILLISECOND);
+    for _ in 0..1000 {
+        pair.now += MILLISECOND;
+        let server = &mut pair.engines[1];
+        server.handle_timers(pair.now);
+        server.transmit(pair.now, &mut Packets::default());
+        while let Some(action) = server.poll_action() {
+            if let Action::Connect { stream, .. } = action {
+                server.handle_stream_closed(pair.now, stream, true);
+            }
+        }
+        pair.events[1].extend(std::iter::from_fn(|| server.poll_event(pair.now)));
+    }
+    count_cancellations(&pair)
+}
+
+#[test]
+fn refused_dial_cancels_the_request_of_a_checked_caller() {
+    for lifetime_ms in (250..1200).step_by(50) {
+        assert_eq!(count_cancellations_after_exit(lifetime_ms), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/unchecked-dead-caller-waits-for-silence.md")]
+fn refused_dial_cancels_the_request_of_a_caller_that_exits_at_once() {
+    assert_eq!(
+        count_cancellations_after_exit(100),
+        1,
+        "see journal/bugs/unchecked-dead-caller-waits-for-silence.md"
+    );
 }
 
 #[test]

@@ -58,6 +58,24 @@ fn drain_waits_for_messages_that_were_sent_during_an_outage() {
 }
 
 #[test]
+#[should_panic(expected = "journal/bugs/drain-dials-before-sender.md")]
+fn drain_delivers_a_message_after_an_outage_of_any_length() {
+    for outage_ms in (0..2000).step_by(50) {
+        let mut pair = create_pair();
+        pair.send_to(1, 1, 10);
+        pair.engines[1].shut_down(pair.now, pair.now + 20 * SECOND);
+        pair.run_disconnected(outage_ms * MILLISECOND);
+        pair.run(1500 * MILLISECOND);
+        assert!(pair.engines[1].is_closed());
+        assert_eq!(
+            pair.list_confirmed_tags(),
+            [1],
+            "after {outage_ms} ms; see journal/bugs/drain-dials-before-sender.md"
+        );
+    }
+}
+
+#[test]
 fn drain_of_a_silent_peer_ends_at_its_deadline() {
     let mut pair = create_pair();
     pair.engines[1].shut_down(pair.now, pair.now + 3 * SECOND);
