@@ -28,6 +28,12 @@ enum Command {
         start_ms: u64,
         end_ms: u64,
     },
+    /// Prints every step of the messages that were sent between two times.
+    Messages {
+        directory: PathBuf,
+        start_ms: u64,
+        end_ms: u64,
+    },
 }
 
 fn main() -> anyhow::Result<()> {
@@ -40,5 +46,10 @@ fn main() -> anyhow::Result<()> {
             start_ms,
             end_ms,
         } => check::print_timeline(&directory, start_ms..end_ms),
+        Command::Messages {
+            directory,
+            start_ms,
+            end_ms,
+        } => check::print_messages(&directory, start_ms..end_ms),
     }
 }

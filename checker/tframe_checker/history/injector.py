@@ -218,6 +218,7 @@ class NetworkInjector(Injector):
         self._cut_host(f"iifname port{self.host}", f"oifname port{self.host}")
 
     def inject_flush(self) -> None:
+        self.fleet.log_event("flush", time_ns=read_clock())
         with self.fleet.log_disruption(*ALL_HOSTS):
             self.fleet.network.router.run_command("conntrack --flush")
 

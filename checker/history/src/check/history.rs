@@ -58,6 +58,10 @@ pub enum Event {
         start: u64,
         end: u64,
     },
+    /// Precedes a flush of the firewall's table.
+    Flush {
+        time_ns: u64,
+    },
     /// Only for the timeline.
     Fault {
         time_ns: u64,
@@ -202,6 +206,7 @@ pub struct History {
     pub expectations: Expectations,
     pub processes: Vec<Process>,
     pub disruptions: Vec<Disruption>,
+    pub flush_times: Vec<u64>,
     /// The host and the interval of each.
     daemon_outages: Vec<(u8, Range<u64>)>,
     /// The host, the suffix and the interval of each backend of the load balancer.
@@ -366,6 +371,7 @@ impl History {
             Event::DaemonOutage { host, start, end } => {
                 self.daemon_outages.push((host, start..end))
             }
+            Event::Flush { time_ns } => self.flush_times.push(time_ns),
             Event::Fault { .. } => {}
         }
     }

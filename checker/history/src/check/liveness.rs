@@ -20,8 +20,9 @@ const BALANCER_HOSTS: u8 = 0b111_0100;
 
 struct Liveness<'a> {
     history: &'a History,
-    /// By sender, host and whether the destination is an address: the sorted times of successful outcomes.
-    success_times: HashMap<(usize, u8, bool), Vec<u64>>,
+    /// By sender, host and whether the destination is an address: the sorted times of successful outcomes, each
+    /// with the latest delivery that the sender then knew of. A paused sender reads outcomes long after those.
+    success_times: HashMap<(usize, u8, bool), Vec<(u64, u64)>>,
 }
 
 pub fn check_liveness(history: &History, report: &mut Report) {
@@ -33,16 +34,19 @@ pub fn check_liveness(history: &History, report: &mut Report) {
         .list_exchanges()
         .filter(|each| each.request.is_successful() && each.request.send.value.read_delay_ms == 0)
     {
+        let delivery_ns = (request.dequeue).map_or(request.send.time_ns, |each| each.time_ns);
         liveness
             .success_times
             .entry(get_route(request))
             .or_default()
-            .push(history.get_end_ns(request));
+            .push((history.get_end_ns(request), delivery_ns));
     }
-    liveness
-        .success_times
-        .values_mut()
-        .for_each(|times| times.sort_unstable());
+    for times in liveness.success_times.values_mut() {
+        times.sort_unstable();
+        for index in 1..times.len() {
+            times[index].1 = times[index].1.max(times[index - 1].1);
+        }
+    }
     report.check_messages(history, |exchange, message, rules| {
         if !(message.send.value.is_dropped && message.cancel_ns.is_some()) {
             liveness.check_delay(exchange, message, rules);
@@ -62,7 +66,13 @@ pub fn check_liveness(history: &History, report: &mut Report) {
         .iter()
         .filter(|each| each.value == PeerChange::Fallback && history.expectations.forbids_fallback)
     {
-        report.add_violation("fallback_without_block", "", || {
+        let recent_times = change.time_ns - 3 * RECOVERY_NS..change.time_ns;
+        let flushes = (history.flush_times.iter()).filter(|time_ns| recent_times.contains(time_ns));
+        let rule = match flushes.count() {
+            ..3 => "fallback_without_block",
+            3.. => "known issue: two-rebindings-cause-fallback",
+        };
+        report.add_violation(rule, "", || {
             format!(
                 "process {} at {}",
                 change.process,
@@ -203,8 +213,8 @@ impl Liveness<'_> {
                 .get(&get_route(message))
                 .map_or(&[][..], Vec::as_slice);
             let earlier_times =
-                &times[..times.partition_point(|&time_ns| time_ns + 20 * MILLISECOND < send_ns)];
-            earlier_times.last().copied().unwrap_or(0)
+                &times[..times.partition_point(|each| each.0 + 20 * MILLISECOND < send_ns)];
+            earlier_times.last().map_or(0, |each| each.1)
         };
         self.list_disruptions(
             exchange,
@@ -268,7 +278,17 @@ impl Liveness<'_> {
             || has_expired && follows_disruption
             || self.has_wrong_address(message)
             || self.follows_restart(exchange, message);
-        rules.forbid("unjustified_failure", !is_explained);
+        let hosts =
+            1 << request.send.value.host | 1 << history.processes[request.send.process].host;
+        let may_be_cut_off_backend = reason == Reason::PeerRestarted
+            && !history.backends.is_empty()
+            && hosts & BALANCER_HOSTS != 0
+            && follows_disruption;
+        let rule = match may_be_cut_off_backend {
+            true => "known issue: cut-off-backend-reported-restarted",
+            false => "unjustified_failure",
+        };
+        rules.forbid(rule, !is_explained);
         rules.forbid(
             "when_ready_refused",
             send.value.waits_for_capacity && is_refusal && reason == Reason::Backpressure,

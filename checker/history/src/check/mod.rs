@@ -125,6 +125,18 @@ pub fn print_report(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+pub fn print_messages(directory: &Path, interval_ms: Range<u64>) -> anyhow::Result<()> {
+    let history = History::new(&Run::load(directory)?, &mut Report::default());
+    for exchange in history.list_exchanges() {
+        let send = exchange.request.send;
+        if interval_ms.contains(&((send.time_ns - history.origin_ns) / MILLISECOND)) {
+            let description = history.describe_exchange(exchange);
+            println!("to host {}: {description}", send.value.host);
+        }
+    }
+    Ok(())
+}
+
 pub fn print_timeline(directory: &Path, interval_ms: Range<u64>) -> anyhow::Result<()> {
     const GROUP_NS: u64 = 200 * MILLISECOND;
     let run = Run::load(directory)?;
