@@ -10,12 +10,16 @@
 
 use super::shared_lease::{ClockSample, SharedLease};
 use crate::collections::StoredRecord;
-use crate::timeouts::{CLOCK_RATE_DIVISOR, LEASE_NS, MAX_FIRST_TOKEN_DELAY_NS, TOKEN_INTERVAL_NS};
+use crate::timeouts::{
+    CLOCK_RATE_DIVISOR, LEASE_NS, MAX_FIRST_TOKEN_DELAY_NS, REPLY_GRACE_NS, TOKEN_INTERVAL_NS,
+};
 use crate::wire::frame::{Frame, MAX_CONTROL_BYTES};
 use crate::{MICROSECOND, Nanos};
 
 /// Keeps arithmetic on a peer's clock within 63 bits.
 const MAX_CLOCK_US: u64 = (1 << 62) / MICROSECOND;
+/// The upper offset follows only greater changes, each of which costs a scan of the session's replies.
+const MAX_OFFSET_ERROR_NS: Nanos = REPLY_GRACE_NS / 4;
 
 #[inline(always)]
 fn convert_to_nanos(clock_us: u64) -> i64 {
@@ -57,6 +61,9 @@ pub struct Lease {
     clock_offset_ns: Option<i64>,
     /// By how much drift during a silence may have left that offset too low.
     uncertainty_ns: Nanos,
+    /// An offset that is not too low, for times that must not come early. `clock_offset_ns` starts at the
+    /// lower bound of its first echo, which can be a whole round trip too low.
+    upper_offset_ns: Option<i64>,
     /// The peer's clock in its last two echoes, the earlier first.
     echo_clocks_us: [u64; 2],
     /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
@@ -82,6 +89,7 @@ impl Lease {
             handshake_at: Some(valid_until.saturating_sub(LEASE_NS)),
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
+            upper_offset_ns: self.upper_offset_ns,
             adds_holding_time: self.adds_holding_time,
             ..Self::default()
         };
@@ -91,6 +99,7 @@ impl Lease {
     pub fn forget_peer_clock(&mut self) {
         self.proven_offset_ns = None;
         self.clock_offset_ns = None;
+        self.upper_offset_ns = None;
     }
 
     /// `has_default_name` refers to this endpoint.
@@ -112,6 +121,15 @@ impl Lease {
                 .saturating_add(self.clock_offset_ns?)
                 .max(0) as Nanos,
         )
+    }
+
+    /// Like `convert_peer_time`, but the peer's clock has reached `peer_clock_us` at the result. That is late by
+    /// the least delay of an echo from the peer.
+    #[inline(always)]
+    pub fn compute_latest_time(&self, peer_clock_us: u64) -> Option<Nanos> {
+        let offset_ns = self.upper_offset_ns.or(self.clock_offset_ns)?;
+        let time = convert_to_nanos(peer_clock_us).saturating_add(offset_ns);
+        Some(time.max(0) as Nanos)
     }
 
     /// Returns how much later than a result of `convert_peer_time` the true time may be, until further echoes.
@@ -267,8 +285,24 @@ impl Lease {
         })
     }
 
-    /// Applies the clock readings of an echo.
-    pub fn update_offsets(&mut self, now: Nanos, earliest_us: u64, peer_clock_us: u64) {
+    /// Records that the peer's clock had shown `peer_clock_us` by `now`, and returns whether `compute_latest_time`
+    /// has changed. Only an echo counts, because a token does not show that `now` was read before a pause.
+    fn update_upper_offset(&mut self, now: Nanos, peer_clock_us: u64) -> bool {
+        let sample_ns = now as i64 - convert_to_nanos(peer_clock_us);
+        let least_ns = self.clock_offset_ns.unwrap_or(sample_ns) + self.uncertainty_ns as i64;
+        let offset_ns = (self.upper_offset_ns.unwrap_or(sample_ns))
+            .max(least_ns)
+            .min(sample_ns);
+        let has_changed = (self.upper_offset_ns)
+            .is_none_or(|previous_ns| previous_ns.abs_diff(offset_ns) > MAX_OFFSET_ERROR_NS);
+        if has_changed {
+            self.upper_offset_ns = Some(offset_ns);
+        }
+        has_changed
+    }
+
+    /// Applies the clock readings of an echo, and returns whether `compute_latest_time` has changed.
+    pub fn update_offsets(&mut self, now: Nanos, earliest_us: u64, peer_clock_us: u64) -> bool {
         let earliest = convert_to_nanos(earliest_us);
         if (1..=now as i64).contains(&earliest) {
             self.bound_offset(peer_clock_us, earliest, now);
@@ -288,7 +322,9 @@ impl Lease {
                     peer_time: convert_to_nanos(peer_clock_us) as Nanos,
                 });
             }
+            return self.update_upper_offset(now, peer_clock_us);
         }
+        false
     }
 
     pub fn handle_echo(&mut self, now: Nanos, value: u64) {
@@ -376,6 +412,18 @@ mod tests {
         assert_eq!(lease.convert_peer_time(1_000_000), None);
         lease.update_offsets(now + MILLISECOND, now / MICROSECOND, 1_200_000);
         assert_eq!(lease.convert_peer_time(1_000_000), Some(10 * SECOND));
+    }
+
+    #[test]
+    fn latest_time_is_never_early_and_follows_the_fastest_echo() {
+        let mut lease = Lease::default();
+        // The peer's clock is 9 s behind. The token takes 200 ms to reach it, and the echo 100 ms to return.
+        assert!(lease.update_offsets(10 * SECOND + 300 * MILLISECOND, 10_000_000, 1_200_000));
+        assert_eq!(lease.convert_peer_time(3_200_000), Some(12 * SECOND));
+        let latest_time = lease.compute_latest_time(3_000_000);
+        assert_eq!(latest_time, Some(12 * SECOND + 100 * MILLISECOND));
+        assert!(lease.update_offsets(10 * SECOND + 500 * MILLISECOND, 10_300_000, 1_500_000));
+        assert_eq!(lease.compute_latest_time(3_000_000), Some(12 * SECOND));
     }
 
     #[test]

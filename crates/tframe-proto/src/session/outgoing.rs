@@ -5,11 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::budget::Charge;
+use super::lease::Lease;
 use super::long_message::LongMessage;
 use crate::Nanos;
 use crate::collections::{RecordId, RecordStore};
 use crate::event::{Delivery, FailureReason};
 use crate::limits::SHORT_MESSAGE_BYTES;
+use crate::timeouts::compute_reply_deadline;
 use crate::wire::frame::Role;
 
 /// A prompt transmission is within one part in this many of the message's timeout.
@@ -39,6 +41,8 @@ pub struct Submission {
     pub is_continuation: bool,
     pub accepted_at: Nanos,
     pub deadline: Nanos,
+    /// For a reply, the deadline of its call in microseconds on the caller's clock.
+    pub call_deadline_us: u64,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
     /// Whether a throttled session refuses the message.
@@ -50,6 +54,16 @@ pub struct Submission {
 impl Submission {
     pub fn is_call(&self) -> bool {
         matches!(self.role, Role::Request { .. })
+    }
+
+    /// Sets the deadline of a reply from what `lease` now shows of its caller's clock.
+    #[inline(always)]
+    pub(super) fn update_reply_deadline(&mut self, lease: &Lease) {
+        if let (Role::Reply { .. }, Some(call_deadline)) =
+            (self.role, lease.compute_latest_time(self.call_deadline_us))
+        {
+            self.deadline = compute_reply_deadline(call_deadline, self.accepted_at);
+        }
     }
 
     /// Returns whether the message has used only a small part of its timeout at `time`.

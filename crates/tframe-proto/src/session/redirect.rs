@@ -93,6 +93,7 @@ mod tests {
             accepted_at: 0,
             is_awaited: false,
             deadline: 1_000_000,
+            call_deadline_us: 0,
             is_fail_fast: false,
             is_refusable: false,
         };

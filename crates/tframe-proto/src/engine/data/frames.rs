@@ -273,7 +273,8 @@ impl Engine {
             && let Some(Validity {
                 kind,
                 valid_until,
-                deadline,
+                call_deadline,
+                ..
             }) = subflow.check_lease(time, id, ticket)
             && time < valid_until
         {
@@ -287,7 +288,7 @@ impl Engine {
             handler.handle_message(MessageView {
                 valid_until: ticket.map_or(valid_until, |_| Nanos::MAX),
                 id: MessageId {
-                    call_deadline: deadline,
+                    call_deadline,
                     ..id
                 },
                 kind,

@@ -218,6 +218,26 @@ fn slow_reader_loses_no_reply() {
     assert_eq!(pair.list_payloads(0).len(), CALL_COUNT);
 }
 
+/// See `journal/bugs/slow-call-fails-later-replies.md`.
+#[test]
+#[should_panic(expected = "ReplyFailed")]
+fn slow_call_of_an_ordered_reader_fails_no_later_call() {
+    let mut pair = create_pair_with_replies(65_536);
+    let (server, tag) = (get_address(1).into(), CALL_COUNT as u64);
+    let timeout_ns = 60 * SECOND;
+    (pair.engines[0].call(
+        pair.now,
+        server,
+        b"slow".into(),
+        SendOptions { tag, timeout_ns },
+    ))
+    .unwrap();
+    pair.engines[0].await_reply(pair.now, server, tag);
+    run_with_reader(&mut pair, 11 * SECOND, |_, _| {});
+    pair.run(SECOND);
+    assert_eq!(list_failures(&pair.events[0]), []);
+}
+
 #[test]
 fn awaited_replies_pass_unread_ones() {
     for length in [4000, 65_536] {
