@@ -64,6 +64,24 @@ SCENARIOS = {
         forbids_unknown=True,
         forbids_fallback=False,
     ),
+    "black_holes": replace(
+        NO_FAULTS,
+        network_faults=("black_hole",),
+        long_outage_s=8,
+        process_faults=("pause", "kill"),
+        fault_gap_s=10,
+    ),
+    "replicas": Scenario(messages_per_second=500, replica_calls_per_second=2000, slow_reply_ms=300),
+    "proxies": Scenario(
+        streams_per_second=50, has_proxies=True, process_faults=("kill", "pause"), fault_gap_s=6
+    ),
+    "proxy_drains": replace(
+        NO_FAULTS,
+        streams_per_second=50,
+        has_proxies=True,
+        daemon_faults=("drain_daemon",),
+        forbids_unknown=True,
+    ),
     "overload": Scenario(
         host_faults=("slow_reader", "slow_reader", "send_burst"),
         anonymous_host=2,

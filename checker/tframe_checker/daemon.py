@@ -52,10 +52,13 @@ class Daemon:
         self.start_count = 0
         self.start()
 
+    def get_subcommand(self) -> str:
+        return f"daemon --socket {self.socket_path}"
+
     def start(self) -> None:
         self.start_count += 1
         self.is_running = True
-        command = f"{self._wrapper} {self.lab.cluster.binary} daemon --socket {self.socket_path}"
+        command = f"{self._wrapper} {self.lab.cluster.binary} {self.get_subcommand()}"
         command += f" --config {self.directory}/daemon.toml {self._options}"
         self.log_path = self.lab.output_directory / f"daemon{self.host.index}-{self.start_count}.log"
         self.child = self.lab.start_program(self.host.namespace, command.split(), self.log_path.name)

@@ -13,13 +13,19 @@ use serde::Deserialize;
 
 pub const MILLISECOND: u64 = 1_000_000;
 pub const HOST_COUNT: u8 = 6;
-/// The host in the record of a send to the load balancer's address.
+/// Behind NAT without a forwarded port, so it is reachable only by name.
+pub const MASQUERADED_HOST: u8 = 3;
+/// The host in the record of a send to the load balancer's address, or of an RPC to a proxy.
 pub const VIRTUAL_HOST: u8 = HOST_COUNT;
 /// A message's identifier is its process's index times 2^32 plus a serial number from 1. A reply has that of its
 /// request, with this bit set.
 pub const REPLY_BIT: u64 = 1 << 63;
 const SLOT_BYTES: usize = 48;
 const SLOT_COUNT: usize = 40_000_000;
+
+pub fn list_replica_hosts(caller: u8) -> impl Iterator<Item = u8> {
+    (0..HOST_COUNT).filter(move |&host| host != caller && host != MASQUERADED_HOST)
+}
 
 /// Reads the clock that all processes and the fault injector share, in nanoseconds.
 pub fn read_clock() -> u64 {
@@ -59,6 +65,15 @@ pub enum Step {
     /// The server was told that the request's caller no longer waits.
     CancellationNotice,
     Stream(StreamStep),
+    Replica(ReplicaStep),
+}
+
+/// A step of a call through a `ReplicaSet`.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum ReplicaStep {
+    Start { is_idempotent: bool },
+    Attempt { id: u64 },
+    End(Outcome),
 }
 
 /// A step of one direction of a stream.
@@ -76,6 +91,8 @@ pub enum StreamStep {
         count: u32,
     },
     Finished,
+    /// Replaces `Finished` for HTTP/2, which does not confirm a direction.
+    Submitted,
     SendFailed,
     DropSender,
     /// The receiver has got the regular end, after `count` messages.

@@ -17,6 +17,7 @@ import orjson
 from ..daemon import DPDK_CONFIG, Daemon, move_address_to_tap
 from ..lab import Lab
 from ..network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, SOURCE_NAT_HOOK
+from .proxy import Proxy
 from .scenario import HOST_COUNT, PROFILES, Scenario
 
 # The bytes of `Control` in history/src/node/mod.rs.
@@ -45,7 +46,7 @@ class Node:
         self._pause_ns = 0
         interface, engine_count = PROFILES[(host + fleet.scenario.rotation) % HOST_COUNT]
         if fleet.scenario.streams_per_second:
-            interface = "endpoint"
+            interface = "grpc" if fleet.scenario.has_proxies else "endpoint"
         config_path = fleet.directory / f"{index}.toml"
         config_path.write_text(self._create_config(interface, engine_count))
         options = dataclasses.asdict(fleet.scenario) | {
@@ -152,6 +153,8 @@ class Fleet:
         self.network = lab.create_network(HOST_COUNT)
         self._configure_addresses()
         self.daemons = {host: self._start_daemon(host) for host in scenario.daemon_hosts}
+        if scenario.has_proxies:
+            self.daemons = {host: self._start_proxy(host) for host in range(HOST_COUNT)}
         self._process_count = 0
         # The latest process of each host.
         self.nodes: dict[int, Node] = {}
@@ -183,6 +186,16 @@ class Fleet:
             move_address_to_tap(self.network.hosts[host])
             config = DPDK_CONFIG
         return Daemon(self.lab, self.network.hosts[host], f"spin_us = 0\n{config}")
+
+    def _start_proxy(self, host: int) -> Proxy:
+        addresses = {
+            each: f"10.{88 + (each == FORWARDED_HOST)}.{each}.2:{PORT}" for each in range(HOST_COUNT)
+        }
+        config = f'spin_us = 0\nname = "n{host}"\n'
+        if host == FORWARDED_HOST:
+            config += f'advertised_address = "{addresses[host]}"\n'
+        targets = [address for each, address in addresses.items() if each not in (host, MASQUERADED_HOST)]
+        return Proxy(self.lab, self.network.hosts[host], config, targets)
 
     def start_node(self, host: int, suffix: int) -> None:
         with self._lock:

@@ -17,6 +17,10 @@ class Scenario:
     messages_per_second: int = 3000
     # If set, every process is an `Endpoint` that opens this many ordered streams, and sends nothing else.
     streams_per_second: int = 0
+    # Makes those streams RPCs over HTTP/2, through a proxy on each host, which gets the daemons' faults.
+    has_proxies: bool = False
+    # Each `Endpoint` also makes this many calls through a `ReplicaSet` of the other hosts.
+    replica_calls_per_second: int = 0
     long_per_100k: int = 60
     timeout_ms: int = 4000
     # The longest delay of the rare replies and receipts that are late, and of the rare late reads of a reply.

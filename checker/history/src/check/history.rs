@@ -8,8 +8,8 @@ use serde::Deserialize;
 
 use super::Report;
 use crate::record::{
-    Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, Step,
-    StreamStep, Submission, read_records,
+    Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, ReplicaStep,
+    Step, StreamStep, Submission, read_records,
 };
 
 /// A line of `events.jsonl`. Processes are numbered from 0, in the order of their starts.
@@ -218,6 +218,8 @@ pub struct History {
     pub anonymous_dequeues: Vec<Observed<Dequeue>>,
     /// By the identifier of a direction.
     pub stream_steps: BTreeMap<u64, Vec<Observed<StreamStep>>>,
+    /// By the identifier of a call.
+    pub replica_steps: BTreeMap<u64, Vec<Observed<ReplicaStep>>>,
     /// Indexed by the two parts of an identifier.
     exchanges: Vec<Vec<Option<Exchange>>>,
 }
@@ -250,6 +252,13 @@ impl History {
 
     pub fn list_exchanges(&self) -> impl Iterator<Item = &Exchange> {
         self.exchanges.iter().flatten().flatten()
+    }
+
+    pub fn get_exchange(&self, id: u64) -> Option<&Exchange> {
+        self.exchanges
+            .get((id >> 32) as usize)?
+            .get(id as u32 as usize)?
+            .as_ref()
     }
 
     /// Returns the time of the outcome, or of the sender's end if there is none.
@@ -447,6 +456,11 @@ impl History {
                 return previous.map_or(Ok(()), |_| Err("two_outcomes"));
             }
             Step::Stream(value) => self.stream_steps.entry(id).or_default().push(Observed {
+                process,
+                time_ns,
+                value,
+            }),
+            Step::Replica(value) => self.replica_steps.entry(id).or_default().push(Observed {
                 process,
                 time_ns,
                 value,

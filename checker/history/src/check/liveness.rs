@@ -11,7 +11,7 @@ use crate::record::{Delivery, MILLISECOND, Outcome, PeerChange, Reason, Role, VI
 const OUTCOME_TOLERANCE_NS: u64 = 1000 * MILLISECOND;
 const CANCELLATION_TOLERANCE_NS: u64 = 500 * MILLISECOND;
 /// The promised time of a recovery or a fallback.
-const RECOVERY_NS: u64 = 1000 * MILLISECOND;
+pub const RECOVERY_NS: u64 = 1000 * MILLISECOND;
 const STALL_NS: u64 = RECOVERY_NS + 500 * MILLISECOND;
 /// A message with a shorter timeout may fail for any reason.
 const LONG_TIMEOUT_NS: u64 = 4000 * MILLISECOND;

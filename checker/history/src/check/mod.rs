@@ -3,6 +3,7 @@
 mod history;
 mod liveness;
 mod planted;
+mod replicas;
 mod safety;
 mod streams;
 
@@ -89,6 +90,7 @@ fn check_run(run: &Run) -> (History, Report) {
     safety::check_safety(&history, &mut report);
     liveness::check_liveness(&history, &mut report);
     streams::check_streams(&history, &mut report);
+    replicas::check_replica_calls(&history, &mut report);
     (history, report)
 }
 
@@ -116,6 +118,7 @@ pub fn print_report(directory: &Path) -> anyhow::Result<()> {
         "sent": sent_count,
         "dequeued": dequeued_count,
         "faults": run.events.iter().filter(|event| matches!(event, Event::Fault { .. })).count(),
+        "replica_calls": history.replica_steps.len(),
         "processes": history.processes.len(),
         "superseded": history.peer_changes.iter().filter(|each| each.value == PeerChange::Superseded).count(),
         "outcomes": BTreeMap::from_iter(outcome_counts.iter().map(|(outcome, count)| (format!("{outcome:?}"), count))),

@@ -5,8 +5,8 @@ use std::path::Path;
 use super::check_run;
 use super::history::{Event, Exchange, History, Run};
 use crate::record::{
-    Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, Role, Step,
-    StreamStep, Submission,
+    Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, ReplicaStep,
+    Role, Step, StreamStep, Submission,
 };
 
 const SECOND: u64 = 1000 * MILLISECOND;
@@ -114,6 +114,16 @@ impl Subject {
         }
     }
 
+    /// Adds a call through a `ReplicaSet`, which has the call as each of its attempts.
+    fn add_replica_call(&mut self, attempt_count: usize, outcome: Outcome) {
+        let (is_idempotent, id) = (false, self.call.request.id);
+        self.add_step(0, Step::Replica(ReplicaStep::Start { is_idempotent }));
+        for _ in 0..attempt_count {
+            self.add_step(0, Step::Replica(ReplicaStep::Attempt { id }));
+        }
+        self.add_step(0, Step::Replica(ReplicaStep::End(outcome)));
+    }
+
     fn delay_outcome(&mut self, delay_ns: u64) {
         self.find_outcome().time_ns += delay_ns;
         // The end of the run excuses a stall.
@@ -194,6 +204,10 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
         subject.add_stream(&[]);
         subject.delay_outcome(99 * SECOND);
     }),
+    ("unsafe_repetition", |subject| subject.add_replica_call(2, Outcome::Replied)),
+    ("replica_tried_twice", |subject| subject.add_replica_call(2, Outcome::Replied)),
+    ("wrong_outcome_of_attempts", |subject| subject.add_replica_call(1, Outcome::Refused(Reason::Unreachable))),
+    ("available_replica_not_tried", |subject| subject.add_replica_call(0, Outcome::Refused(Reason::Unreachable))),
     ("fallback_without_block", |subject| subject.add_peer_change(PeerChange::Fallback)),
 ];
 

@@ -1,8 +1,9 @@
 //! The rules of ordered streams. Each direction's receiver has compared every message with the expected one.
 
 use super::history::{History, Observed};
+use super::liveness::RECOVERY_NS;
 use super::{Report, Rules};
-use crate::record::{MILLISECOND, REPLY_BIT, StreamStep};
+use crate::record::{MILLISECOND, REPLY_BIT, StreamStep, VIRTUAL_HOST};
 
 /// Longer than any stream of the workload takes, and than a stream needs to notice that its peer is gone.
 const MAX_DURATION_NS: u64 = 12_000 * MILLISECOND;
@@ -72,6 +73,12 @@ fn check_stream(history: &History, directions: &[Direction; 2], rules: &mut Rule
             .count()
             > 1,
     );
+    // A proxy chooses the receiver, and may refuse an RPC after its client has begun to send.
+    let is_rpc = host == VIRTUAL_HOST;
+    let host = match accept {
+        Some(step) if is_rpc => history.processes[step.process].host,
+        _ => host,
+    };
     rules.forbid(
         "wrong_receiver",
         accept.is_some_and(|step| history.processes[step.process].host != host),
@@ -90,7 +97,20 @@ fn check_stream(history: &History, directions: &[Direction; 2], rules: &mut Rule
         Some(open.process).filter(|_| is_open),
         accept.map(|step| step.process),
     ];
-    let hosts = 1 << host | 1 << history.processes[open.process].host;
+    let opener_host = 1 << history.processes[open.process].host;
+    let is_unassigned = is_rpc && accept.is_none();
+    let hosts = opener_host | if is_unassigned { u8::MAX } else { 1 << host };
+    // A proxy's first attempt is fail-fast. Of the drains, only that of the client's proxy refuses it.
+    let may_be_refused = is_rpc
+        && history.disruptions.iter().any(|each| {
+            let is_relevant = match history.expectations.forbids_unknown {
+                true => is_unassigned && each.hosts & opener_host != 0,
+                false => each.hosts & hosts != 0,
+            };
+            is_relevant
+                && each.start < open.time_ns + RECOVERY_NS
+                && each.end.saturating_add(RECOVERY_NS) > open.time_ns
+        });
     let may_have_lost_peer = |step: &Observed<StreamStep>| {
         let mut restarts = history
             .disruptions
@@ -98,6 +118,7 @@ fn check_stream(history: &History, directions: &[Direction; 2], rules: &mut Rule
             .filter(|each| each.ends_sessions && each.hosts & hosts != 0);
         // A drain waits for the streams that it has accepted.
         !is_open
+            || may_be_refused
             || !history.expectations.forbids_unknown
                 && restarts.any(|each| each.start < step.time_ns && each.end > open.time_ns)
     };
@@ -127,6 +148,7 @@ fn check_stream(history: &History, directions: &[Direction; 2], rules: &mut Rule
         }
         let has_sender_ended = [
             StreamStep::Finished,
+            StreamStep::Submitted,
             StreamStep::SendFailed,
             StreamStep::DropSender,
         ]

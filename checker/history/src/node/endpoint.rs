@@ -8,12 +8,13 @@ use std::time::Duration;
 use tframe::{Endpoint, Received, SendError};
 use tokio::time::{sleep, timeout};
 
+use super::replicas::run_replica_calls;
 use super::workload::{Generator, Request};
 use super::{DRAIN_TIMEOUT, Node, take_change};
 use crate::record::{REPLY_BIT, Role, Step, read_clock};
 
 /// Returns the output of `future`, and a clock reading that precedes its last poll.
-async fn await_timed<T>(future: impl Future<Output = T>) -> (T, u64) {
+pub async fn await_timed<T>(future: impl Future<Output = T>) -> (T, u64) {
     let mut future = pin!(future);
     poll_fn(|context| {
         let now = read_clock();
@@ -156,10 +157,13 @@ pub fn record_endpoint_events(node: &'static Node, endpoint: &Endpoint) {
     });
 }
 
-pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, random: fastrand::Rng) {
+pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, mut random: fastrand::Rng) {
     record_endpoint_events(node, &endpoint);
     for is_deferred in [true, false] {
         tokio::spawn(receive_messages(node, endpoint.clone(), is_deferred));
+    }
+    if node.options.replica_calls_per_second > 0 {
+        tokio::spawn(run_replica_calls(node, endpoint.clone(), random.fork()));
     }
     let (control, mut generator) = (node.get_control(), Generator::new(node, random, 1));
     let (mut reconnect_count, mut forces_tcp) = (control.reconnect_count.load(Relaxed), 0);

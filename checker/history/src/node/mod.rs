@@ -1,7 +1,9 @@
 //! One process, which is both a client and a server.
 
 mod endpoint;
+mod grpc;
 mod poller;
+mod replicas;
 mod streams;
 mod workload;
 
@@ -36,6 +38,7 @@ enum Interface {
     Endpoint,
     Poller,
     Handler,
+    Grpc,
 }
 
 /// `Scenario` in `checker/tframe_checker/history/scenario.py` describes the fields of the workload.
@@ -51,6 +54,7 @@ pub struct Options {
     seed: u64,
     messages_per_second: u64,
     streams_per_second: u32,
+    replica_calls_per_second: u32,
     long_per_100k: u32,
     timeout_ms: u64,
     slow_reply_ms: u64,
@@ -165,6 +169,13 @@ pub fn run_node(options: Options) -> anyhow::Result<()> {
     }));
     signal_hook::flag::register(signal_hook::consts::SIGTERM, node.is_terminated.clone())?;
     let options = &node.options;
+    // A slow reader blocks its thread.
+    let thread_count = if options.has_slow_readers { 4 } else { 2 };
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(thread_count).enable_all();
+    if options.interface == Interface::Grpc {
+        return runtime.build()?.block_on(grpc::run_rpcs(node));
+    }
     let config = Config::load(&options.config)?;
     let mut random = fastrand::Rng::with_seed(options.seed << 16 | options.index);
     if options.interface == Interface::Endpoint {
@@ -175,12 +186,7 @@ pub fn run_node(options: Options) -> anyhow::Result<()> {
             move || first.get_info().incarnation,
             move || second.get_status(),
         );
-        // A slow reader blocks its thread.
-        let thread_count = if options.has_slow_readers { 4 } else { 2 };
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .enable_all()
-            .build()?;
+        let runtime = runtime.build()?;
         if options.streams_per_second > 0 {
             runtime.block_on(streams::run_streams(node, endpoint, random));
         } else {

@@ -16,10 +16,10 @@ use super::{DRAIN_TIMEOUT, Node, endpoint};
 use crate::payload::{build_payload, draw_length, parse_id};
 use crate::record::{HOST_COUNT, REPLY_BIT, Step, StreamStep};
 
-const MAX_OPEN_STREAMS: usize = 500;
+pub const MAX_OPEN_STREAMS: usize = 500;
 
 /// Returns the messages of a direction, without end.
-fn generate_messages(node: &Node, id: u64) -> impl Iterator<Item = Vec<u8>> {
+pub fn generate_messages(node: &Node, id: u64) -> impl Iterator<Item = Vec<u8>> {
     let mut random = Rng::with_seed(id);
     std::iter::repeat_with(move || {
         build_payload(
@@ -30,13 +30,17 @@ fn generate_messages(node: &Node, id: u64) -> impl Iterator<Item = Vec<u8>> {
 }
 
 /// Makes a few streams slow, so that they overlap faults and fill their windows.
-async fn sleep_rarely(random: &mut Rng) {
+pub async fn sleep_rarely(random: &mut Rng) {
     if random.u8(..200) == 0 {
         sleep(Duration::from_millis(random.u64(..300))).await;
     }
 }
 
-fn record_step(node: &Node, id: u64, step: StreamStep) {
+pub fn draw_message_count(random: &mut Rng, id: u64) -> u32 {
+    random.u32(..[2, 20, 20, 400][id as usize % 4])
+}
+
+pub fn record_step(node: &Node, id: u64, step: StreamStep) {
     node.recorder.append_record(id, Step::Stream(step));
 }
 
@@ -49,7 +53,7 @@ fn record_failure(node: &Node, id: u64, step: StreamStep, error: StreamError) {
 
 async fn send_messages(node: &Node, id: u64, mut sender: StreamSender) {
     let mut random = Rng::with_seed(!id);
-    let count = random.u32(..[2, 20, 20, 400][id as usize % 4]);
+    let count = draw_message_count(&mut random, id);
     let result = async {
         for message in generate_messages(node, id).take(count as usize) {
             sleep_rarely(&mut random).await;

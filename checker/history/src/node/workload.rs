@@ -13,13 +13,11 @@ use tframe::{Bytes, Destination, Failure, PathKind, PeerEvent, PeerId, PeerIdent
 use super::Node;
 use crate::payload::{ID_BYTES, MAX_MESSAGE_BYTES, build_payload, draw_length, parse_id};
 use crate::record::{
-    Dequeue, HOST_COUNT, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Role, Step, Submission,
-    VIRTUAL_HOST,
+    Dequeue, HOST_COUNT, MASQUERADED_HOST, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Role, Step,
+    Submission, VIRTUAL_HOST,
 };
 
 const NAMES: [&str; HOST_COUNT as usize] = ["n0", "n1", "n2", "n3", "n4", "n5"];
-/// Behind NAT without a forwarded port, so it is reachable only by name.
-const MASQUERADED_HOST: u8 = 3;
 const FORWARDED_HOST: u8 = 4;
 const PORT: u16 = 7411;
 const BALANCER_CLIENTS: [u8; 3] = [0, 1, 3];
@@ -146,17 +144,7 @@ impl Generator {
     /// Returns the destination, and its suffix if it is an address.
     pub fn draw_destination(&mut self, host: u8) -> (Destination<'static>, Option<u8>) {
         let (node, random) = (self.node, &mut self.random);
-        let to_address = |suffix| {
-            let network = if [FORWARDED_HOST, VIRTUAL_HOST].contains(&host) {
-                89
-            } else {
-                88
-            };
-            (
-                SocketAddr::from(([10, network, host, suffix], PORT)).into(),
-                Some(suffix),
-            )
-        };
+        let to_address = |suffix| (get_address(host, suffix).into(), Some(suffix));
         if host == VIRTUAL_HOST {
             return to_address(2);
         }
@@ -222,6 +210,18 @@ impl Generator {
             cancellation_delay_ns,
         }
     }
+}
+
+pub fn get_address(host: u8, suffix: u8) -> SocketAddr {
+    let is_translated = [FORWARDED_HOST, VIRTUAL_HOST].contains(&host);
+    SocketAddr::from(([10, 88 + u8::from(is_translated), host, suffix], PORT))
+}
+
+pub fn convert_failure(failure: Failure) -> Outcome {
+    Outcome::Failed(
+        parse_name(failure.reason.as_str()),
+        parse_name(failure.delivery.as_str()),
+    )
 }
 
 /// Converts between the library's enums and the record's, by their names in JSON.
@@ -313,10 +313,7 @@ impl Node {
         let outcome = match result {
             Ok(PathKind::Framed) => Outcome::Framed,
             Ok(PathKind::Tcp) => Outcome::Tcp,
-            Err(failure) => Outcome::Failed(
-                parse_name(failure.reason.as_str()),
-                parse_name(failure.delivery.as_str()),
-            ),
+            Err(failure) => convert_failure(failure),
         };
         self.recorder.append_record(id, Step::Outcome(outcome));
     }
