@@ -104,15 +104,9 @@ impl Safety<'_> {
         };
         let (request, reason) = (&exchange.request, message.get_reason());
         let deadline = request.get_deadline();
-        // A replier's estimate of the call's deadline is early by up to a lease.
-        let tolerance_ns = if message.send.value.role != Role::Reply {
-            DEADLINE_TOLERANCE_NS
-        } else {
-            START_DELAY_NS
-        };
         rules.forbid(
             "early_timeout",
-            reason == Some(Reason::Timeout) && outcome.time_ns + tolerance_ns < deadline,
+            reason == Some(Reason::Timeout) && outcome.time_ns + DEADLINE_TOLERANCE_NS < deadline,
         );
         rules.forbid(
             "confirmed_before_stored",
