@@ -96,6 +96,7 @@ fn check_config(config: &Config) -> Result<(), ConfigError> {
         ("advertised_address", config.advertised_address.is_some()),
         ("drop_capabilities", config.drop_capabilities),
         ("daemon", config.daemon.is_some()),
+        ("tls", config.tls.is_some()),
     ];
     if let Some((key, _)) = application_keys.into_iter().find(|(_, is_set)| *is_set) {
         return Err(ConfigError::Value(format!(

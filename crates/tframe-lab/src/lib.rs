@@ -1,5 +1,6 @@
 //! Emulator, simulator, workloads, fleet mode and baselines for tframe.
 pub mod bench;
+mod credentials;
 mod device_filter;
 pub mod emulator;
 pub mod fleet;

@@ -7,14 +7,12 @@
 use std::convert::Infallible;
 use std::hint::black_box;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Instant;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use tframe_proto::{
-    Action, CipherSuite, Config, Engine, Event, MessageKind, Nanos, Output, Packet, PathSecrets,
-    StreamId, TcpParameters, TestSecrets,
+    Action, Config, Engine, Event, MessageKind, Nanos, Output, Packet, StreamId, TcpParameters,
 };
 
 const SLICE_COUNT: usize = 101;
@@ -25,19 +23,6 @@ const LONG_BYTES: usize = 4 << 20;
 const SEGMENT_BYTES: usize = 1448;
 const MAC_BYTES: usize = 16;
 const PASS_NS: Nanos = 5000;
-
-#[derive(Debug)]
-struct HelloSecrets;
-
-impl TestSecrets for HelloSecrets {
-    fn derive_secrets(&self, initiator_key: u64, responder_key: u64) -> PathSecrets {
-        let Ok(secrets) = PathSecrets::export_with::<Infallible>(CipherSuite::Aes128Gcm, |bytes| {
-            fastrand::Rng::with_seed(initiator_key ^ responder_key).fill(bytes);
-            Ok(())
-        });
-        secrets
-    }
-}
 
 /// One pass's output.
 #[derive(Default)]
@@ -80,11 +65,13 @@ struct Pair {
 
 impl Pair {
     fn new(is_sealed: bool) -> Self {
+        let issuer = tframe_tls::Issuer::new(tframe_tls::KeyType::P256);
         let engines = [0, 1].map(|side| {
             let seed = side as u64 + 1;
             let mut config = Config::new(side.to_string(), get_address(side), seed, seed);
             (config.dial_ports, config.has_separate_link) = (vec![40_000], true);
-            config.test_secrets = is_sealed.then(|| Arc::new(HelloSecrets) as _);
+            config.authenticator =
+                is_sealed.then(|| issuer.create_fleet_authenticator(Default::default()) as _);
             Engine::create_group(config, 0).remove(0)
         });
         Self {

@@ -5,17 +5,10 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 
+use crate::authentication::Authenticator;
 use crate::collections::BufferPool;
 use crate::congestion::{Link, Tuning};
 use crate::limits::Limits;
-use crate::wire::cipher::PathSecrets;
-
-/// Stands in for a key exchange in tests and simulations. It authenticates nobody.
-#[doc(hidden)]
-pub trait TestSecrets: std::fmt::Debug + Send + Sync {
-    /// Returns the secrets of the connection whose hellos had these keys. Both sides call it.
-    fn derive_secrets(&self, initiator_key: u64, responder_key: u64) -> PathSecrets;
-}
 
 /// Settings of one endpoint, shared by its engines.
 #[derive(Clone, Debug)]
@@ -87,11 +80,8 @@ pub struct Config {
     pub limits: Limits,
     /// Congestion-control parameters, for experiments.
     pub tuning: Tuning,
-    /// Seals every record after the hellos, and every tagged segment. All peers need the same value.
-    /// It is off, and the library never sets it, because secrets without a key exchange protect
-    /// nothing. Set it to test or measure sealing. See `journal/sealed-records.md`.
-    #[doc(hidden)]
-    pub test_secrets: Option<Arc<dyn TestSecrets>>,
+    /// The endpoint's credentials. Without them every path is plaintext, and any peer may take any name.
+    pub authenticator: Option<Arc<dyn Authenticator>>,
 }
 
 impl Config {
@@ -137,7 +127,7 @@ impl Config {
             allowed_subnets: Vec::new(),
             limits: Limits::default(),
             tuning: Tuning::default(),
-            test_secrets: None,
+            authenticator: None,
         }
     }
 }

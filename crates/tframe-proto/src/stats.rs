@@ -50,6 +50,8 @@ define_counters! {
     failed_backpressure,
     /// Sends that failed because the message or its reply exceeded a size limit.
     failed_too_large,
+    /// Sends that failed because one side did not accept the other's credentials.
+    failed_unauthenticated,
     /// Sends that failed for another reason.
     failed_other,
     /// Packets given to the device; a burst counts once.
@@ -124,6 +126,8 @@ define_counters! {
     dropped_handshake,
     /// Handshakes with a peer that shares no protocol version.
     dropped_version_mismatch,
+    /// Handshakes in which one side did not accept the other's credentials.
+    dropped_unauthenticated,
 }
 
 impl Counters {
@@ -134,6 +138,7 @@ impl Counters {
             FailureReason::PeerRestarted => &mut self.failed_peer_restarted,
             FailureReason::Backpressure => &mut self.failed_backpressure,
             FailureReason::TooLarge => &mut self.failed_too_large,
+            FailureReason::Unauthenticated => &mut self.failed_unauthenticated,
             _ => &mut self.failed_other,
         } += 1;
     }
@@ -217,6 +222,10 @@ pub struct Status {
     pub framed_sessions: usize,
     /// Peers on kernel TCP.
     pub fallback_sessions: usize,
+    /// Peers on a path without TLS.
+    pub plaintext_sessions: usize,
+    /// The peer's address and the cause of the last handshake that counts in `dropped_unauthenticated`.
+    pub last_authentication_failure: Option<String>,
     /// Short messages and calls without an outcome.
     pub queued_short_messages: usize,
     /// Bytes of long messages without an outcome.

@@ -1,140 +1,26 @@
 //! Loading and checking an endpoint's certificate, private key and trust roots.
 
 use std::fmt;
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::NoServerSessionStorage;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate};
+use rustls::sign::{CertifiedKey, SigningKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tframe_proto::CipherSuite;
-use zeroize::Zeroizing;
 
 use crate::certificate::{CertificateError, PeerCertificate};
+use crate::pem::{CredentialError, PemSources};
 use crate::principal::Principal;
 use crate::trust::Trust;
 
 /// Keeps a certificate's other services from completing a tframe exchange, and the reverse.
 pub(crate) const ALPN_PROTOCOL: &[u8] = b"tframe";
-const MAX_PEM_BYTES: usize = 1 << 20;
 /// Leaves room for the rest of a flight within the exchange's limit.
 const MAX_CHAIN_BYTES: usize = 12 << 10;
-
-/// A file or a value that cannot serve as a credential. It never quotes the contents.
-#[derive(Debug, thiserror::Error)]
-#[error("{origin}: {cause}")]
-pub struct CredentialError {
-    origin: String,
-    cause: String,
-}
-
-impl CredentialError {
-    fn new(origin: &str, cause: impl ToString) -> Self {
-        let (origin, cause) = (origin.into(), cause.to_string());
-        Self { origin, cause }
-    }
-}
-
-/// The paths of three PEM files. One file may serve for several.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CredentialFiles {
-    /// The endpoint's certificate, followed by its intermediate certificates.
-    pub certificate: PathBuf,
-    /// Its unencrypted private key: PKCS #8, SEC 1 or PKCS #1.
-    pub private_key: PathBuf,
-    /// The certificates of the authorities that may issue a peer's, and this endpoint's.
-    pub trust_roots: PathBuf,
-}
-
-/// PEM text, which is zeroized when it is dropped.
-pub struct PemSource {
-    origin: String,
-    text: Zeroizing<Vec<u8>>,
-}
-
-impl PemSource {
-    /// Errors name `origin` as the source of `text`.
-    pub fn new(origin: String, text: Vec<u8>) -> Self {
-        let text = Zeroizing::new(text);
-        Self { origin, text }
-    }
-
-    fn read_file(setting: &str, path: &Path) -> Result<Self, CredentialError> {
-        // With enough capacity, reading leaves no copy of a key behind.
-        let text = Vec::with_capacity(MAX_PEM_BYTES + 1);
-        let mut source = Self::new(format!("{setting} {path:?}"), text);
-        File::open(path)
-            .and_then(|file| {
-                file.take(MAX_PEM_BYTES as u64 + 1)
-                    .read_to_end(&mut source.text)
-            })
-            .map_err(|error| source.build_error(error))?;
-        Ok(source)
-    }
-
-    fn build_error(&self, cause: impl ToString) -> CredentialError {
-        CredentialError::new(&self.origin, cause)
-    }
-
-    /// Returns one or more sections of type `T`, and otherwise an error that says `absence`.
-    fn parse_sections<T: PemObject>(&self, absence: &str) -> Result<Vec<T>, CredentialError> {
-        if self.text.len() > MAX_PEM_BYTES {
-            return Err(self.build_error(format!("it is larger than {MAX_PEM_BYTES} bytes")));
-        }
-        // The parser's own messages quote the text.
-        let cause = match T::pem_slice_iter(&self.text).collect::<Result<Vec<T>, _>>() {
-            Ok(sections) if sections.is_empty() => absence,
-            Ok(sections) => return Ok(sections),
-            Err(pem::Error::MissingSectionEnd { .. }) => {
-                "a PEM section has no END line; the file may be partly written"
-            }
-            Err(_) => "a PEM section is malformed",
-        };
-        Err(self.build_error(cause))
-    }
-
-    fn parse_certificates(&self) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
-        self.parse_sections("it has no PEM section of type CERTIFICATE")
-    }
-}
-
-impl fmt::Debug for PemSource {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (formatter
-            .debug_struct("PemSource")
-            .field("origin", &self.origin))
-        .finish_non_exhaustive()
-    }
-}
-
-/// The contents of [`CredentialFiles`].
-#[derive(Debug)]
-pub struct PemSources {
-    /// See [`CredentialFiles::certificate`].
-    pub certificate: PemSource,
-    /// See [`CredentialFiles::private_key`].
-    pub private_key: PemSource,
-    /// See [`CredentialFiles::trust_roots`].
-    pub trust_roots: PemSource,
-}
-
-impl CredentialFiles {
-    /// Reads the files without parsing them.
-    pub fn read_sources(&self) -> Result<PemSources, CredentialError> {
-        Ok(PemSources {
-            certificate: PemSource::read_file("certificate", &self.certificate)?,
-            private_key: PemSource::read_file("private_key", &self.private_key)?,
-            trust_roots: PemSource::read_file("trust_roots", &self.trust_roots)?,
-        })
-    }
-}
 
 impl PemSources {
     fn parse_roots(&self) -> Result<RootCertStore, CredentialError> {
@@ -147,35 +33,33 @@ impl PemSources {
         Ok(roots)
     }
 
-    fn parse_chain(&self) -> Result<Arc<[CertificateDer<'static>]>, CredentialError> {
-        let chain = self.certificate.parse_certificates()?;
+    /// Returns the chain with the certificate of `key` first, wherever a combined file has it.
+    fn parse_chain(
+        &self,
+        key: Option<&dyn SigningKey>,
+    ) -> Result<Arc<[CertificateDer<'static>]>, CredentialError> {
+        let mut chain = self.certificate.parse_certificates()?;
         let length: usize = chain.iter().map(|certificate| certificate.len()).sum();
         if length > MAX_CHAIN_BYTES {
             let cause = format!("the chain has {length} bytes, and the limit is {MAX_CHAIN_BYTES}");
             return Err(self.certificate.build_error(cause));
         }
+        let public_key = key.and_then(|key| key.public_key());
+        let leaf_index = chain.iter().position(|certificate| {
+            (ParsedCertificate::try_from(certificate).ok())
+                .is_some_and(|parsed| Some(parsed.subject_public_key_info()) == public_key)
+        });
+        chain[..=leaf_index.unwrap_or(0)].rotate_right(1);
         Ok(chain.into())
     }
 
-    fn parse_key(
-        &self,
-        chain: &[CertificateDer<'static>],
-        provider: &CryptoProvider,
-    ) -> Result<CertifiedKey, CredentialError> {
-        let absence = "it has no PEM section with an unencrypted private key";
-        let keys = self.private_key.parse_sections::<PrivateKeyDer>(absence)?;
-        let [key] = <[_; 1]>::try_from(keys).map_err(|keys| {
-            let cause = format!("it has {} private keys, but may have only one", keys.len());
-            self.private_key.build_error(cause)
-        })?;
-        CertifiedKey::from_der(chain.to_vec(), key, provider).map_err(|error| {
-            self.private_key.build_error(match error {
-                rustls::Error::InconsistentKeys(_) => {
-                    format!("it is not the key of {}", self.certificate.origin)
-                }
-                _ => "it is not a valid ECDSA, Ed25519 or RSA key of a supported size".into(),
-            })
-        })
+    fn load_key(&self, provider: &CryptoProvider) -> Result<Arc<dyn SigningKey>, CredentialError> {
+        let cause = "it is not a valid ECDSA, Ed25519 or RSA key; ECDSA needs the named curve P-256, \
+                     P-384 or P-521, and RSA 2048 to 8192 bits";
+        (provider
+            .key_provider
+            .load_private_key(self.private_key.parse_key()?))
+        .map_err(|_| self.private_key.build_error(cause))
     }
 }
 
@@ -189,15 +73,6 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Reads `files`, and continues as [`from_pem`](Self::from_pem).
-    pub fn load(
-        files: &CredentialFiles,
-        min_suite: CipherSuite,
-        clock: Arc<dyn TimeProvider>,
-    ) -> Result<Self, CredentialError> {
-        Self::from_pem(&files.read_sources()?, min_suite, clock)
-    }
-
     /// Returns credentials with which an endpoint can authenticate itself to itself: the key is the
     /// certificate's, and the chain names a principal and is valid now, in both roles, under the roots.
     ///
@@ -209,18 +84,25 @@ impl Credentials {
         clock: Arc<dyn TimeProvider>,
     ) -> Result<Self, CredentialError> {
         let provider = create_provider(min_suite);
-        let (chain, roots) = (sources.parse_chain()?, sources.parse_roots()?);
+        let key = sources.load_key(&provider);
+        let (chain, roots) = (
+            sources.parse_chain(key.as_deref().ok())?,
+            sources.parse_roots()?,
+        );
         let trust = Arc::new(Trust::new(roots, &provider));
         let now = read_time(&*clock);
         let own_certificate = (trust.verify_chain(chain.clone(), true, now))
             .and_then(|_| trust.verify_chain(chain.clone(), false, now))
             .map_err(|error| {
-                let roots = &sources.trust_roots.origin;
+                let roots = sources.trust_roots.get_origin();
                 (sources.certificate).build_error(format!("{error} (verified with {roots})"))
             })?;
-        let key = Arc::new(SingleCertAndKey::from(
-            sources.parse_key(&chain, &provider)?,
-        ));
+        let key = CertifiedKey::new(chain.to_vec(), key?);
+        key.keys_match().map_err(|_| {
+            let certificate = sources.certificate.get_origin();
+            (sources.private_key).build_error(format!("it is not the key of {certificate}"))
+        })?;
+        let key = Arc::new(SingleCertAndKey::from(key));
 
         let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])

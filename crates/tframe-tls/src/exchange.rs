@@ -40,13 +40,11 @@ impl From<rustls::Error> for ExchangeError {
     }
 }
 
-/// The result of an exchange.
-#[derive(Debug)]
-pub struct Authentication {
-    /// Who holds the other end of the connection.
-    pub peer: PeerCertificate,
-    /// Only this peer has them too.
-    pub secrets: PathSecrets,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Handshaking,
+    Authenticated,
+    Exported,
 }
 
 /// The initiator is the TLS client. Each side passes the peer's bytes to
@@ -66,8 +64,8 @@ pub struct Exchange {
     /// Precedes rustls's verification of the peer's chain.
     started_at: UnixTime,
     input_length: usize,
-    /// Whether the secrets have been exported, or the error that has ended the exchange.
-    state: Result<bool, ExchangeError>,
+    /// An error has ended the exchange.
+    state: Result<Stage, ExchangeError>,
 }
 
 impl Exchange {
@@ -87,25 +85,48 @@ impl Exchange {
             connection,
             started_at: credentials.read_clock(),
             input_length: 0,
-            state: Ok(false),
+            state: Ok(Stage::Handshaking),
         })
     }
 
-    /// Processes the peer's next bytes, however they are split. Returns the authentication exactly
-    /// once, because a second copy of its secrets would repeat nonces.
+    /// Processes the peer's next bytes, however they are split. Returns the peer's certificate once.
     ///
     /// An error is final, and may leave an alert for the peer in the output.
-    pub fn handle_input(&mut self, bytes: &[u8]) -> Result<Option<Authentication>, ExchangeError> {
-        let was_authenticated = self.state.clone()?;
+    pub fn handle_input(&mut self, bytes: &[u8]) -> Result<Option<PeerCertificate>, ExchangeError> {
+        let stage = self.state.clone()?;
         let result = self.process_bytes(bytes).and_then(|()| {
-            let is_due = !was_authenticated && !self.connection.is_handshaking();
+            let is_due = stage == Stage::Handshaking && !self.connection.is_handshaking();
             is_due.then(|| self.authenticate_peer()).transpose()
         });
         self.state = match &result {
-            Ok(authentication) => Ok(was_authenticated || authentication.is_some()),
+            Ok(Some(_)) => Ok(Stage::Authenticated),
+            Ok(None) => Ok(stage),
             Err(error) => Err(error.clone()),
         };
         result
+    }
+
+    /// Returns secrets that only the authenticated peer has too, if it passes the same `context`. A
+    /// second call fails, because two copies would repeat nonces.
+    pub fn export_secrets(&mut self, context: &[u8]) -> Result<PathSecrets, ExchangeError> {
+        if self.state.clone()? != Stage::Authenticated {
+            return Err(rustls::Error::HandshakeNotComplete.into());
+        }
+        self.state = Ok(Stage::Exported);
+        let suite = match self
+            .connection
+            .negotiated_cipher_suite()
+            .map(|suite| suite.suite())
+        {
+            Some(rustls::CipherSuite::TLS13_AES_128_GCM_SHA256) => CipherSuite::Aes128Gcm,
+            _ => CipherSuite::Aes256Gcm,
+        };
+        PathSecrets::export_with(suite, |bytes| {
+            let label = PathSecrets::EXPORTER_LABEL;
+            self.connection
+                .export_keying_material(bytes, label, Some(context))?;
+            Ok(())
+        })
     }
 
     /// Returns the bytes to send to the peer, which may be none.
@@ -133,7 +154,7 @@ impl Exchange {
         Ok(())
     }
 
-    fn authenticate_peer(&self) -> Result<Authentication, ExchangeError> {
+    fn authenticate_peer(&self) -> Result<PeerCertificate, ExchangeError> {
         let connection = &self.connection;
         // rustls completes a handshake in which either side omits ALPN.
         if connection.alpn_protocol() != Some(ALPN_PROTOCOL) {
@@ -142,20 +163,10 @@ impl Exchange {
         let chain =
             (connection.peer_certificates()).ok_or(rustls::Error::NoCertificatesPresented)?;
         let is_peer_initiator = matches!(connection, Connection::Server(_));
-        let peer = PeerCertificate::read_chain(chain.into(), is_peer_initiator, self.started_at)?;
-        let suite = match connection
-            .negotiated_cipher_suite()
-            .map(|suite| suite.suite())
-        {
-            Some(rustls::CipherSuite::TLS13_AES_128_GCM_SHA256) => CipherSuite::Aes128Gcm,
-            _ => CipherSuite::Aes256Gcm,
-        };
-        let secrets = PathSecrets::export_with(suite, |bytes| {
-            let label = PathSecrets::EXPORTER_LABEL;
-            connection
-                .export_keying_material(bytes, label, None)
-                .map(drop)
-        })?;
-        Ok(Authentication { peer, secrets })
+        Ok(PeerCertificate::read_chain(
+            chain.into(),
+            is_peer_initiator,
+            self.started_at,
+        )?)
     }
 }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::principal::{INSTANCE_SEPARATOR, Principal};
 
 /// How an endpoint with credentials treats a peer that has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Mode {
     /// It refuses the peer.
@@ -18,29 +18,6 @@ pub enum Mode {
     /// It uses plaintext, for the duration of a rollout. Between two such endpoints, a party on the
     /// path can hide the credentials of both.
     Permissive,
-}
-
-/// What one side does with a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Protection {
-    /// No authentication and no encryption.
-    Plaintext,
-    /// An exchange, whose failure never leads to plaintext.
-    Tls,
-    /// No hello is sent or admitted.
-    Refused,
-}
-
-impl Protection {
-    /// Decides from this side's `mode`, which is `None` without credentials, and from the peer's
-    /// unauthenticated offer.
-    pub fn select(mode: Option<Mode>, has_peer_credentials: bool) -> Self {
-        match (mode, has_peer_credentials) {
-            (Some(_), true) => Self::Tls,
-            (Some(Mode::Required), false) => Self::Refused,
-            (None | Some(Mode::Permissive), _) => Self::Plaintext,
-        }
-    }
 }
 
 /// What authenticated peers may do. By default, every principal under the trust roots may connect,

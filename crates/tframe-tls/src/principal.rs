@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use rustls::pki_types::DnsName;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// A principal must be usable as an endpoint's name.
 const MAX_BYTES: usize = 255;
@@ -88,6 +88,12 @@ impl TryFrom<String> for Principal {
 
     fn try_from(text: String) -> Result<Self, PrincipalError> {
         text.parse()
+    }
+}
+
+impl Serialize for Principal {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.0)
     }
 }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tframe_io::ring::Side;
 use tframe_io::{DeviceInfo, DeviceKind, Ports};
 use tframe_proto::{Engine, Link, Nanos};
+use tframe_tls::{Reloader, Watcher};
 
 use crate::attached::AttachedPoller;
 use crate::buffers::{BUFFER_POOL, PoolThread};
@@ -19,6 +20,7 @@ use crate::poller::signal::Signal;
 use crate::poller::streams::{Streams, TransferQueue};
 use crate::poller::{EmbeddedPoller, PollerKind};
 use crate::supersession::check_name;
+use crate::tls::{load_credentials, start_watcher};
 use crate::{Config, ConfigError, DeviceChoice, EndpointInfo, Monitor, Poller, read_clock};
 
 pub(crate) const DIAL_PORT_COUNT: usize = tframe_proto::Config::DIAL_PORT_COUNT;
@@ -30,6 +32,9 @@ pub enum BindError {
     /// A setting is invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// A file of the `[tls]` table is missing, malformed, or does not match the others.
+    #[error(transparent)]
+    Credentials(#[from] tframe_tls::CredentialError),
     /// The address could not be parsed or resolved.
     #[error("cannot resolve the address to bind: {0}; give IP:PORT or HOST:PORT")]
     Resolve(io::Error),
@@ -129,6 +134,7 @@ const VIRTUAL_LINK_BURST_NS: u64 = 50_000;
 pub(crate) struct Resources {
     pub(crate) config: Config,
     pub(crate) monitor: Monitor,
+    pub(crate) watcher: Option<Arc<Watcher>>,
     _metrics_server: Option<MetricsServer>,
     _link: Arc<Link>,
     _pool_thread: Option<PoolThread>,
@@ -429,7 +435,8 @@ pub(crate) fn create_pollers(
     attachment: Attachment,
     config: &Config,
 ) -> Result<Vec<Poller>, BindError> {
-    let pollers = create_embedded_pollers(attachment, config, None)?.into_iter();
+    let pollers =
+        create_embedded_pollers(attachment, config, None, load_credentials(config)?)?.into_iter();
     Ok(pollers.map(PollerKind::Embedded).map(Poller).collect())
 }
 
@@ -437,6 +444,7 @@ pub(crate) fn create_embedded_pollers(
     attachment: Attachment,
     config: &Config,
     history: Option<ProcessHistory>,
+    credentials: Option<Reloader>,
 ) -> Result<Vec<EmbeddedPoller>, BindError> {
     let address = attachment.address;
     let metrics_listener = config
@@ -448,6 +456,7 @@ pub(crate) fn create_embedded_pollers(
     }
     // In the daemon, the thread would keep the first client's network namespace alive.
     let pool_thread = history.is_none().then(PoolThread::start);
+    let watcher = start_watcher(credentials)?;
     let history = history.map_or_else(ProcessHistory::new, Ok)?;
     let incarnation = tframe_proto::derive_incarnation(history.key, history.attach_count);
     let info = EndpointInfo {
@@ -492,6 +501,8 @@ pub(crate) fn create_embedded_pollers(
         ecn: config.ecn,
         tags: config.tags,
         allowed_subnets: config.allowed_subnets.clone(),
+        authenticator: (watcher.as_ref())
+            .map(|watcher| watcher.get_reloader().get_authenticator().clone() as _),
         limits: config.limits.clone(),
         tuning: tframe_proto::Tuning {
             burst_ns: config.tuning.burst_ns.max(attachment.min_burst_ns),
@@ -510,13 +521,14 @@ pub(crate) fn create_embedded_pollers(
         .map_err(BindError::System)?;
     let transfer_queues: Arc<[TransferQueue]> =
         signals.iter().cloned().map(TransferQueue::new).collect();
-    let monitor = Monitor::new(info, signals.clone(), None);
+    let monitor = Monitor::new(info, signals.clone(), None, watcher.as_ref());
     let metrics_server =
         metrics_listener.map(|(listener, _)| MetricsServer::start(listener, monitor.clone()));
     let resources = Arc::new(Resources {
         config: config.clone(),
         monitor,
         _metrics_server: metrics_server.transpose().map_err(BindError::System)?,
+        watcher,
         _link: attachment.link,
         _pool_thread: pool_thread.transpose().map_err(BindError::System)?,
     });

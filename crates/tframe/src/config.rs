@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use tframe_proto::{Limits, Tuning};
+use tframe_tls::TlsConfig;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 pub(crate) const DEFAULT_SPIN_US: u64 = 200;
@@ -114,6 +115,9 @@ pub struct Config {
     pub tags: bool,
     /// Subnets that peers may be in. Empty allows all.
     pub allowed_subnets: Vec<IpNet>,
+    /// Mutual TLS. Without it, payloads travel in clear text and any peer may take any name. In a file,
+    /// its relative paths start at that file's directory. See `docs/security.md`.
+    pub tls: Option<TlsConfig>,
     /// Where to serve `/metrics` and `/status` over HTTP. By default nothing is served.
     pub metrics_address: Option<SocketAddr>,
     /// Drop all capabilities of the binding thread, and so of the threads that it starts later,
@@ -172,6 +176,7 @@ impl Default for Config {
             ecn: true,
             tags: true,
             allowed_subnets: Vec::new(),
+            tls: None,
             metrics_address: None,
             drop_capabilities: false,
             limits: Limits::default(),
@@ -208,12 +213,16 @@ impl Config {
     /// Reads and validates a TOML file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
-        read_text(path)
+        let mut config = read_text(path)
             .and_then(|text| Self::parse(&text))
             .map_err(|error| ConfigError::File {
                 path: path.into(),
                 error: error.into(),
-            })
+            })?;
+        if let Some((tls, directory)) = config.tls.as_mut().zip(path.parent()) {
+            tls.resolve_paths(directory);
+        }
+        Ok(config)
     }
 
     /// Parses and validates TOML text.

@@ -10,12 +10,13 @@ use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashSet;
 use tframe_io::DeviceCounters;
 use tframe_proto::{Engine, Nanos, SendError};
+use tframe_tls::Watcher;
 
 use crate::attached::fetch_client_status;
 use crate::clock::get_deadline;
 use crate::poller::signal::{self, Signal};
 use crate::status::format_incarnation;
-use crate::{EndpointStatus, EngineStatus, PeerStatus, SlowMessage, read_clock};
+use crate::{EndpointStatus, EngineStatus, PeerStatus, SlowMessage, TlsStatus, read_clock};
 
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -71,6 +72,8 @@ impl Snapshot {
                 peer_count: status.peer_count,
                 framed_sessions: status.framed_sessions,
                 fallback_sessions: status.fallback_sessions,
+                plaintext_sessions: status.plaintext_sessions,
+                last_authentication_failure: status.last_authentication_failure,
                 queued_short_messages: status.queued_short_messages,
                 queued_long_bytes: status.queued_long_bytes,
             },
@@ -106,6 +109,7 @@ struct Shared {
     infos: InfoList,
     /// The socket of the daemon that has the engine.
     daemon: Option<PathBuf>,
+    watcher: std::sync::Weak<Watcher>,
     start_time: Nanos,
     signals: Vec<Arc<Signal>>,
     snapshots: Mutex<Vec<Arc<Snapshot>>>,
@@ -136,10 +140,12 @@ impl Monitor {
         info: EndpointInfo,
         signals: Vec<Arc<Signal>>,
         daemon: Option<PathBuf>,
+        watcher: Option<&Arc<Watcher>>,
     ) -> Self {
         let shared = Arc::new(Shared {
             infos: InfoList::new(info),
             daemon,
+            watcher: watcher.map(Arc::downgrade).unwrap_or_default(),
             start_time: read_clock(),
             snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
             signals,
@@ -214,6 +220,8 @@ impl Monitor {
     pub fn get_status(&self) -> EndpointStatus {
         let mut status = self.collect_snapshots();
         status.is_superseded |= self.is_superseded();
+        status.tls =
+            (self.0.watcher.upgrade()).map(|watcher| TlsStatus::new(watcher.get_reloader()));
         if let Some(engine) = status.engines.first_mut()
             && let Some(count) = engine.counters.get_mut("messages_refused")
         {
@@ -254,6 +262,7 @@ impl Monitor {
             device: info.device.clone(),
             uptime_ns: now - self.0.start_time,
             is_superseded: false,
+            tls: None,
             engines: Vec::new(),
             peers: Vec::new(),
             slow_messages: Vec::new(),

@@ -23,6 +23,9 @@ pub struct EndpointStatus {
     /// Whether the endpoint has stopped, because a peer knows a later process of its name.
     #[serde(default)]
     pub is_superseded: bool,
+    /// `None` without a `[tls]` table.
+    #[serde(default)]
+    pub tls: Option<crate::TlsStatus>,
     /// One entry per engine.
     pub engines: Vec<EngineStatus>,
     /// One entry per peer.
@@ -78,6 +81,12 @@ pub struct EngineStatus {
     pub framed_sessions: usize,
     /// Peers on kernel TCP.
     pub fallback_sessions: usize,
+    /// Peers on a path without TLS. A rollout is complete when no endpoint has one.
+    #[serde(default)]
+    pub plaintext_sessions: usize,
+    /// The peer's address and the cause of the last handshake that counts in `dropped_unauthenticated`.
+    #[serde(default)]
+    pub last_authentication_failure: Option<String>,
     /// Short messages and calls without an outcome.
     pub queued_short_messages: usize,
     /// Bytes of long messages without an outcome.
@@ -111,6 +120,9 @@ pub struct PeerStatus {
     pub name: Option<String>,
     /// The peer's incarnation, as 16 hexadecimal digits.
     pub incarnation: Option<String>,
+    /// What the peer's certificate proves; `None` if its paths are plaintext.
+    #[serde(default)]
+    pub principal: Option<String>,
     /// Remote address of the path, or else the address being dialled.
     pub address: Option<SocketAddr>,
     /// Index of the engine that owns the peer.
@@ -141,6 +153,7 @@ impl PeerStatus {
         Self {
             name: identity.map(|identity| identity.name.clone()),
             incarnation: identity.map(|identity| format_incarnation(identity.incarnation)),
+            principal: identity.and_then(|identity| identity.principal.clone()),
             address: peer.address,
             engine,
             path: peer.path.map(|path| path.as_str().into()),

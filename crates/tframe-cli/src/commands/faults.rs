@@ -77,8 +77,8 @@ fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
     if options.no_operation_mix {
         command += " --no-operation-mix";
     }
-    if options.sealed {
-        command += " --sealed";
+    if options.tls {
+        command += " --tls";
     }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");
@@ -133,7 +133,7 @@ pub fn run(args: Args) -> Result<()> {
         "{} seeds, {} faults; {} messages accepted, {} delivered, {} failed",
         args.count, sums.fault_count, sums.accepted_count, sums.delivered_count, sums.failed_count
     )?;
-    if args.options.sealed {
+    if args.options.tls {
         writeln!(output, "{} nonces audited", sums.sealed_count)?;
     }
     ensure!(

@@ -33,6 +33,7 @@ pub(super) struct HostConfig {
     pub rings: Vec<PathBuf>,
     pub has_daemon: bool,
     pub dpdk: Option<tframe::DpdkConfig>,
+    pub tls: Option<tframe::TlsConfig>,
     /// Each kind of traffic has its own transport, port and threads.
     pub traffic: Vec<Traffic>,
     /// The CPU of each load loop of the traffic under test. Empty if they are not pinned.

@@ -54,6 +54,10 @@ pub(super) fn plan_threads(
             || (options.transport, attachment) == (TransportKind::Framed, Attachment::Tap),
         "--daemon needs --transport framed and --attach tap"
     );
+    ensure!(
+        !options.run.tls || options.transport == TransportKind::Framed,
+        "--tls needs --transport framed; quic is always encrypted, and the TCP baselines never are"
+    );
     // Under Zipf(1.0) the busiest peer has this share of the traffic, and one core serves a peer.
     let peer_share = 1.0 / (1..host_count).map(|rank| 1.0 / rank as f64).sum::<f64>();
     let is_per_core = options.daemon

@@ -5,13 +5,14 @@
 //! test for hundreds of socket filters per packet.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use tframe_io::{Device, get_time};
 use tframe_proto::{
-    Config, Engine, Event, Handler, LEASE_NS, MessageKind, MessageView, Nanos, SendError,
-    SendOptions,
+    Authenticator, Config, Engine, Event, Handler, LEASE_NS, MessageKind, MessageView, Nanos,
+    SendError, SendOptions,
 };
 
 use super::peer_streams::{Acceptor, PeerStreams};
@@ -79,6 +80,7 @@ pub(super) struct EnginePeers {
     acceptor: Acceptor,
     reply_format: ReplyFormat,
     has_separate_link: bool,
+    authenticator: Option<Arc<dyn Authenticator>>,
     addresses: Vec<SocketAddr>,
     /// By peer index. An engine is created when the host connects to it.
     peers: Vec<Option<Peer>>,
@@ -90,11 +92,17 @@ pub(super) struct EnginePeers {
 }
 
 impl EnginePeers {
-    pub(super) fn new(device: Box<dyn Device>, acceptor: Acceptor, trial: &Trial) -> Self {
+    pub(super) fn new(
+        device: Box<dyn Device>,
+        acceptor: Acceptor,
+        trial: &Trial,
+        authenticator: Option<Arc<dyn Authenticator>>,
+    ) -> Self {
         let indexes = 0..trial.options.peers;
         Self {
             device,
             acceptor,
+            authenticator,
             reply_format: ReplyFormat::for_sizes(trial.options.size),
             has_separate_link: trial.ring.is_some() && trial.nic_cpus.is_empty(),
             addresses: indexes
@@ -143,7 +151,13 @@ impl EnginePeers {
             let peer = self.peers[index].get_or_insert_with(|| {
                 self.deadline_indexes[index] = self.deadlines.len();
                 self.deadlines.push((index, Nanos::MAX));
-                create_peer(index, connection.local, self.has_separate_link, now)
+                create_peer(
+                    index,
+                    connection.local,
+                    self.has_separate_link,
+                    self.authenticator.clone(),
+                    now,
+                )
             });
             peer.streams
                 .add_connection(now, &mut peer.engine, connection);
@@ -168,9 +182,16 @@ impl EnginePeers {
     }
 }
 
-fn create_peer(index: usize, address: SocketAddr, has_separate_link: bool, now: Nanos) -> Peer {
+fn create_peer(
+    index: usize,
+    address: SocketAddr,
+    has_separate_link: bool,
+    authenticator: Option<Arc<dyn Authenticator>>,
+    now: Nanos,
+) -> Peer {
     let config = Config {
         has_separate_link,
+        authenticator,
         dial_ports: vec![address.port() + 1],
         ..Config::new(
             index.to_string(),

@@ -192,6 +192,7 @@ impl<'a> Host<'a> {
         let daemon_config = tframe::Config {
             engines: config.core_count,
             cores: daemon_cpus.into(),
+            tls: None,
             ..config.framed.clone()
         };
         let socket_path = self

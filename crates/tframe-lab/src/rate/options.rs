@@ -160,6 +160,10 @@ pub struct RateOptions {
     /// Force the framed transport onto its kernel TCP fallback
     #[arg(long, conflicts_with = "device")]
     pub fallback: bool,
+    /// Generate certificates, and require mutual TLS of the framed transport; the framed baseline is plaintext
+    #[arg(long)]
+    #[serde(default)]
+    pub tls: bool,
     /// Divide the peers among this many endpoints, attached to a daemon that has --cores threads
     #[arg(long, value_name = "N", conflicts_with = "fallback", value_parser = value_parser!(u32).range(1..=64))]
     pub daemon_clients: Option<u32>,
@@ -197,8 +201,8 @@ impl RateOptions {
             "--direct needs --interface blocking or tokio, and --cores 1"
         );
         ensure!(
-            self.transport == TransportKind::Framed || !self.has_library_options(),
-            "--interface, --daemon-clients and --fallback apply to the framed transport; remove them or --transport {}",
+            self.transport == TransportKind::Framed || !(self.has_library_options() || self.tls),
+            "--interface, --daemon-clients, --fallback and --tls apply to the framed transport; remove them or --transport {}",
             self.transport.as_str()
         );
         ensure!(
@@ -235,18 +239,20 @@ impl RateOptions {
 
     /// Lists the baselines that differ from the main trial.
     pub(super) fn list_baselines(&self) -> impl Iterator<Item = Subject> {
-        let differs =
-            |subject: &Subject| *subject != self.transport.into() || self.has_library_options();
+        let differs = |subject: &Subject| {
+            *subject != self.transport.into() || self.has_library_options() || self.tls
+        };
         self.baselines.iter().copied().filter(differs)
     }
 
-    /// Returns the options of the baselines, which use the poll API without fallback.
+    /// Returns the options of the baselines, which use the poll API without fallback or TLS.
     pub(super) fn derive_baseline_options(&self) -> Self {
         Self {
             interface: Interface::Poll,
             direct: false,
             role: HostRole::Caller,
             fallback: false,
+            tls: false,
             daemon_clients: None,
             ..self.clone()
         }

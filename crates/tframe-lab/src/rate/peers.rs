@@ -83,10 +83,18 @@ fn open_groups(trial: &Trial) -> Result<Vec<Box<dyn PeerGroup>>> {
         Some(_) if trial.uses_device() => {
             crate::namespace::add_local_route(PEER_SUBNET.into(), PEER_PREFIX_LENGTH)?;
             let acceptors = Acceptor::create_group(trial.get_peer_address(0).port(), thread_count)?;
+            let authenticator = crate::credentials::load_authenticator(trial.tls.as_ref())?;
             devices()?
                 .into_iter()
                 .zip(acceptors)
-                .map(|(device, acceptor)| Box::new(EnginePeers::new(device, acceptor, trial)) as _)
+                .map(|(device, acceptor)| {
+                    Box::new(EnginePeers::new(
+                        device,
+                        acceptor,
+                        trial,
+                        authenticator.clone(),
+                    )) as _
+                })
                 .collect()
         }
         Some(kind) => {

@@ -47,6 +47,7 @@ pub(super) struct Trial {
     /// The link to the peers, from the host or from its emulated NIC.
     pub ring: Option<PathBuf>,
     pub dpdk: Option<tframe::DpdkConfig>,
+    pub tls: Option<tframe::TlsConfig>,
 }
 
 impl Trial {
@@ -84,6 +85,7 @@ impl Trial {
             shares_cpus: peer_threads > spare_cpus,
             ring: None,
             dpdk: None,
+            tls: None,
         })
     }
 
@@ -134,6 +136,7 @@ impl Trial {
                 device,
                 dpdk: self.dpdk.clone().unwrap_or_default(),
                 tcp_only: self.options.fallback,
+                tls: self.tls.clone(),
                 ..Default::default()
             },
             ..TransportConfig::new(kind, address)

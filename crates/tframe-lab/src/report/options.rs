@@ -63,6 +63,10 @@ pub struct RunOptions {
     /// Open flows on demand instead of before time 0
     #[arg(long)]
     pub cold: bool,
+    /// Generate certificates, and require mutual TLS of the framed transport
+    #[arg(long)]
+    #[serde(default)]
+    pub tls: bool,
     /// Print one JSON object instead of a table
     #[arg(long)]
     pub json: bool,

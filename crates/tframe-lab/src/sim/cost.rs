@@ -53,6 +53,8 @@ pub struct CostTable {
     pub stream_call_ns: u64,
     /// Delay until a core sees work that another core has handed to it. Neither is busy for it.
     pub handoff_ns: u64,
+    /// One side of a TLS handshake, charged when its path opens.
+    pub handshake_ns: u64,
 }
 
 impl CostTable {
@@ -74,6 +76,7 @@ impl CostTable {
             kilobyte_ns: 70,
             stream_call_ns: 7000,
             handoff_ns: 300,
+            handshake_ns: 0,
         };
         let add_kernel = |transmit_packet_ns, receive_packet_ns| Self {
             transmit_packet_ns,
@@ -100,6 +103,17 @@ impl CostTable {
         }
     }
 
+    /// Adds the costs of AES-128-GCM with VAES, less those of the checksums that it replaces.
+    pub(super) fn add_tls_costs(mut self) -> Self {
+        if self.device != Device::Free {
+            self.transmit_packet_ns += 130;
+            self.receive_packet_ns += 130;
+            self.kilobyte_ns += 85;
+            self.handshake_ns += 380_000;
+        }
+        self
+    }
+
     pub(super) fn scale_costs(mut self, factor: f64) -> Self {
         let Self {
             device: _,
@@ -117,6 +131,7 @@ impl CostTable {
             kilobyte_ns,
             stream_call_ns,
             handoff_ns,
+            handshake_ns,
         } = &mut self;
         for cost in [
             poll_ns,
@@ -133,6 +148,7 @@ impl CostTable {
             kilobyte_ns,
             stream_call_ns,
             handoff_ns,
+            handshake_ns,
         ] {
             *cost = (*cost as f64 * factor).round() as u64;
         }

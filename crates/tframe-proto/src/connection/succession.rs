@@ -26,8 +26,8 @@ pub enum Decision {
     Incumbent,
     /// The candidate has replaced the incumbent, whose lease is revoked.
     Successor,
-    /// The same, but the incumbent's start is too imprecise to show that it is the earlier one.
-    /// It is not superseded, and is judged as a candidate if it returns.
+    /// The same, but the incumbent's start is too imprecise to show that it is the earlier one, or
+    /// only the incumbent is authenticated. It is not superseded, and is judged as a candidate if it returns.
     Replacement,
     /// The caller asks the incumbent for an echo, and the candidate retries.
     Challenge,
@@ -67,6 +67,9 @@ impl Succession {
         reachability: Reachability,
     ) -> Decision {
         let incumbent = self.incumbent.get_or_insert(candidate);
+        if incumbent.id == candidate.id && incumbent.principal != candidate.principal {
+            return Decision::NameInUse;
+        }
         if (incumbent.id, incumbent.secret) == (candidate.id, candidate.secret) {
             incumbent.start.refine(candidate.start, AGE_DRIFT_DIVISOR);
             incumbent.location = candidate.location;
@@ -104,7 +107,12 @@ impl Succession {
             || (reachability == Reachability::Disconnected
                 && incumbent.location == candidate.location);
         let order = self.order_candidate(&candidate, &incumbent);
-        if order == Some(Ordering::Greater) && candidate.fencing_token > incumbent.fencing_token {
+        // A plaintext candidate gets the name of an authenticated incumbent only if that is silent.
+        let is_unproved = incumbent.principal.is_some() && candidate.principal.is_none();
+        if order == Some(Ordering::Greater)
+            && candidate.fencing_token > incumbent.fencing_token
+            && !is_unproved
+        {
             self.lease.suspend_renewals(now);
         } else if order != Some(Ordering::Less)
             && !is_absent
@@ -118,6 +126,10 @@ impl Succession {
             None if candidate.start.is_less_precise(&incumbent.start) => return Decision::Wait,
             None if incumbent.start.is_less_precise(&candidate.start) => Decision::Replacement,
             None if candidate.start.is_probably_later(&incumbent.start) => Decision::Successor,
+            // What a plaintext peer has stated must not stop an authenticated one.
+            _ if candidate.principal.is_some() && incumbent.principal.is_none() => {
+                return Decision::NameInUse;
+            }
             None | Some(Ordering::Less) => {
                 self.add_superseded_id(candidate.id);
                 return Decision::Superseded;
@@ -126,6 +138,11 @@ impl Succession {
         if !self.lease.revoke(now) {
             return Decision::Wait;
         }
+        let decision = if is_unproved {
+            Decision::Replacement
+        } else {
+            decision
+        };
         if decision == Decision::Successor && incumbent.id != candidate.id {
             self.add_superseded_id(incumbent.id);
         }
@@ -226,6 +243,7 @@ mod tests {
                 observed_ip: stated_address.ip(),
             },
             secret: Secret(id.into()),
+            principal: None,
         }
     }
 

@@ -22,6 +22,9 @@ const PROGRESS_REPORT_NS: Nanos = MAX_QUERY_INTERVAL_NS / 2;
 /// IPv4 and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
 
+/// The payload, with timestamps, of the largest segment that every IPv4 path carries.
+const SAFE_SEGMENT_BYTES: usize = 524;
+
 pub struct Stream {
     id: StreamId,
     /// The connection's 4-tuple, whose packets must not be answered with RST.
@@ -52,6 +55,9 @@ pub struct Stream {
     is_report_due: bool,
     /// Set after a partial write, until the driver reports that the socket is writable.
     is_blocked: bool,
+    /// Whether it writes only segments that pass an MTU black hole. A key exchange precedes the test
+    /// of the segment size, and has flights of several KiB.
+    pub has_small_segments: bool,
     /// Whether the path leads from the endpoint to itself, with no socket.
     is_loopback: bool,
     /// When the peer last reported a message as missing.
@@ -85,6 +91,7 @@ impl Stream {
             unreported_since: None,
             is_report_due: false,
             is_blocked: false,
+            has_small_segments: false,
             is_loopback: false,
             missing_at: None,
         }
@@ -282,7 +289,10 @@ impl Stream {
                 .push((self.id, Bytes::copy_from_slice(&self.unwritten)));
             self.unwritten.clear();
         } else {
-            let written_length = writer.output.write_stream(self.id, &self.unwritten);
+            let written_length = match self.has_small_segments {
+                true => self.write_small_segments(writer.output),
+                false => writer.output.write_stream(self.id, &self.unwritten),
+            };
             writer.totals.wire_bytes +=
                 Self::compute_wire_bytes(written_length, writer.settings.mtu) as u64;
             self.unwritten.drain(..written_length);
@@ -291,6 +301,20 @@ impl Stream {
         if self.unwritten.is_empty() {
             *writer.buffer = std::mem::take(&mut self.unwritten);
         }
+    }
+
+    /// Returns the number of bytes that the socket has taken.
+    #[cold]
+    fn write_small_segments(&self, output: &mut impl Output) -> usize {
+        let mut written_length = 0;
+        for segment in self.unwritten.chunks(SAFE_SEGMENT_BYTES) {
+            let length = output.write_stream_segment(self.id, segment);
+            written_length += length;
+            if length < segment.len() {
+                break;
+            }
+        }
+        written_length
     }
 
     /// Returns the record that `bytes` completes, if any, and the whole records after it. Keeps

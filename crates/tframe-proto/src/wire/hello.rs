@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use super::field::{MAX_INTEGER, Reader, write_bytes, write_integer};
+use crate::authentication::AuthenticatedPeer;
 
 /// Why a pair has a subflow besides its primary one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +101,8 @@ pub struct Hello {
     pub request: Option<SubflowRequest>,
     /// Only from a responder. The initiator sends its own in `Bind`.
     pub credentials: Option<Credentials>,
+    /// Not on the wire. The recipient sets it if the connection is sealed.
+    pub sender: Option<AuthenticatedPeer>,
 }
 
 /// The initiator's last frame of a handshake.
@@ -213,6 +216,7 @@ impl Hello {
                 false => None,
                 true => Some(Credentials::decode(body)?),
             },
+            sender: None,
         })
     }
 }

@@ -10,7 +10,8 @@ pub(crate) mod host_packet;
 pub(crate) mod offer;
 pub(crate) mod packet;
 mod plain;
-pub(crate) mod record;
+#[doc(hidden)]
+pub mod record;
 pub(crate) mod sealed;
 pub(crate) mod tag;
 

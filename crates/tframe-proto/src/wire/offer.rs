@@ -32,6 +32,8 @@ pub struct Offer {
     pub has_separate_link: bool,
     /// Whether the sender responds to ECN marks.
     pub has_ecn: bool,
+    /// Whether the sender has a certificate. If both sides have one, a key exchange precedes the hellos.
+    pub has_credentials: bool,
     /// The scale of the sender's window field.
     pub window_scale: u8,
     /// The largest segment payload that the sender proposes.
@@ -51,7 +53,9 @@ impl Offer {
             self.highest_version,
         ]);
         buffer.extend([
-            u8::from(self.has_separate_link) | u8::from(self.has_ecn) << 1,
+            u8::from(self.has_separate_link)
+                | u8::from(self.has_ecn) << 1
+                | u8::from(self.has_credentials) << 2,
             self.window_scale,
         ]);
         buffer.extend(self.segment_size.to_be_bytes());
@@ -70,6 +74,7 @@ impl Offer {
             highest_version,
             has_separate_link: flags & 1 != 0,
             has_ecn: flags & 2 != 0,
+            has_credentials: flags & 4 != 0,
             window_scale,
             segment_size: u16::from_be_bytes(segment_size),
             nonce: u64::from_be_bytes(nonce),

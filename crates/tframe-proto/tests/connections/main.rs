@@ -7,3 +7,4 @@ mod names;
 mod network;
 mod redials;
 mod reservations;
+mod tls;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use rcgen::{BasicConstraints, ExtendedKeyUsagePurpose, IsCa, KeyPair};
-use tframe_tls::{CipherSuite, CredentialFiles, Credentials};
+use tframe_tls::{CipherSuite, Credentials, TlsConfig};
 
 use crate::support::{Authority, Clock, INDEX, PemTexts, SEARCH, describe_leaf, get_time};
 
@@ -171,14 +171,17 @@ fn files_load_and_their_errors_name_the_path() {
         tempfile::tempdir().unwrap(),
         Authority::new("root").issue(&[SEARCH]),
     );
-    let files = CredentialFiles {
-        certificate: directory.path().join("bundle.pem"),
-        private_key: directory.path().join("bundle.pem"),
-        trust_roots: directory.path().join("roots.pem"),
+    let mut files = TlsConfig::new("bundle.pem", "bundle.pem", "roots.pem");
+    files.resolve_paths(directory.path());
+    let load_files = || {
+        Credentials::from_pem(
+            &files.read_sources()?,
+            CipherSuite::Aes128Gcm,
+            Clock::new(2031),
+        )
     };
-    let load_files = || Credentials::load(&files, CipherSuite::Aes128Gcm, Clock::new(2031));
     fs::write(&files.certificate, texts.private_key + &texts.certificate).unwrap();
-    let origin = format!("trust_roots {:?}", files.trust_roots);
+    let origin = format!("tls.trust_roots {:?}", files.trust_roots);
     assert_eq!(
         load_files().unwrap_err().to_string(),
         format!("{origin}: No such file or directory (os error 2)")

@@ -10,13 +10,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{AlertDescription, ClientConfig, ClientConnection, RootCertStore};
 use tframe_proto::PathSecrets;
-use tframe_tls::{
-    Authentication, CertificateError, CipherSuite, Credentials, Exchange, ExchangeError,
-};
+use tframe_tls::{CertificateError, CipherSuite, Credentials, Exchange, ExchangeError};
 
 use crate::support::{
-    Authority, Clock, INDEX, PemTexts, SEARCH, describe_leaf, get_time, run_exchange,
-    run_exchange_with, unwrap_outcomes,
+    Authentication, Authority, Clock, INDEX, PemTexts, SEARCH, describe_leaf, get_time,
+    run_exchange, run_exchange_with, unwrap_outcomes,
 };
 
 const SERVER_NAME: &str = "index.example.org";
@@ -246,8 +244,8 @@ fn connect_client(
         let mut flight = Vec::new();
         while client.write_tls(&mut flight).unwrap() > 0 {}
         assert!(!flight.is_empty());
-        if let Some(authentication) = responder.handle_input(&flight)? {
-            return Ok((authentication, client));
+        if let Some(peer) = responder.handle_input(&flight)? {
+            return Ok((Authentication::new(&mut responder, peer), client));
         }
         client.read_tls(&mut &responder.take_output()[..]).unwrap();
         client.process_new_packets().unwrap();
@@ -261,7 +259,7 @@ fn secrets_are_the_documented_export() {
     let (responder, client) = connect_client(&authority, config, b"").unwrap();
     let expected = PathSecrets::export_with(CipherSuite::Aes256Gcm, |bytes: &mut [u8; 128]| {
         client
-            .export_keying_material(bytes, b"EXPORTER-tframe", None)
+            .export_keying_material(bytes, b"EXPORTER-tframe", Some(b"offers"))
             .map(drop)
     });
     assert_eq!(

@@ -1,23 +1,11 @@
 //! Modes, names and addresses.
 
-use tframe_tls::{Mode, Policy, PolicyError, Principal, Protection};
+use tframe_tls::{Policy, PolicyError, Principal};
 
 use crate::support::{INDEX, SEARCH};
 
 fn get_principals() -> [Principal; 2] {
     [SEARCH, INDEX].map(|text| text.parse().unwrap())
-}
-
-#[test]
-fn each_pair_of_modes_agrees_and_required_is_never_downgraded() {
-    use Protection::{Plaintext, Refused, Tls};
-    let modes = [None, Some(Mode::Permissive), Some(Mode::Required)];
-    let results = modes.map(|own| modes.map(|peer| Protection::select(own, peer.is_some())));
-    assert_eq!(
-        results,
-        [[Plaintext; 3], [Plaintext, Tls, Tls], [Refused, Tls, Tls]]
-    );
-    assert_eq!(Mode::default(), Mode::Required);
 }
 
 #[test]

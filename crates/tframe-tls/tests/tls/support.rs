@@ -8,8 +8,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType,
     date_time_ymd,
 };
+use tframe_proto::PathSecrets;
 use tframe_tls::{
-    Authentication, CipherSuite, CredentialError, Credentials, Exchange, ExchangeError, PemSource,
+    CipherSuite, CredentialError, Credentials, Exchange, ExchangeError, PeerCertificate, PemSource,
     PemSources, TimeProvider, UnixTime,
 };
 
@@ -142,6 +143,21 @@ impl PemTexts {
     }
 }
 
+#[derive(Debug)]
+pub struct Authentication {
+    pub peer: PeerCertificate,
+    pub secrets: PathSecrets,
+}
+
+impl Authentication {
+    /// Exports the secrets of an exchange that has just returned `peer`, and requires that only this export succeeds.
+    pub fn new(exchange: &mut Exchange, peer: PeerCertificate) -> Self {
+        let secrets = exchange.export_secrets(b"offers").unwrap();
+        exchange.export_secrets(b"offers").unwrap_err();
+        Self { peer, secrets }
+    }
+}
+
 /// One side's authentication, and the error that may have followed it.
 #[derive(Debug, Default)]
 pub struct Outcome {
@@ -164,7 +180,10 @@ pub fn run_exchange_with(
         }
         for bytes in forward(flight) {
             match sides[1 - sender].handle_input(&bytes) {
-                Ok(Some(result)) => assert!(outcome.authentication.replace(result).is_none()),
+                Ok(Some(peer)) => {
+                    let result = Authentication::new(&mut sides[1 - sender], peer);
+                    assert!(outcome.authentication.replace(result).is_none())
+                }
                 Ok(None) => {}
                 Err(error) => outcome.error = Some(error),
             }

@@ -63,6 +63,8 @@ pub(super) enum ClientMessage {
     },
     /// Asks for any message, as proof that the engine's thread runs.
     Ping,
+    /// A part of the client's credentials, after its request or after a reload.
+    Credentials(Vec<u8>),
 }
 
 fn open_socket() -> io::Result<OwnedFd> {

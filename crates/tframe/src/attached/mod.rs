@@ -7,6 +7,7 @@ mod bulk;
 mod commands;
 mod connection;
 mod control;
+mod credentials;
 mod forced_peers;
 mod fuzzing;
 mod handshake;

@@ -37,6 +37,7 @@ use super::control::{HostConfig, HostProcesses, HostResult, Progress, RigHostCon
 use super::cpus::{list_cpus_by_idle_time, run_on_cpus};
 use super::traffic::Traffic;
 use super::{BenchOptions, HostInterface, MIN_DRAIN_INTERVAL, Submitter};
+use crate::credentials::{generate_files, load_authenticator};
 use crate::emulator::{Attachment, kernel as interface};
 use crate::namespace::Namespace;
 use crate::report::Window;
@@ -64,6 +65,7 @@ pub(super) fn get_network_index(host: u32, host_count: u32) -> usize {
 
 /// The state that the threads of one run share. Times are those of the machine's clock.
 struct Shared {
+    authenticator: Option<std::sync::Arc<dyn tframe_proto::Authenticator>>,
     network: Network,
     placement: Placement,
     window: Window,
@@ -253,7 +255,9 @@ impl Rig {
             Ok((kernel, Ports::reserve_wildcard(SERVICE_PORT)?))
         })??;
         let workload = traffic.create_workload()?;
+        let (tls, _tls_directory) = generate_files(self.options.run.tls)?;
         let shared = &Shared {
+            authenticator: load_authenticator(tls.as_ref())?,
             network: network.clone(),
             placement: Placement::new(&workload, self.plan.shard_count),
             window: traffic.window,
@@ -277,6 +281,7 @@ impl Rig {
             network: network.get_config().clone(),
             rings: Vec::new(),
             has_daemon: false,
+            tls,
             dpdk: Some(port.get_aligned_dpdk_config()),
             traffic: vec![traffic.clone()],
             cpus: host_cpus.into(),

@@ -64,6 +64,7 @@ impl Peer {
             max_burst_bytes: MAX_BURST_BYTES,
             link: Link::new(Some((network.get_config().link_gbps * 1e9) as u64)),
             buffer_pool: buffer_pool.clone(),
+            authenticator: shared.authenticator.clone(),
             ..Config::new(
                 host.to_string(),
                 address,

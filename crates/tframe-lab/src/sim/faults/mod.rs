@@ -17,7 +17,7 @@ mod workload;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use tframe_proto::TestSecrets;
+use tframe_proto::Authenticator;
 
 use super::endpoint::{Endpoint, EndpointSetup, create_link};
 use super::host::Host;
@@ -28,7 +28,7 @@ pub use checker::{Promise, Violation};
 pub use kind::FaultKind;
 use plan::Plan;
 use program::{FaultProgram, Record};
-use sealing::{NonceAudit, ScheduleSecrets};
+use sealing::{AuditedAuthenticator, NonceAudit};
 pub use traffic::TrafficKind;
 
 /// What is done with each seed.
@@ -61,9 +61,9 @@ pub struct FaultOptions {
     /// Engines of every endpoint [default: drawn from the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
-    /// Seal records and segments with public test secrets, and check that no nonce is reused
-    #[arg(long)]
-    pub sealed: bool,
+    /// Require mutual TLS, update keys often, and check that no nonce is reused
+    #[arg(long, alias = "sealed")]
+    pub tls: bool,
     /// Print the schedule and what each application saw
     #[arg(long)]
     pub verbose: bool,
@@ -97,12 +97,10 @@ pub struct SeedResult {
 pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
     let plan = Plan::generate(seed, options);
     let audit = Arc::<NonceAudit>::default();
-    let secrets = options.sealed.then(|| {
-        let audit = audit.clone();
-        Arc::new(ScheduleSecrets { seed, audit }) as Arc<dyn TestSecrets>
-    });
+    let authenticator =
+        (options.tls).then(|| Arc::new(AuditedAuthenticator::new(seed, audit.clone())) as _);
     let mut result = catch_unwind(AssertUnwindSafe(|| {
-        let (history, log) = run_plan(&plan, options, secrets);
+        let (history, log) = run_plan(&plan, options, authenticator);
         SeedResult {
             log,
             ..checker::check_history(&plan, &history)
@@ -132,7 +130,7 @@ pub fn run_seed(seed: u64, options: &FaultOptions) -> SeedResult {
 fn run_plan(
     plan: &Plan,
     options: &FaultOptions,
-    secrets: Option<Arc<dyn TestSecrets>>,
+    authenticator: Option<Arc<dyn Authenticator>>,
 ) -> (Vec<Record>, Vec<String>) {
     let hosts = plan.endpoints.iter().enumerate().map(|(index, endpoint)| {
         let link = create_link(&plan.network);
@@ -145,7 +143,7 @@ fn run_plan(
         setup.config.engine_count = endpoint.engine_count;
         setup.config.limits = endpoint.limits.clone();
         setup.config.max_burst_bytes = endpoint.max_burst_bytes;
-        setup.config.test_secrets = secrets.clone();
+        setup.config.authenticator = authenticator.clone();
         setup.costs = CostTable::new(endpoint.device);
         setup.clock_offset_ns = endpoint.clock_offset_ns;
         if let Some(count) = endpoint.subflow_count {

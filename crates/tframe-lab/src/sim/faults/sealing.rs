@@ -1,14 +1,14 @@
-//! Public secrets for sealed schedules, and the audit of their nonces.
+//! The credentials of schedules with TLS, and the audit of their nonces.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
-use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tframe_proto::{CipherSuite, PathSecrets, SealObserver, TestSecrets};
+use tframe_proto::{
+    AuthenticationError, Authenticator, KeyExchange, PathSecrets, PeerCredential, SealObserver,
+};
+use tframe_tls::{Cipher, Issuer, KeyType};
 
 use super::{Promise, SeedResult, Violation};
-use crate::workload::derive_seed;
 
 /// Most flows of a schedule are short, so they update their keys only at the first two intervals.
 const GENERATION_BITS: [u32; 4] = [12, 16, 24, 32];
@@ -46,29 +46,84 @@ impl NonceAudit {
     }
 }
 
-/// Derives each connection's secrets from its hellos. The seed selects the suite and the interval
-/// of key updates.
-#[derive(Debug)]
-pub(super) struct ScheduleSecrets {
-    pub seed: u64,
-    pub audit: Arc<NonceAudit>,
+/// What a schedule does to the secrets of each connection.
+type EditSecrets = Arc<dyn Fn(PathSecrets) -> PathSecrets + Send + Sync>;
+
+/// Real TLS, whose secrets report to an audit. The seed selects the cipher and the interval of key updates.
+pub(super) struct AuditedAuthenticator {
+    inner: Arc<dyn Authenticator>,
+    edit_secrets: EditSecrets,
 }
 
-impl TestSecrets for ScheduleSecrets {
-    fn derive_secrets(&self, initiator_key: u64, responder_key: u64) -> PathSecrets {
-        let suite = [CipherSuite::Aes128Gcm, CipherSuite::Aes256Gcm][self.seed as usize % 2];
-        let Ok(secrets) = PathSecrets::export_with::<Infallible>(suite, |bytes| {
-            Rng::with_seed(derive_seed(initiator_key, responder_key)).fill(bytes);
-            Ok(())
-        });
-        secrets
-            .with_generation_bits(GENERATION_BITS[self.seed as usize / 2 % GENERATION_BITS.len()])
-            .with_observer(self.audit.clone())
+impl AuditedAuthenticator {
+    pub fn new(seed: u64, audit: Arc<NonceAudit>) -> Self {
+        let cipher = [Cipher::Aes128Gcm, Cipher::Aes256Gcm][seed as usize % 2];
+        let generation_bits = GENERATION_BITS[seed as usize / 2 % GENERATION_BITS.len()];
+        Self {
+            inner: Issuer::new(KeyType::Ed25519).create_fleet_authenticator(cipher),
+            edit_secrets: Arc::new(move |secrets| {
+                secrets
+                    .with_generation_bits(generation_bits)
+                    .with_observer(audit.clone())
+            }),
+        }
+    }
+}
+
+impl std::fmt::Debug for AuditedAuthenticator {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.inner.fmt(formatter)
+    }
+}
+
+impl Authenticator for AuditedAuthenticator {
+    fn is_required(&self) -> bool {
+        self.inner.is_required()
+    }
+
+    fn get_principal(&self) -> &str {
+        self.inner.get_principal()
+    }
+
+    fn begin_exchange(
+        &self,
+        is_initiator: bool,
+    ) -> Result<Box<dyn KeyExchange>, AuthenticationError> {
+        let exchange = self.inner.begin_exchange(is_initiator)?;
+        Ok(Box::new(AuditedExchange(
+            exchange,
+            self.edit_secrets.clone(),
+        )))
+    }
+
+    fn has_stale_credentials(&self) -> bool {
+        self.inner.has_stale_credentials()
+    }
+}
+
+struct AuditedExchange(Box<dyn KeyExchange>, EditSecrets);
+
+impl KeyExchange for AuditedExchange {
+    fn handle_input(
+        &mut self,
+        bytes: &[u8],
+    ) -> Result<Option<Arc<dyn PeerCredential>>, AuthenticationError> {
+        self.0.handle_input(bytes)
+    }
+
+    fn take_output(&mut self) -> Vec<u8> {
+        self.0.take_output()
+    }
+
+    fn export_secrets(&mut self, context: &[u8]) -> Result<PathSecrets, AuthenticationError> {
+        self.0.export_secrets(context).map(&*self.1)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tframe_proto::CipherSuite;
+
     use super::super::plan::Plan;
     use super::super::{FaultOptions, run_plan, run_seed};
     use super::*;
@@ -76,41 +131,33 @@ mod tests {
     #[test]
     fn sealed_schedules_keep_every_promise() {
         let options = FaultOptions {
-            sealed: true,
+            tls: true,
             ..FaultOptions::default()
         };
         for seed in 0..40 {
             let result = run_seed(seed, &options);
             assert!(
                 result.violations.is_empty(),
-                "replay with: tframe faults --seed {seed} --verbose --sealed\n{:#?}",
+                "replay with: tframe faults --seed {seed} --verbose --tls\n{:#?}",
                 result.violations[0]
             );
             assert!(result.delivered_count > 0 && result.sealed_count > 0);
         }
     }
 
-    /// Gives every connection the secrets of the first.
-    #[derive(Debug)]
-    struct RepeatedSecrets(ScheduleSecrets);
-
-    impl TestSecrets for RepeatedSecrets {
-        fn derive_secrets(&self, _initiator_key: u64, _responder_key: u64) -> PathSecrets {
-            self.0.derive_secrets(0, 0)
-        }
-    }
-
     #[test]
     fn audit_finds_secrets_that_two_connections_share() {
         let (audit, options) = (Arc::<NonceAudit>::default(), FaultOptions::default());
-        let secrets = RepeatedSecrets(ScheduleSecrets {
-            seed: 0,
-            audit: audit.clone(),
+        let mut authenticator = AuditedAuthenticator::new(0, audit.clone());
+        let edit_secrets = authenticator.edit_secrets;
+        authenticator.edit_secrets = Arc::new(move |_| {
+            let zeros = PathSecrets::export_with::<()>(CipherSuite::Aes128Gcm, |_| Ok(()));
+            edit_secrets(zeros.unwrap())
         });
         run_plan(
             &Plan::generate(0, &options),
             &options,
-            Some(Arc::new(secrets)),
+            Some(Arc::new(authenticator)),
         );
         let mut result = SeedResult::default();
         audit.report_findings(&mut result);

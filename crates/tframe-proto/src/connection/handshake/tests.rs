@@ -75,14 +75,14 @@ impl Pair {
             has_timestamps: true,
             ..TcpParameters::new_unrestricted(7000)
         };
-        let mut initiator = Handshake::connect(0, create_path(0), create_settings(1), SECOND);
+        let mut initiator = Handshake::connect(0, create_path(0), create_settings(1), SECOND, None);
         initiator.handle_connected(0, parameters);
         Self {
             now: 0,
             step_ns: MILLISECOND,
             sides: [
                 initiator,
-                Handshake::accept(0, create_path(1), create_settings(2), parameters),
+                Handshake::accept(0, create_path(1), create_settings(2), parameters, None),
             ],
             results: [None; 2],
             stream_lengths: [0; 2],
@@ -113,6 +113,7 @@ impl Pair {
                         name: side.to_string(),
                         request: None,
                         credentials: None,
+                        sender: None,
                     };
                     self.sides[side].send_hello(self.now, hello.into());
                 }
@@ -321,7 +322,7 @@ fn a_version_mismatch_names_the_peers_version() {
         (Frame::Padding, 1),
         (Frame::Offer(later_offer.into()), VERSION + 2),
     ] {
-        let result = Pair::new().sides[0].handle_frame(0, Some(frame), 0);
+        let result = Pair::new().sides[0].handle_frame(0, Some(frame), (0, &[]));
         assert_eq!(result.err(), Some(DialFailure::VersionMismatch(version)));
     }
 }
@@ -339,7 +340,8 @@ fn only_version_5_is_offered_and_accepted() {
             highest_version: version,
             ..own_offer
         };
-        let result = Pair::new().sides[0].handle_frame(0, Some(Frame::Offer(offer.into())), 0);
+        let result =
+            Pair::new().sides[0].handle_frame(0, Some(Frame::Offer(offer.into())), (0, &[]));
         let expected = (version != 5).then_some(DialFailure::VersionMismatch(version));
         assert_eq!(result.err(), expected);
     }

@@ -38,6 +38,7 @@ fn offer_of_another_connection_does_not_end_a_flow() {
         highest_version: 9,
         has_separate_link: false,
         has_ecn: false,
+        has_credentials: false,
         window_scale: 0,
         segment_size: 1000,
         nonce: 1,

@@ -3,6 +3,7 @@
 mod cancellation;
 mod cancellation_order;
 mod claims;
+mod credentials;
 mod dead_callers;
 mod deadlines;
 mod drain_waits;

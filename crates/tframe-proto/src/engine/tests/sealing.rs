@@ -1,20 +1,17 @@
 //! Sealed paths, with a party on the network that reads, changes and replays packets.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use fastrand::Rng;
 
+use super::credentials::FakeAuthenticator;
 use super::{Pair, create_payload, get_address};
 use crate::path::{Flow, Path};
 use crate::wire::frame::{Frame, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::{self, AckPolicy};
 use crate::wire::tag;
-use crate::{
-    CipherSuite, Config, Engine, Event, MICROSECOND, MILLISECOND, PathKind, PathSecrets, SECOND,
-    TcpParameters, TestSecrets,
-};
+use crate::{Config, Engine, Event, MICROSECOND, MILLISECOND, PathKind, SECOND, TcpParameters};
 
 pub(super) const SEQUENCE_OFFSET: usize = 24;
 pub(super) const WINDOW_OFFSET: usize = 34;
@@ -22,27 +19,16 @@ pub(super) const WINDOW_OFFSET: usize = 34;
 pub(super) const HEADER_BYTES: usize = 40;
 const SEGMENT_BYTES: usize = 1460;
 
-#[derive(Debug)]
-struct HelloSecrets {
-    generation_bits: u32,
-}
-
-impl TestSecrets for HelloSecrets {
-    fn derive_secrets(&self, initiator_key: u64, responder_key: u64) -> PathSecrets {
-        let Ok(secrets) = PathSecrets::export_with::<Infallible>(CipherSuite::Aes128Gcm, |bytes| {
-            Rng::with_seed(initiator_key ^ responder_key.rotate_left(1)).fill(bytes);
-            Ok(())
-        });
-        secrets.with_generation_bits(self.generation_bits)
-    }
-}
-
 /// Returns sealed engines whose keys protect `1 << generation_bits` bytes each.
 pub(super) fn create_sealed_pair(generation_bits: u32, configure: impl Fn(&mut Config)) -> Pair {
     let mut pair = Pair::new();
     for engine in &mut pair.engines {
         let mut config = Config::clone(&engine.config);
-        config.test_secrets = Some(Arc::new(HelloSecrets { generation_bits }));
+        let random = Rng::with_seed(config.seed).into();
+        config.authenticator = Some(Arc::new(FakeAuthenticator {
+            generation_bits,
+            random,
+        }));
         configure(&mut config);
         *engine = Engine::create_group(config, 0).remove(0);
     }
@@ -184,7 +170,7 @@ fn payloads_are_visible_only_without_sealing() {
         for repetition_count in [2, 1000, 100_000] {
             let mut pair = create_sealed_pair(32, |config| {
                 configure(config);
-                config.test_secrets.take_if(|_| !is_sealed);
+                config.authenticator.take_if(|_| !is_sealed);
             });
             let (payload, mut capture) = (MARKER.repeat(repetition_count), Vec::new());
             let destination = get_address(1).into();
@@ -349,7 +335,7 @@ fn a_record_with_a_valid_checksum_is_rejected() {
 fn a_side_without_the_secrets_gets_no_path() {
     for (unsealed_side, (name, configure)) in (0..2).flat_map(|side| CARRIERS.map(|c| (side, c))) {
         let mut pair = create_sealed_pair(32, configure);
-        Arc::make_mut(&mut pair.engines[unsealed_side].config).test_secrets = None;
+        Arc::make_mut(&mut pair.engines[unsealed_side].config).authenticator = None;
         pair.send_to(1, 1, 300);
         pair.run(2 * SECOND);
         assert!(pair.list_payloads(1).is_empty() && pair.list_confirmed_tags().is_empty());

@@ -1,0 +1,151 @@
+//! Whether a connection is plaintext or sealed, and the key exchange that precedes a sealed one's hellos.
+//!
+//! The offers select the protection, and nothing authenticates them while they travel. So their bytes
+//! are the context of the exported secrets: after a change, the first sealed record fails.
+
+use std::sync::Arc;
+
+use super::failure::DialFailure;
+use super::incarnation::is_default_name;
+use crate::authentication::{AuthenticatedPeer, AuthenticationError, Authenticator, KeyExchange};
+use crate::path::{Cursor, Path, PathLoss};
+use crate::wire::cipher::PathSecrets;
+use crate::wire::frame::{Frame, Reader, Rejection};
+use crate::wire::hello::Hello;
+use crate::wire::{record, sealed};
+
+/// A record with this many bytes of the exchange fits the buffer of a short record.
+const MAX_FRAME_BYTES: usize = 1024;
+
+/// How a handshake ends if either side does not accept the other's credentials.
+pub const UNAUTHENTICATED: DialFailure =
+    DialFailure::Lost(PathLoss::Rejected(Rejection::Unauthenticated));
+
+/// The protection of one connection of an endpoint that has credentials.
+pub struct Protection {
+    authenticator: Arc<dyn Authenticator>,
+    is_initiator: bool,
+    /// Present once both sides have offered credentials.
+    exchange: Option<Box<dyn KeyExchange>>,
+    /// The initiator's offers and the responder's, as they were on the wire.
+    offers: [Vec<u8>; 2],
+    peer: Option<AuthenticatedPeer>,
+    error: Option<AuthenticationError>,
+}
+
+impl Protection {
+    pub fn new(authenticator: Arc<dyn Authenticator>, is_initiator: bool) -> Self {
+        Self {
+            authenticator,
+            is_initiator,
+            exchange: None,
+            offers: Default::default(),
+            peer: None,
+            error: None,
+        }
+    }
+
+    /// Returns whether the connection is or will be sealed. It then never becomes plaintext.
+    pub fn uses_tls(&self) -> bool {
+        self.exchange.is_some()
+    }
+
+    /// Returns why this side has ended the handshake as [`UNAUTHENTICATED`], if it has.
+    pub fn take_error(&mut self) -> Option<AuthenticationError> {
+        self.error.take()
+    }
+
+    fn record_error(&mut self, error: impl Into<AuthenticationError>) -> DialFailure {
+        self.error = Some(error.into());
+        UNAUTHENTICATED
+    }
+
+    /// Adds an offer that this side sends to the context of the secrets.
+    pub fn record_own_offer(&mut self, offer: &Frame<'_>) {
+        offer.encode(&mut self.offers[usize::from(!self.is_initiator)]);
+    }
+
+    /// Handles the peer's offer, whose frame is `bytes`. The first one selects the protection.
+    pub fn handle_offer(&mut self, has_credentials: bool, bytes: &[u8]) -> Result<(), DialFailure> {
+        let offers = &mut self.offers[usize::from(self.is_initiator)];
+        let is_first = offers.is_empty();
+        offers.extend_from_slice(bytes);
+        if is_first && has_credentials {
+            let exchange = self.authenticator.begin_exchange(self.is_initiator);
+            self.exchange = Some(exchange.map_err(|error| self.record_error(error))?);
+        } else if is_first && self.is_initiator {
+            // A responder waits for the hello, which has the checksum key of its `Reject`.
+            self.check_plaintext()?;
+        }
+        Ok(())
+    }
+
+    fn check_plaintext(&mut self) -> Result<(), DialFailure> {
+        match self.authenticator.is_required() || self.uses_tls() {
+            true => Err(self.record_error("the peer has no certificate, and tls.mode is required")),
+            false => Ok(()),
+        }
+    }
+
+    /// Handles a frame that has no MAC, while the connection `uses_tls`. Returns whether it has
+    /// authenticated the peer. Anyone may have written a `Reject`, so its kind is ignored.
+    pub fn handle_frame(&mut self, frame: Option<Frame<'_>>) -> Result<bool, DialFailure> {
+        let (Some(exchange), Some(Frame::Tls(bytes))) = (&mut self.exchange, &frame) else {
+            return Err(match frame {
+                Some(Frame::Reject(_)) => UNAUTHENTICATED,
+                _ => self.record_error("the peer has sent a frame without a MAC instead of TLS"),
+            });
+        };
+        let result = exchange.handle_input(bytes);
+        let peer = result.map_err(|error| self.record_error(error))?;
+        Ok(peer.is_some_and(|peer| self.peer.replace(AuthenticatedPeer(peer)).is_none()))
+    }
+
+    /// Fails if the next record has no MAC although the peer is authenticated. A responder that refuses
+    /// the initiator's certificate has no secrets, and answers in this way.
+    pub fn check_next_record(&mut self, cursor: &Cursor<'_>) -> Result<(), DialFailure> {
+        let record = record::read_length(cursor.bytes)
+            .and_then(|length| cursor.bytes.get(..length))
+            .filter(|bytes| self.peer.is_some() && !sealed::has_sealed_flag(bytes))
+            .and_then(|bytes| record::verify(bytes, 0, cursor.position));
+        match record {
+            Some(record) => {
+                (self.handle_frame(Reader(record.frames).read_frame())).and(Err(UNAUTHENTICATED))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the frames that the exchange has for the peer.
+    pub fn take_frames(&mut self) -> Vec<Frame<'static>> {
+        let output = (self.exchange.as_mut()).map_or(Vec::new(), |exchange| exchange.take_output());
+        let chunks = output.chunks(MAX_FRAME_BYTES);
+        chunks.map(|chunk| Frame::Tls(chunk.into())).collect()
+    }
+
+    /// Returns the secrets of an authenticated connection. All offers must have been recorded.
+    pub fn export_secrets(&mut self) -> Result<PathSecrets, DialFailure> {
+        let exchange = self.exchange.as_mut().ok_or(UNAUTHENTICATED)?;
+        let length = (self.offers[0].len() as u32).to_be_bytes();
+        let context = [&length[..], &self.offers[0], &self.offers[1]].concat();
+        (exchange.export_secrets(&context)).map_err(|error| self.record_error(error))
+    }
+
+    /// Sets the `sender` of the peer's `hello`, and checks that it owns the name. An initiator also
+    /// checks that it may answer at the dialled address of `path`.
+    pub fn check_hello(&mut self, hello: &mut Hello, path: &Path) -> Result<(), DialFailure> {
+        hello.sender = self.peer.clone();
+        let Some(AuthenticatedPeer(peer)) = &self.peer else {
+            return self.check_plaintext();
+        };
+        // Only the whole form is exempt. Otherwise any name could be taken with a suffix.
+        let is_default = is_default_name(&hello.name, hello.incarnation)
+            && (hello.name.rsplit_once('@'))
+                .is_some_and(|(address, _)| address.parse::<std::net::SocketAddr>().is_ok());
+        let mut result = peer.check_name(Some(hello.name.as_str()).filter(|_| !is_default));
+        if self.is_initiator {
+            result = result.and_then(|()| peer.check_address(path.get_key().remote_ip));
+        }
+        result.map_err(|error| self.record_error(error))
+    }
+}

@@ -1,0 +1,253 @@
+//! An endpoint's current credentials and policy, as its engines use them, and the peers that they
+//! have admitted.
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rustls::time_provider::TimeProvider;
+use tframe_proto::{AuthenticationError, Authenticator, KeyExchange, PathSecrets, PeerCredential};
+
+use crate::certificate::PeerCertificate;
+use crate::config::TlsConfig;
+use crate::credentials::Credentials;
+use crate::exchange::Exchange;
+use crate::pem::{CredentialError, PemSources};
+use crate::policy::{Mode, Policy, PolicyError};
+use crate::principal::Principal;
+
+/// What every connection of an endpoint refers to.
+#[derive(Debug)]
+struct Shared {
+    principal: Principal,
+    policy: Policy,
+    peers: Mutex<Vec<Weak<ConnectedPeer>>>,
+}
+
+/// The [`Authenticator`] of an endpoint that has a `[tls]` table.
+#[derive(Debug)]
+pub struct TlsAuthenticator {
+    config: TlsConfig,
+    clock: Arc<dyn TimeProvider>,
+    shared: Arc<Shared>,
+    current: Mutex<(Credentials, Arc<PemSources>)>,
+    /// Changes only while `current` is locked.
+    reload_count: AtomicU64,
+    has_stale_peers: AtomicBool,
+}
+
+impl TlsAuthenticator {
+    /// Checks `sources` as [`Credentials::from_pem`] does. It does not read the files of `config`.
+    pub fn new(
+        config: &TlsConfig,
+        sources: PemSources,
+        clock: Arc<dyn TimeProvider>,
+    ) -> Result<Self, CredentialError> {
+        let credentials = Credentials::from_pem(&sources, config.cipher.into(), clock.clone())?;
+        Ok(Self {
+            config: config.clone(),
+            clock,
+            shared: Arc::new(Shared {
+                principal: credentials.get_principal().clone(),
+                policy: config.build_policy(),
+                peers: Mutex::default(),
+            }),
+            current: Mutex::new((credentials, sources.into())),
+            reload_count: 0.into(),
+            has_stale_peers: false.into(),
+        })
+    }
+
+    /// Returns the settings, which never change.
+    pub fn get_config(&self) -> &TlsConfig {
+        &self.config
+    }
+
+    /// Checks that peers with the same policy accept `name` from this endpoint.
+    pub fn check_own_name(&self, name: &str) -> Result<(), PolicyError> {
+        self.shared.policy.check_name(&self.shared.principal, name)
+    }
+
+    /// Returns the credentials of new connections, and how often they have been replaced.
+    pub fn get_credentials(&self) -> (Credentials, u64) {
+        let current = self.current.lock();
+        (current.0.clone(), self.get_reload_count())
+    }
+
+    /// Returns the text of the current credentials.
+    pub fn get_sources(&self) -> Arc<PemSources> {
+        self.current.lock().1.clone()
+    }
+
+    /// Returns how often the credentials have been replaced.
+    pub fn get_reload_count(&self) -> u64 {
+        self.reload_count.load(Ordering::Relaxed)
+    }
+
+    /// Uses `sources` for new connections, unless they are invalid or name another principal.
+    pub fn replace_sources(&self, sources: Arc<PemSources>) -> Result<(), CredentialError> {
+        let suite = self.config.cipher.into();
+        let credentials = Credentials::from_pem(&sources, suite, self.clock.clone())?;
+        let (old, new) = (&self.shared.principal, credentials.get_principal());
+        if old != new {
+            return Err(sources.certificate.build_error(format!(
+                "its principal is {new}, and the endpoint's is {old}; restart the endpoint to change it"
+            )));
+        }
+        let mut current = self.current.lock();
+        *current = (credentials, sources);
+        self.reload_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Marks the connections that the engines must replace. After a reload it verifies every peer's
+    /// chain, so it must not run on an engine's thread.
+    pub fn review_peers(&self) {
+        let peers = Vec::from_iter(self.shared.peers.lock().iter().filter_map(Weak::upgrade));
+        let (credentials, reload_count) = self.get_credentials();
+        let mut has_stale_peers = false;
+        for peer in peers {
+            if peer.is_stale() || !peer.review(&credentials, reload_count) {
+                peer.is_stale.store(true, Ordering::Relaxed);
+                self.has_stale_peers.store(true, Ordering::Release);
+                has_stale_peers = true;
+            }
+        }
+        self.has_stale_peers
+            .store(has_stale_peers, Ordering::Release);
+    }
+}
+
+impl Authenticator for TlsAuthenticator {
+    fn is_required(&self) -> bool {
+        self.config.mode == Mode::Required
+    }
+
+    fn get_principal(&self) -> &str {
+        self.shared.principal.as_str()
+    }
+
+    fn begin_exchange(
+        &self,
+        is_initiator: bool,
+    ) -> Result<Box<dyn KeyExchange>, AuthenticationError> {
+        let (credentials, reload_count) = self.get_credentials();
+        let own_valid_until = credentials.get_valid_until().as_secs();
+        let lifetime_s = own_valid_until.saturating_sub(credentials.read_clock().as_secs());
+        Ok(Box::new(PeerExchange {
+            exchange: Exchange::new(&credentials, is_initiator)?,
+            shared: self.shared.clone(),
+            reload_count,
+            renewal: Renewal {
+                own_valid_until,
+                due_at: own_valid_until - fastrand::u64(lifetime_s / 20..=lifetime_s / 10),
+            },
+        }))
+    }
+
+    fn has_stale_credentials(&self) -> bool {
+        self.has_stale_peers.load(Ordering::Acquire)
+    }
+}
+
+/// When a connection makes way for one with this endpoint's next certificate. Otherwise all peers
+/// would reconnect in the second in which the old one expires. Times are seconds since 1970.
+#[derive(Clone, Copy)]
+struct Renewal {
+    own_valid_until: u64,
+    due_at: u64,
+}
+
+struct PeerExchange {
+    exchange: Exchange,
+    shared: Arc<Shared>,
+    reload_count: u64,
+    renewal: Renewal,
+}
+
+impl KeyExchange for PeerExchange {
+    fn handle_input(
+        &mut self,
+        bytes: &[u8],
+    ) -> Result<Option<Arc<dyn PeerCredential>>, AuthenticationError> {
+        let Some(certificate) = self.exchange.handle_input(bytes)? else {
+            return Ok(None);
+        };
+        let peer = Arc::new(ConnectedPeer {
+            principal: certificate.get_principal().clone(),
+            shared: self.shared.clone(),
+            verification: Mutex::new((certificate, self.reload_count)),
+            renewal: self.renewal,
+            is_stale: false.into(),
+        });
+        let mut peers = self.shared.peers.lock();
+        if peers.len() == peers.capacity() {
+            peers.retain(|other| other.strong_count() > 0);
+            let live_count = peers.len();
+            peers.reserve(live_count);
+        }
+        peers.push(Arc::downgrade(&peer));
+        Ok(Some(peer))
+    }
+
+    fn take_output(&mut self) -> Vec<u8> {
+        self.exchange.take_output()
+    }
+
+    fn export_secrets(&mut self, context: &[u8]) -> Result<PathSecrets, AuthenticationError> {
+        Ok(self.exchange.export_secrets(context)?)
+    }
+}
+
+/// The peer of one connection.
+struct ConnectedPeer {
+    principal: Principal,
+    shared: Arc<Shared>,
+    /// Its chain, and the reload count of the roots that have last accepted it.
+    verification: Mutex<(PeerCertificate, u64)>,
+    renewal: Renewal,
+    is_stale: AtomicBool,
+}
+
+impl ConnectedPeer {
+    /// Returns whether the connection may continue.
+    fn review(&self, credentials: &Credentials, reload_count: u64) -> bool {
+        let (mut verification, now) = (self.verification.lock(), credentials.read_clock());
+        if verification.1 != reload_count || now > verification.0.get_valid_until() {
+            match credentials.verify_peer(&verification.0) {
+                Ok(certificate) => *verification = (certificate, reload_count),
+                Err(error) => {
+                    let (principal, cause) = (self.principal.as_str(), error.to_string());
+                    tracing::info!(target: "tframe", principal, cause, "a peer must authenticate again");
+                    return false;
+                }
+            }
+        }
+        credentials.get_valid_until().as_secs() <= self.renewal.own_valid_until
+            || now.as_secs() < self.renewal.due_at
+    }
+}
+
+impl PeerCredential for ConnectedPeer {
+    fn get_principal(&self) -> &str {
+        self.principal.as_str()
+    }
+
+    fn check_name(&self, explicit_name: Option<&str>) -> Result<(), AuthenticationError> {
+        let (policy, principal) = (&self.shared.policy, &self.principal);
+        // An endpoint finds its own addresses by connecting to itself.
+        Ok(match *principal == self.shared.principal {
+            true => explicit_name.map_or(Ok(()), |name| policy.check_name(principal, name)),
+            false => policy.check_peer(principal, explicit_name),
+        }?)
+    }
+
+    fn check_address(&self, address: IpAddr) -> Result<(), AuthenticationError> {
+        Ok(self.shared.policy.check_address(&self.principal, address)?)
+    }
+
+    fn is_stale(&self) -> bool {
+        self.is_stale.load(Ordering::Relaxed)
+    }
+}
