@@ -1,11 +1,13 @@
 import json
 import os
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from tframe_checker.certificates import Authority
 from tframe_checker.cluster import Cluster
 from tframe_checker.lab import Lab
 
@@ -21,6 +23,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
     parser.addoption(
         "--guests", type=Path, help="run the guest tests alone, with this output of guests/prepare"
+    )
+    parser.addoption(
+        "--tls", action="store_true", help="require TLS of each endpoint that the checker starts"
     )
     parser.addoption("--seed", type=int, default=1, help="seed of loads, faults and impairments")
 
@@ -77,6 +82,10 @@ def lab(request: pytest.FixtureRequest, binary: Path, tmp_path: Path) -> Iterato
             request.node.get_closest_marker("benchmark") is not None,
             options.capture_router,
         )
+        if options.tls and request.node.get_closest_marker("own_credentials") is None:
+            directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
+            directory.chmod(0o755)
+            lab.cluster.tls_settings = Authority(directory / "root").issue_shared_certificate()
         yield lab
         lab.cluster.close()
     if lab.figures:
@@ -103,5 +112,7 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
         mode = "guests --full"
     if terminalreporter.config.option.history:
         mode = "history"
+    if terminalreporter.config.option.tls:
+        mode += " --tls"
     for report in terminalreporter.stats.get("failed", []):
         terminalreporter.line(f"replay: checker/run {mode} --seed {seed} --device {device} '{report.nodeid}'")

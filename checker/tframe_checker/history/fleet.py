@@ -48,7 +48,7 @@ class Node:
         if fleet.scenario.streams_per_second:
             interface = "grpc" if fleet.scenario.has_proxies else "endpoint"
         config_path = fleet.directory / f"{index}.toml"
-        config_path.write_text(self._create_config(interface, engine_count))
+        config_path.write_text(fleet.lab.cluster.tls_settings + self._create_config(interface, engine_count))
         options = dataclasses.asdict(fleet.scenario) | {
             "directory": str(fleet.directory),
             "config": str(config_path),

@@ -12,6 +12,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tframe::{Config, Poller};
+use tracing::level_filters::LevelFilter;
 
 /// Options that select an endpoint's settings.
 #[derive(clap::Args)]
@@ -28,8 +29,18 @@ pub struct ConfigOptions {
 }
 
 impl ConfigOptions {
-    /// Returns the file's settings or the defaults, for one engine.
+    /// Like `read_config`. With TLS, it also sends warnings to standard error, because nothing else shows
+    /// a refused peer or a failed reload at once.
     pub fn load_config(&self) -> anyhow::Result<Config> {
+        let config = self.read_config()?;
+        if config.tls.is_some() {
+            start_logging(LevelFilter::WARN);
+        }
+        Ok(config)
+    }
+
+    /// Returns the file's settings or the defaults, for one engine.
+    pub fn read_config(&self) -> anyhow::Result<Config> {
         let mut config = match &self.config {
             Some(path) => Config::load(path)?,
             None => Config::default(),
@@ -43,6 +54,17 @@ impl ConfigOptions {
         }
         Ok(config)
     }
+}
+
+/// Sends the library's log to standard error. Only the first call has an effect.
+pub fn start_logging(max_level: impl Into<LevelFilter>) {
+    _ = tracing_subscriber::fmt()
+        .with_max_level(max_level)
+        .with_target(false)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .try_init();
 }
 
 /// Set by the first SIGINT or SIGTERM. A second signal ends the process at once.

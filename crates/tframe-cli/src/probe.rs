@@ -48,6 +48,8 @@ pub struct Answer {
 pub struct Prober {
     /// The endpoint.
     pub poller: Poller,
+    /// Whether the endpoint has a `[tls]` table.
+    pub has_credentials: bool,
     peer: SocketAddr,
 }
 
@@ -56,7 +58,11 @@ impl Prober {
     pub fn open(address: SocketAddr, peer: SocketAddr, config: &Config) -> anyhow::Result<Self> {
         let mut poller = bind_poller(address, config)?;
         wait_until_ready(&mut poller);
-        Ok(Self { poller, peer })
+        Ok(Self {
+            poller,
+            has_credentials: config.tls.is_some(),
+            peer,
+        })
     }
 
     /// Sends one probe and waits for its outcome.

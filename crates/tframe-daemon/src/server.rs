@@ -237,7 +237,7 @@ impl Server {
         };
         match request {
             Request::Attach(settings) => {
-                self.attach_client(socket, caller.clone(), *settings, descriptors)
+                self.attach_client(socket, caller.clone(), settings, descriptors)
             }
             Request::Status(incarnation) => {
                 let operators = [0, rustix::process::geteuid().as_raw()];

@@ -46,13 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Signals::new([SIGHUP, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
     // Each client takes about 15 descriptors.
     crate::endpoint::raise_descriptor_limit()?;
-    tracing_subscriber::fmt()
-        .with_max_level(args.log_level)
-        .with_target(false)
-        .with_ansi(false)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .init();
+    crate::endpoint::start_logging(args.log_level);
     let mut addresses = args.address;
     if addresses.is_empty() && config.device == DeviceChoice::Dpdk {
         addresses = tframe_io::exception::list_tap_addresses()?;

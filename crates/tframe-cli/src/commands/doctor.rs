@@ -2,6 +2,7 @@
 
 mod advice;
 mod offloads;
+mod tls;
 
 use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
@@ -66,10 +67,11 @@ struct Diagnosis {
 
 /// Prints the findings. Fails if one of them is a failure.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let service_config = args.config.read_config()?;
     let config = Config {
         // The checks bind several times on this thread.
         drop_capabilities: false,
-        ..anonymize_config(args.config.load_config()?)
+        ..anonymize_config(service_config.clone())
     };
     let local_ip = args.bind.map(|address| address.ip());
     let peer = args
@@ -82,10 +84,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (None, None) => list_interface_addresses()?,
     };
     let mut diagnosis = Diagnosis::default();
+    diagnosis.check_credentials(&service_config);
     if let Some(path) = &config.daemon {
         diagnosis.check_daemon(path);
     }
-    // Without its daemon, an attached endpoint has nothing else to check.
+    // Without its credentials or its daemon, an endpoint has nothing else to check.
     let has_failed = diagnosis
         .findings
         .iter()
@@ -335,7 +338,8 @@ impl Diagnosis {
         };
         let has_fallback = self.check_fallback(Prober::open(address, peer, &tcp_config)?, peer);
         self.mode = has_fallback.then_some("tcp");
-        if can_frame {
+        let is_refused = (self.findings.last()).is_some_and(|finding| finding.check == tls::CHECK);
+        if can_frame && !is_refused {
             self.check_framing(Prober::open(address, peer, config)?, peer);
         }
         Ok(())
@@ -345,6 +349,7 @@ impl Diagnosis {
         const CHECK: &str = "kernel tcp";
         let reason = match prober.send_probe(0, PROBE_TIMEOUT) {
             Ok(_) => {
+                self.check_peer_principal(&prober);
                 let name = prober
                     .get_peer_status()
                     .and_then(|status| status.name)
@@ -365,6 +370,10 @@ impl Diagnosis {
             }
             Err(reason @ FailureReason::VersionMismatch { .. }) => {
                 self.fail(CHECK, reason.to_string(), VERSION_FIX);
+                return false;
+            }
+            Err(FailureReason::Unauthenticated) => {
+                self.report_authentication_failure(&mut prober);
                 return false;
             }
             Err(reason) => reason,

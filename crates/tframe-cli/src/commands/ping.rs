@@ -58,13 +58,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         next_time = Instant::now() + Duration::from_millis(args.interval_ms.into());
         match prober.send_probe(length, Duration::from_millis(args.timeout_ms.into())) {
             Ok(answer) => {
-                let name = prober.get_peer_status().and_then(|status| status.name);
+                let (name, principal) = (prober.get_peer_status())
+                    .map_or((None, None), |status| (status.name, status.principal));
+                let principal = principal.map(|text| format!(" principal={}", escape_text(&text)));
                 writeln!(
                     output,
-                    "{length} bytes to {} ({peer}): probe={number} path={} time={}",
+                    "{length} bytes to {} ({peer}): probe={number} path={} time={}{}",
                     escape_text(&name.unwrap_or_default()),
                     answer.path.as_str(),
-                    format_duration(answer.round_trip)
+                    format_duration(answer.round_trip),
+                    principal.unwrap_or_default()
                 )?;
                 round_trips.push(answer.round_trip);
             }

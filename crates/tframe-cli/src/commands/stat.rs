@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use tframe::{DaemonStatus, EndpointStatus, EngineStatus, Histogram, Nanos};
@@ -75,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         escape_text(&status.incarnation),
         format_nanos(status.uptime_ns)
     )?;
+    write_tls(&mut output, &status)?;
     let mut tables = vec![
         format_engines(&earlier, &status),
         format_latency(&status),
@@ -85,6 +86,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(tables
         .iter()
         .try_for_each(|table| write!(output, "\n{table}"))?)
+}
+
+fn write_tls(output: &mut impl Write, status: &EndpointStatus) -> io::Result<()> {
+    let engines = status.engines.iter();
+    if let Some(tls) = &status.tls {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        writeln!(
+            output,
+            "TLS as {}, valid for {:.1} more hours, {} reloads, {} plaintext sessions",
+            escape_text(&tls.principal),
+            (tls.valid_until_s as f64 - now.as_secs_f64()) / 3600.0,
+            tls.reload_count,
+            engines
+                .clone()
+                .map(|engine| engine.plaintext_sessions)
+                .sum::<usize>()
+        )?;
+        if let Some(error) = &tls.reload_error {
+            writeln!(output, "cannot reload {}", escape_text(error))?;
+        }
+    }
+    (engines.filter_map(|engine| engine.last_authentication_failure.as_deref()))
+        .try_for_each(|cause| writeln!(output, "unauthenticated {}", escape_text(cause)))
 }
 
 fn check_health(status: &EndpointStatus) -> anyhow::Result<()> {
@@ -311,6 +335,7 @@ fn format_peers(status: &EndpointStatus) -> String {
             peer.messages_received.to_string(),
             peer.unresolved_messages.to_string(),
             peer.bytes_retransmitted.to_string(),
+            format_text(&peer.principal),
             format_text(&peer.degradation),
         ]
     });
@@ -324,6 +349,7 @@ fn format_peers(status: &EndpointStatus) -> String {
         "RECEIVED",
         "UNRESOLVED",
         "RETRANSMITTED BYTES",
+        "PRINCIPAL",
         "DEGRADATION",
     ];
     format_table(header, rows)

@@ -83,6 +83,11 @@ pub fn run_machine(
     // The baseline sleeps when idle, and many endpoints may share a core.
     config.spin_us = 0;
     config.validate()?;
+    let credentials = Config {
+        name: None,
+        ..config.clone()
+    }
+    .check_credentials()?;
     if options.workload.name.is_some() {
         options.workload.workload_gbps = options.workload.workload_gbps.or(config.link_gbps);
     }
@@ -141,6 +146,7 @@ pub fn run_machine(
         traffic,
         machine_index,
         config,
+        name_owner: credentials.map_or(String::new(), |tls| tls.principal + "#"),
         metrics_socket,
         output_directory: options.output,
         start_unix_ms: u64::from(options.start) * 1000,
@@ -155,6 +161,11 @@ pub fn run_machine(
         -clock.read_time() as f64 / 1e9,
         (plan.workload.get_run_length() as i64 - clock.read_time()) as f64 / 1e9
     ));
+    if plan.config.tls.is_some() && !plan.workload.no_baseline {
+        (plan.report_progress)(format_args!(
+            "[tls] applies only to the framed phases; tcp-tuned sends its generated payloads in clear text, unless --no-baseline is given"
+        ));
+    }
     run_threads(&plan, gateway)?;
     (plan.report_progress)(format_args!(
         "records are in {:?}; check all machines' with `tframe fleet merge`",

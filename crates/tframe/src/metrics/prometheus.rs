@@ -5,11 +5,11 @@ use std::fmt::{self, Formatter};
 use rustc_hash::FxHashMap;
 use tframe_proto::Counters;
 
-use crate::{DaemonStatus, EndpointStatus, EngineStatus, Histogram};
+use crate::{DaemonStatus, EndpointStatus, EngineStatus, Histogram, TlsStatus};
 
 type Gauge = (&'static str, &'static str, fn(&EngineStatus) -> usize);
 
-const GAUGES: [Gauge; 5] = [
+const GAUGES: [Gauge; 6] = [
     ("peers", "Peers with state.", |engine| engine.peer_count),
     ("framed_sessions", "Peers on a framed flow.", |engine| {
         engine.framed_sessions
@@ -17,6 +17,11 @@ const GAUGES: [Gauge; 5] = [
     ("fallback_sessions", "Peers on kernel TCP.", |engine| {
         engine.fallback_sessions
     }),
+    (
+        "plaintext_sessions",
+        "Peers on a path without TLS.",
+        |engine| engine.plaintext_sessions,
+    ),
     (
         "queued_short_messages",
         "Short messages and calls without an outcome.",
@@ -26,6 +31,21 @@ const GAUGES: [Gauge; 5] = [
         "queued_long_bytes",
         "Bytes of long messages without an outcome.",
         |engine| engine.queued_long_bytes,
+    ),
+];
+
+type TlsGauge = (&'static str, &'static str, fn(&TlsStatus) -> u64);
+
+const TLS_GAUGES: [TlsGauge; 2] = [
+    (
+        "tls_expiry_timestamp_seconds",
+        "When the certificate chain expires.",
+        |tls| tls.valid_until_s,
+    ),
+    (
+        "tls_reload_failed",
+        "1 if the current files of the credentials are not in use.",
+        |tls| tls.reload_error.is_some().into(),
     ),
 ];
 
@@ -45,7 +65,7 @@ impl EndpointStatus {
 fn write_endpoints<'a>(
     text: &mut Formatter,
     is_up: bool,
-    endpoints: impl IntoIterator<Item = &'a EndpointStatus>,
+    endpoints: impl IntoIterator<Item = &'a EndpointStatus> + Clone,
     series: &Series,
 ) -> fmt::Result {
     write_header(
@@ -67,7 +87,7 @@ fn write_endpoints<'a>(
         address,
         device,
         ..
-    } in endpoints
+    } in endpoints.clone()
     {
         let [name, incarnation, device] =
             [name, incarnation, device].map(|value| escape_label(value));
@@ -75,6 +95,21 @@ fn write_endpoints<'a>(
             text,
             r#"tframe_info{{name="{name}",incarnation="{incarnation}",address="{address}",device="{device}"}} 1"#
         )?;
+    }
+
+    for (name, help, get_value) in TLS_GAUGES {
+        let credentials = (endpoints.clone().into_iter())
+            .filter_map(|endpoint| Some((endpoint.address, endpoint.tls.as_ref()?)));
+        for (index, (address, tls)) in credentials.enumerate() {
+            if index == 0 {
+                write_header(text, name, "gauge", help)?;
+            }
+            writeln!(
+                text,
+                r#"tframe_{name}{{address="{address}"}} {}"#,
+                get_value(tls)
+            )?;
+        }
     }
 
     for (name, help, _) in Counters::default().iter() {

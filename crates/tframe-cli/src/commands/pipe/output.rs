@@ -63,6 +63,8 @@ pub enum Report<'a> {
         name: &'a str,
         incarnation: String,
         #[serde(skip_serializing_if = "Option::is_none")]
+        principal: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         path: Option<&'static str>,
     },
 }
@@ -134,6 +136,10 @@ impl Output {
         self.buffer
             .extend_from_slice(br#"{"event":"received","from":"#);
         serde_json::to_writer(&mut self.buffer, &message.from.name).expect("a Vec accepts writes");
+        if let Some(principal) = &message.from.principal {
+            self.buffer.extend_from_slice(br#","principal":"#);
+            serde_json::to_writer(&mut self.buffer, principal).expect("a Vec accepts writes");
+        }
         write!(
             self.buffer,
             r#","incarnation":"{:016x}","data":""#,

@@ -16,7 +16,7 @@ use crate::fleet::workload::is_long_call;
 use crate::transport::TransportKind;
 use crate::workload::Arrival;
 
-/// An endpoint's name is this text and its index.
+/// An endpoint's name is this text and its index. With TLS, its principal and `#` precede them.
 const NAME_PREFIX: &str = "fleet-";
 
 /// The history of one session.
@@ -97,7 +97,7 @@ impl FramedPhase {
     pub(super) fn open(plan: &Plan, endpoint: u32) -> anyhow::Result<Self> {
         let binding = plan.get_binding(endpoint, TransportKind::Framed);
         let config = Config {
-            name: Some(format!("{NAME_PREFIX}{endpoint}")),
+            name: Some(format!("{}{NAME_PREFIX}{endpoint}", plan.name_owner)),
             advertised_address: binding.get_advertised_address(),
             // Each framed phase binds again on this thread.
             drop_capabilities: false,
@@ -203,7 +203,7 @@ impl FramedPhase {
             return Ok(());
         }
         let source =
-            (message.from.name.strip_prefix(NAME_PREFIX)).and_then(|index| index.parse().ok());
+            (message.from.name.rsplit_once(NAME_PREFIX)).and_then(|(_, index)| index.parse().ok());
         let label = source.and_then(|source| worker.verify_request(source, &message.data));
         let Some((source, label)) = source.zip(label) else {
             worker.record_corruption(&message.data);

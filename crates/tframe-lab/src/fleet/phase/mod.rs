@@ -55,6 +55,8 @@ pub struct Plan {
     pub machine_index: usize,
     /// Settings of the framed endpoints.
     pub config: Config,
+    /// What starts the name of each endpoint: `PRINCIPAL#`, or nothing without TLS.
+    pub name_owner: String,
     /// Serves the metrics of the machine's first endpoint.
     pub metrics_socket: Option<MetricsSocket>,
     /// Where record files go.
