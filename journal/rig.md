@@ -91,15 +91,22 @@ An experiment with 36 runs was to separate steering, the comparison of long mess
 the time in most of them, so it says little. In the four runs on six cores with about 0.2% or less, ideal steering delivered 0.69 and 0.73 without that
 comparison, and 0.63 and 0.65 with bursts of 4 µs. None held, so steering alone does not make six cores suffice.
 
-## Steering: not built
+## Steering
 
-Engines forward 9 to 28% of the packets at 0.80 on eight cores. The rig's NIC cannot yet offer what real ones do:
+See `flow-rules.md`.
 
-| Means | Obstacle |
-|---|---|
-| The RSS indirection table | DPDK's virtio-user driver takes only the queue count from `VIRTIO_NET_CTRL_MQ_RSS_CONFIG`, and passes the table only to a vDPA device. An entry also holds about six of 799 flows, which would have to move together |
-| `rte_flow` rules | The virtio driver has none, and Debian 12 ships no driver headers with which the rig could add them. The device would need a small trait for its rule table, which the rig implements |
-| A dial port chosen by its hash | It needs nothing of the NIC but its key, and a redial for each move |
+## Where the time goes
 
-A rule is worth its cost only for a flow whose owner has received many forwarded packets, which the engine can count where it notes the
-arrival engine. That also repairs a stale rule after a move.
+The report had the p99 of each stage, from which the link queues looked like most of the tail. Tracing one in 128 short messages through all
+stages refuted that. Means in µs of three runs on eight cores, with flow rules:
+
+| Set | Total | Send lateness | Host, sending | Host, receiving | Link queues | Wire | Peers and rig |
+|---|---|---|---|---|---|---|---|
+| 40th to 60th percentile | 31 | 1.3 | 3.5 | 5.4 | 7.5 | 10.7 | 2.6 |
+| 98.5th to 99.5th percentile | 145 | 17 | 16 | 52 | 31 | 11 | 18 |
+
+The cores spent 50% of the time on input, 31% on output, 10% on submission and 7% in the application. Only 1 to 6% was idle, which says little: a core
+with time to spare runs smaller batches. Input phases of over 20 µs filled 9% of the time, and interruptions 1.8%.
+
+A label gives a message's stamp, so the peers find the packet of a traced message by searching the payload for it. The other direction needs no search,
+because a peer's engine delivers a message while it reads its packet.

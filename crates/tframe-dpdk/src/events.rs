@@ -15,6 +15,8 @@ pub enum Request {
     /// The driver is about to rebuild its rings. It waits until the sender is dropped.
     Suspend(Sender<()>),
     Reopen,
+    /// An engine asks for a rule that directs a flow to a queue.
+    Rule(tframe_io::RuleKey, usize),
     Stop,
 }
 

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::io;
+use std::ptr::NonNull;
 
 pub const HEADROOM_BYTES: usize = 128;
 
@@ -100,6 +101,16 @@ pub struct PortInfo {
     pub device: *mut c_void,
 }
 
+/// `tframe_flow_match`.
+#[repr(C)]
+pub struct FlowMatch {
+    pub source: [u8; 16],
+    pub destination: [u8; 16],
+    pub source_port: u16,
+    pub destination_port: u16,
+    pub is_ipv6: bool,
+}
+
 unsafe extern "C" {
     safe fn tframe_get_errno() -> c_int;
     pub fn tframe_log_to_stderr();
@@ -116,6 +127,13 @@ unsafe extern "C" {
     pub fn tframe_prepare_burst(port: u16, queue: u16, mbufs: *mut *mut Mbuf, count: u16) -> u16;
     pub fn tframe_transmit_burst(port: u16, queue: u16, mbufs: *mut *mut Mbuf, count: u16) -> u16;
     pub fn tframe_free_mbuf(mbuf: *mut Mbuf);
+    pub fn tframe_validate_rule(port: u16, pattern: &FlowMatch, queue: u16) -> c_int;
+    pub fn tframe_create_rule(
+        port: u16,
+        pattern: &FlowMatch,
+        queue: u16,
+    ) -> Option<NonNull<c_void>>;
+    pub fn tframe_destroy_rule(port: u16, rule: NonNull<c_void>);
 
     pub fn rte_eal_init(argument_count: c_int, arguments: *mut *mut c_char) -> c_int;
     pub safe fn rte_version_year() -> c_uint;

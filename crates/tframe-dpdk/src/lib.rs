@@ -10,6 +10,7 @@ mod device;
 mod eal;
 mod events;
 mod ffi;
+mod flow_table;
 mod history;
 mod host;
 mod pool;
@@ -23,6 +24,7 @@ use tframe_io::exception::{ETHERNET_HEADER_BYTES, Tap};
 use tframe_io::{Context, Device, DeviceInfo, DeviceKind, Error, Ports};
 
 use self::device::DpdkDevice;
+pub use self::flow_table::register_rule_table;
 use self::port::{BURST_FRAME_BYTES, Port};
 use self::slot::{Slot, SlotDevice};
 use self::supervisor::Supervisor;
@@ -66,6 +68,7 @@ pub fn open_tap_devices(
         slots: slots.clone(),
         sender,
         port: None,
+        rules: None,
         multicast_addresses: Vec::new(),
     };
     let info = supervisor.open_port(tap)?;

@@ -5,6 +5,7 @@
 
 #include <rte_errno.h>
 #include <rte_ethdev.h>
+#include <rte_flow.h>
 
 #define CHECK(condition) _Static_assert(condition, #condition)
 #define CHECK_OFFSET(type, field, offset) CHECK(offsetof(struct type, field) == offset)
@@ -116,4 +117,62 @@ void tframe_free_mbuf(struct rte_mbuf *mbuf) { rte_pktmbuf_free(mbuf); }
 uint64_t tframe_count_missed_packets(uint16_t port) {
     struct rte_eth_stats stats;
     return rte_eth_stats_get(port, &stats) == 0 ? stats.imissed + stats.ierrors : 0;
+}
+
+// An IPv4 address is in the first four bytes. The ports are in the host's byte order.
+struct tframe_flow_match {
+    uint8_t source[16];
+    uint8_t destination[16];
+    uint16_t source_port;
+    uint16_t destination_port;
+    bool is_ipv6;
+};
+
+// Creates the rule if `rule` is not NULL, and otherwise validates it. An exact match of both
+// addresses and both ports is the pattern that most drivers accept.
+static int submit_rule(uint16_t port, const struct tframe_flow_match *match, uint16_t queue,
+                       struct rte_flow **rule) {
+    struct rte_flow_item_ipv4 ipv4 = {0}, ipv4_mask = {0};
+    struct rte_flow_item_ipv6 ipv6 = {0}, ipv6_mask = {0};
+    memcpy(&ipv4.hdr.src_addr, match->source, 4);
+    memcpy(&ipv4.hdr.dst_addr, match->destination, 4);
+    ipv4_mask.hdr.src_addr = ipv4_mask.hdr.dst_addr = UINT32_MAX;
+    memcpy(&ipv6.hdr.src_addr, match->source, 16);
+    memcpy(&ipv6.hdr.dst_addr, match->destination, 16);
+    memset(&ipv6_mask.hdr.src_addr, 0xff, 16);
+    memset(&ipv6_mask.hdr.dst_addr, 0xff, 16);
+    struct rte_flow_item_tcp tcp = {.hdr.src_port = rte_cpu_to_be_16(match->source_port),
+                                    .hdr.dst_port = rte_cpu_to_be_16(match->destination_port)};
+    struct rte_flow_item_tcp tcp_mask = {.hdr.src_port = UINT16_MAX, .hdr.dst_port = UINT16_MAX};
+    struct rte_flow_item pattern[] = {
+        {.type = RTE_FLOW_ITEM_TYPE_ETH},
+        {.type = RTE_FLOW_ITEM_TYPE_IPV4, .spec = &ipv4, .mask = &ipv4_mask},
+        {.type = RTE_FLOW_ITEM_TYPE_TCP, .spec = &tcp, .mask = &tcp_mask},
+        {.type = RTE_FLOW_ITEM_TYPE_END},
+    };
+    if (match->is_ipv6)
+        pattern[1] = (struct rte_flow_item){.type = RTE_FLOW_ITEM_TYPE_IPV6, .spec = &ipv6, .mask = &ipv6_mask};
+    struct rte_flow_action_queue target = {.index = queue};
+    struct rte_flow_action actions[] = {{.type = RTE_FLOW_ACTION_TYPE_QUEUE, .conf = &target},
+                                        {.type = RTE_FLOW_ACTION_TYPE_END}};
+    struct rte_flow_attr attributes = {.ingress = 1};
+    struct rte_flow_error error;
+    if (!rule) return rte_flow_validate(port, &attributes, pattern, actions, &error);
+    *rule = rte_flow_create(port, &attributes, pattern, actions, &error);
+    return 0;
+}
+
+int tframe_validate_rule(uint16_t port, const struct tframe_flow_match *match, uint16_t queue) {
+    return submit_rule(port, match, queue, NULL);
+}
+
+struct rte_flow *tframe_create_rule(uint16_t port, const struct tframe_flow_match *match, uint16_t queue) {
+    struct rte_flow *rule;
+    submit_rule(port, match, queue, &rule);
+    return rule;
+}
+
+void tframe_destroy_rule(uint16_t port, struct rte_flow *rule) {
+    struct rte_flow_error error;
+    rte_flow_destroy(port, rule, &error);
 }

@@ -166,6 +166,12 @@ impl Device for SlotDevice {
         }
     }
 
+    fn request_rule(&mut self, remote: SocketAddr, local_port: u16, engine: usize) {
+        if let Some(device) = self.get_device() {
+            device.request_rule(remote, local_port, engine);
+        }
+    }
+
     fn get_counters(&mut self) -> DeviceCounters {
         let current = self
             .device

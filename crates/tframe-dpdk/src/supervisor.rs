@@ -4,17 +4,20 @@
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tframe_io::exception::{Tap, TapBinding};
-use tframe_io::{Context, DeviceInfo, Error};
+use tframe_io::{Context, DeviceInfo, Error, RuleCache, RuleTable, get_time};
 
 use crate::events::{self, Request};
+use crate::flow_table::open_rule_table;
 use crate::port::Port;
 use crate::slot::Slot;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The thread sleeps this long after requests that need no rule, so that engines rarely have to wake it.
+const RULE_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Supervisor {
     pub port_arguments: String,
@@ -22,6 +25,8 @@ pub struct Supervisor {
     pub slots: Vec<Arc<Slot>>,
     pub sender: Sender<Request>,
     pub port: Option<Arc<Port>>,
+    /// Present if the open port has flow rules and several queues.
+    pub rules: Option<(RuleCache, Box<dyn RuleTable>)>,
     pub multicast_addresses: Vec<[u8; 6]>,
 }
 
@@ -39,11 +44,22 @@ impl Supervisor {
     /// Opens the port, and gives each engine its queues.
     pub fn open_port(&mut self, tap: Tap) -> Result<DeviceInfo, Error> {
         let binding = tap.get_binding();
-        let (port, devices, info) = crate::start_port(tap, &self.port_arguments, self.slots.len())
-            .inspect_err(|_| self.binding.restore_mtu())?;
+        let address = tap.get_address();
+        let (port, devices, mut info) =
+            crate::start_port(tap, &self.port_arguments, self.slots.len())
+                .inspect_err(|_| self.binding.restore_mtu())?;
         self.binding = binding;
         events::subscribe_port(port.id, self.sender.clone());
-        for (slot, device) in self.slots.iter().zip(devices) {
+        self.rules = (self.slots.len() > 1)
+            .then(|| open_rule_table(&self.port_arguments, &port, address))
+            .flatten()
+            .map(|table| (RuleCache::default(), table));
+        info.description += match self.rules {
+            Some(_) => ", flow rules",
+            None => ", no flow rules",
+        };
+        for (slot, mut device) in self.slots.iter().zip(devices) {
+            device.rule_requests = self.rules.as_ref().map(|_| self.sender.clone());
             slot.replace_device(Some(device));
         }
         self.port = Some(port);
@@ -64,8 +80,24 @@ impl Supervisor {
 
     fn serve_requests(mut self, requests: &Receiver<Request>) {
         let (mut last_error, mut is_suspended) = (String::new(), false);
+        let (mut check_at, mut has_rule_requests) = (Instant::now() + CHECK_INTERVAL, false);
         loop {
-            match requests.recv_timeout(CHECK_INTERVAL) {
+            let timeout = match has_rule_requests {
+                true => Duration::ZERO,
+                false => check_at.saturating_duration_since(Instant::now()),
+            };
+            match requests.recv_timeout(timeout) {
+                Ok(Request::Rule(flow, queue)) => {
+                    if let Some((cache, _)) = &mut self.rules {
+                        cache.record_request(get_time(), flow, queue);
+                        has_rule_requests = true;
+                    }
+                    continue;
+                }
+                Err(RecvTimeoutError::Timeout) if Instant::now() < check_at => {
+                    has_rule_requests = self.change_rule();
+                    continue;
+                }
                 Ok(Request::Stop) | Err(RecvTimeoutError::Disconnected) => return,
                 Ok(Request::Suspend(_acknowledgment)) => {
                     is_suspended = self.port.is_some();
@@ -81,6 +113,7 @@ impl Supervisor {
                 }
                 Err(_) => self.update_port(),
             }
+            check_at = Instant::now() + CHECK_INTERVAL;
             if self.port.is_none() {
                 match self
                     .binding
@@ -102,8 +135,27 @@ impl Supervisor {
         }
     }
 
-    /// Returns once no engine uses the port or its buffers.
-    fn withdraw_devices(&self) {
+    /// Makes one change of the rules, and returns whether another may be due.
+    fn change_rule(&mut self) -> bool {
+        let Some((cache, table)) = &mut self.rules else {
+            return false;
+        };
+        match cache.apply_next_change(get_time(), table.as_mut()) {
+            Ok(true) => {}
+            Ok(false) => {
+                std::thread::sleep(RULE_REQUEST_INTERVAL);
+                return false;
+            }
+            Err(error) => {
+                tracing::debug!(port = self.port_arguments, %error, "the port takes no further flow rule")
+            }
+        }
+        true
+    }
+
+    /// Returns once nothing uses the port, its buffers or its rules.
+    fn withdraw_devices(&mut self) {
+        self.rules = None;
         self.slots.iter().for_each(|slot| slot.replace_device(None));
         while self
             .port

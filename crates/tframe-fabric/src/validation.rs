@@ -90,6 +90,7 @@ impl NetworkConfig {
             nic.interrupt_interval_us in 0..=1_000_000,
             nic.tx_queue_bytes in self.mtu as u64 + 38..=1 << 30,
             nic.rss_queues in 1..=128,
+            nic.flow_rule_change_us in 0..=1_000_000,
             switch.delay_ns in 1..=SECOND_NS,
             switch.buffer_bytes in self.mtu as u64 + 38..=1 << 32,
             switch.alpha in 0.001..=1000.0,

@@ -5,6 +5,7 @@ mod device_filter;
 pub mod emulator;
 pub mod fleet;
 pub mod namespace;
+mod nic_rules;
 mod private_daemon;
 pub mod rate;
 pub mod report;

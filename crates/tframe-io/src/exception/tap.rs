@@ -146,6 +146,11 @@ impl Tap {
         &self.interface
     }
 
+    /// Returns the bound address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
     /// Gives the interface the NIC's `hardware_address`, starts the thread, and returns one path per engine.
     pub fn start(
         self,

@@ -42,12 +42,14 @@ pub(super) struct HostConfig {
     pub rig: Option<RigHostConfig>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct RigHostConfig {
     pub interface: HostInterface,
     pub submitter: Submitter,
     /// How long the first load loop is suspended, in the middle of the measured interval.
     pub stall: Option<Duration>,
+    /// Where the NIC takes changes of its flow rules.
+    pub rule_socket_path: PathBuf,
 }
 
 impl HostConfig {
@@ -66,7 +68,10 @@ impl HostConfig {
     /// Returns the time and the duration of the injected stall.
     pub fn get_stall(&self) -> Option<(u64, Duration)> {
         let window = self.traffic[0].window;
-        Some((window.start_ns.midpoint(window.end_ns), self.rig?.stall?))
+        Some((
+            window.start_ns.midpoint(window.end_ns),
+            self.rig.as_ref()?.stall?,
+        ))
     }
 
     /// Returns the index in the network model of a host of the workload.

@@ -65,8 +65,12 @@ fn start_daemon(config: &HostConfig) -> Result<PrivateDaemon> {
 
 fn spawn_load_loops(config: &HostConfig, daemon_socket: Option<&Path>) -> Result<Vec<LoopHandle>> {
     let network = Network::new(config.network.clone(), config.host_count as usize)?;
+    if let (Some(rig), Some(dpdk)) = (&config.rig, &config.dpdk) {
+        super::rig::connect_rule_table(&dpdk.port, &config.network.nic, &rig.rule_socket_path)?;
+    }
     if config
         .rig
+        .as_ref()
         .is_some_and(|rig| rig.interface == HostInterface::Tokio)
     {
         let host = TokioHost::open(config, &network)?;

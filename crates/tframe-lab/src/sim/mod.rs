@@ -20,6 +20,7 @@ mod queueing;
 mod runner;
 pub mod scenarios;
 mod simulation;
+mod steering;
 mod summary;
 mod tcp;
 #[cfg(test)]

@@ -40,6 +40,37 @@ fn check_thread_counts(device: Device) {
 }
 
 #[test]
+fn flow_rules_end_the_forwarding_between_engines() {
+    let run = RunOptions {
+        hosts: 6,
+        link_gbps: Some(10.0),
+        duration_ms: Some(60.0),
+        ..RunOptions::default()
+    };
+    let options = SimOptions {
+        engines: Some(4),
+        threads: Some(1),
+        ..SimOptions::default()
+    };
+    let [without_rules, with_rules] = [0, 128].map(|flow_rules| {
+        let mut simulation = Simulation::new(&run, &options).unwrap();
+        let mut config = simulation.network.get_config().clone();
+        config.nic.flow_rules = flow_rules;
+        // Every flow arrives at one queue.
+        config.nic.rss_queues = 1;
+        simulation.network = tframe_fabric::Network::new(config, run.hosts as usize).unwrap();
+        let report = simulation.run(&|_| {});
+        let messages = report.common.measurements.messages;
+        assert_eq!(messages.delivered, messages.offered);
+        report.counters["packets_forwarded"] as f64 / report.counters["packets_received"] as f64
+    });
+    assert!(
+        without_rules > 0.3 && with_rules < 0.1,
+        "{without_rules} {with_rules}"
+    );
+}
+
+#[test]
 fn engines_sleep_under_a_light_load_and_return_for_a_heavy_one() {
     let run = RunOptions {
         hosts: 9,

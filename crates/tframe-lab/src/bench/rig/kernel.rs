@@ -1,6 +1,8 @@
-//! The thread that waits for the peers' kernel, so that polling threads make no system call for it.
+//! The thread that waits for the peers' kernel and for changes of the flow rules, so that polling
+//! threads make no system call for them.
 
 use std::net::SocketAddr;
+use std::os::unix::net::UnixDatagram;
 use std::sync::mpsc::Sender;
 
 use anyhow::Result;
@@ -9,6 +11,7 @@ use tframe_fabric::{Checksum, Header};
 use tframe_io::Ports;
 
 use super::Shared;
+use super::rules::{RuleChange, receive_change};
 use crate::rate::Connection;
 use crate::vhost::ETHERNET_HEADER;
 
@@ -18,17 +21,20 @@ const POLL_TIMEOUT: Timespec = Timespec {
     tv_nsec: 100_000_000,
 };
 
-/// What the kernel has for a peer.
+/// What that thread has for a peer.
 pub(super) enum KernelEvent {
     Accepted(Connection),
     /// A segment of one of its connections, with the payload.
     Sent(Header, Vec<u8>),
+    /// Host 0 has changed the rule of one of its flows.
+    Rule(RuleChange),
 }
 
 /// Passes each event, with its peer, to the peer's shard until the run ends.
 pub(super) fn forward_kernel_events(
     shared: &Shared,
     listener: &Ports,
+    rule_socket: &UnixDatagram,
     shards: &[Sender<(u32, KernelEvent)>],
 ) -> Result<()> {
     let forward_event = |address, event| {
@@ -42,6 +48,7 @@ pub(super) fn forward_kernel_events(
         let mut entries = [
             PollFd::new(&shared.kernel, PollFlags::IN),
             PollFd::new(listener, PollFlags::IN),
+            PollFd::new(rule_socket, PollFlags::IN),
         ];
         rustix::io::retry_on_intr(|| poll(&mut entries, Some(&POLL_TIMEOUT)))?;
         while let Some(frame) = shared.kernel.receive(&mut buffer)? {
@@ -52,6 +59,11 @@ pub(super) fn forward_kernel_events(
                     header.source,
                     KernelEvent::Sent(header, packet[payload].into()),
                 );
+            }
+        }
+        while let Some(change) = receive_change(rule_socket)? {
+            if let ((SocketAddr::V4(address), _), _) = change {
+                forward_event(address, KernelEvent::Rule(change));
             }
         }
         while let Some(connection) = Connection::accept(listener)? {

@@ -9,10 +9,12 @@ mod nic;
 mod plan;
 mod port;
 mod report;
+mod rules;
 mod shard;
 mod worker;
 
 use std::net::SocketAddrV4;
+use std::os::unix::net::UnixDatagram;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, mpsc};
 use std::thread;
@@ -31,6 +33,7 @@ use self::nic::{Downlink, Uplink};
 use self::plan::{Placement, ThreadPlan};
 use self::port::ShardPort;
 pub use self::report::{RigReport, RigSlice};
+pub(super) use self::rules::connect_rule_table;
 use self::shard::{PeerLoad, Shard};
 use self::worker::{Worker, WorkerResult};
 use super::control::{HostConfig, HostProcesses, HostResult, Progress, RigHostConfig};
@@ -273,6 +276,9 @@ impl Rig {
             is_stopping: false.into(),
         };
         let (port, transmit_queues, receive_queues) = VhostPort::create(self.plan.engine_count)?;
+        let rule_socket_path = port.get_directory().join("rules");
+        let rule_socket = UnixDatagram::bind(&rule_socket_path)?;
+        rule_socket.set_nonblocking(true)?;
         let mut workers = self.create_nic_workers(transmit_queues, receive_queues);
         let shard_senders = self.add_shards(shared, traffic, &workload, &mut workers);
         let config = HostConfig {
@@ -289,6 +295,7 @@ impl Rig {
                 interface: self.options.interface,
                 submitter: self.submitter,
                 stall,
+                rule_socket_path,
             }),
         };
         thread::scope(|scope| {
@@ -310,7 +317,7 @@ impl Rig {
             }
             let kernel_thread = thread::Builder::new().spawn_scoped(scope, move || {
                 let _guard = guard_run();
-                kernel::forward_kernel_events(shared, &listener, &shard_senders)
+                kernel::forward_kernel_events(shared, &listener, &rule_socket, &shard_senders)
             })?;
             let mut hosts = HostProcesses::default();
             hosts.spawn(&host_namespace, &config)?;

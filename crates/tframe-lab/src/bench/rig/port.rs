@@ -1,12 +1,15 @@
-//! A shard's side of the network: the peers' NICs, the middleboxes, and the hash of host 0's NIC.
+//! A shard's side of the network: the peers' NICs, the middleboxes, and the hash and the rules of host 0's NIC.
 
 use std::borrow::Cow;
 
+use rustc_hash::FxHashMap;
 use tframe_fabric::{Checksum, Header, MAX_HEADER_LEN, MiddleboxPath, Packet, segment_packet};
+use tframe_io::RuleKey;
 use tframe_proto::wire::starts_with_offer;
 
 use super::Shared;
 use super::channel::{Descriptor, Producer};
+use super::rules::RuleChange;
 use crate::device_filter::{is_framed, reaches_device};
 use crate::emulator::EmulatorResult;
 use crate::rate::PacketSink;
@@ -20,6 +23,8 @@ pub(super) struct ShardPort<'a> {
     middleboxes: MiddleboxPath,
     /// Indexed by downlink thread. Thread `i` serves the receive queues that equal `i` modulo their number.
     producers: Vec<Producer>,
+    /// The receive queue of each of the peers' flows that has a rule.
+    rules: FxHashMap<RuleKey, usize>,
     /// The peer that sends now, and the time.
     sender: (u32, u64),
     buffer: Vec<u8>,
@@ -35,6 +40,7 @@ impl<'a> ShardPort<'a> {
             shared,
             middleboxes: MiddleboxPath::new(&shared.network, seed),
             producers,
+            rules: FxHashMap::default(),
             sender: (0, 0),
             buffer: Vec::new(),
             traced_messages: Vec::new(),
@@ -46,6 +52,13 @@ impl<'a> ShardPort<'a> {
     #[inline]
     pub fn select_sender(&mut self, peer: u32, now_ns: u64) {
         self.sender = (peer, now_ns);
+    }
+
+    pub fn change_rule(&mut self, (flow, queue): RuleChange) {
+        match queue {
+            Some(queue) => self.rules.insert(flow, queue),
+            None => self.rules.remove(&flow),
+        };
     }
 
     /// Marks the next packet of `peer` that contains the label with `stamp`.
@@ -79,7 +92,13 @@ impl<'a> ShardPort<'a> {
             };
             let traced_message = self.traced_messages.extract_if(.., is_in_segment).last();
             let rss = shared.network.get_rss();
-            let queue = rss.get_queue(rss.get_hash(header.source, header.destination));
+            let queue = match self
+                .rules
+                .get(&(header.source.into(), header.destination.port()))
+            {
+                Some(&queue) => queue,
+                None => rss.get_queue(rss.get_hash(header.source, header.destination)),
+            };
             let thread_count = self.producers.len();
             let Some(bytes) = self.producers[queue % thread_count].push_packet(Descriptor {
                 time_ns,

@@ -354,6 +354,7 @@ impl<'a> Shard<'a> {
                     peer.streams
                         .add_connection(now_ns, &mut peer.engine, connection)
                 }
+                KernelEvent::Rule(change) => self.port.change_rule(change),
                 KernelEvent::Sent(header, payload) => {
                     self.port.select_sender(host, now_ns);
                     self.port.send_burst(header, &payload, None);

@@ -33,6 +33,9 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
             ..NetworkConfig::default()
         };
         (network.nic.rss_key, network.nic.rss_fields) = (key, fields);
+        if name == "one-queue-forwarded" {
+            network.nic.flow_rules = 0;
+        }
         let mut rng = Rng::with_seed(options.seed);
         let gap_ns = options.choose_scale(1000, if is_skewed { 300 } else { 500 });
         let rows = (0..duration_ns).step_by(gap_ns).map(|time_ns| {

@@ -171,6 +171,19 @@ impl Engine {
         }
     }
 
+    fn sample_forwarded_flow(&mut self, key: FlowKey, owner: usize) {
+        /// It is prime, so that flows which alternate are all sampled.
+        const SAMPLE_INTERVAL: u64 = 61;
+        let packet_count = self.counters.packets_forwarded + self.counters.dropped_queue_full;
+        if (packet_count + 1).is_multiple_of(SAMPLE_INTERVAL) {
+            self.control.actions.push_back(crate::Action::RequestRule {
+                remote: key.get_remote(),
+                local_port: key.local_port,
+                engine: owner,
+            });
+        }
+    }
+
     fn handle_unknown_segment(
         &mut self,
         now: Nanos,
@@ -180,6 +193,7 @@ impl Engine {
     ) {
         let key = FlowKey::from_segment(segment);
         if let Some(owner) = self.group.find_flow_owner(key) {
+            self.sample_forwarded_flow(key, owner);
             return self.forward_packet(owner, packet, arrival_engine);
         }
         let is_listening_port = key.local_port == self.config.address.port();
