@@ -17,7 +17,6 @@ mod handshake;
 mod held;
 mod lease;
 mod limits;
-mod long_work;
 mod messages;
 mod open_work;
 mod overload;
