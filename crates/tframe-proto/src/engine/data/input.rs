@@ -47,6 +47,13 @@ impl Engine {
         );
     }
 
+    /// Returns the least excess of a round trip over its path's minimum since the last call, if any was
+    /// measured. No packet of those round trips has waited longer in the device.
+    #[inline]
+    pub fn take_round_trip_excess(&mut self) -> Option<Nanos> {
+        self.bulk.link_state.take_round_trip_excess()
+    }
+
     #[inline(never)]
     pub(crate) fn receive_packet(
         &mut self,
@@ -86,12 +93,12 @@ impl Engine {
         &mut self,
         now: Nanos,
         packet: &[u8],
-        arrival_engine: usize,
+        (arrival_engine, arrived_at): (usize, Nanos),
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
             self.bulk.link_state.set_arrival(PacketArrival {
-                delay_ns: 0,
+                delay_ns: now.saturating_sub(arrived_at),
                 is_marked: segment.is_ce(),
             });
             self.dispatch_segment(now, packet, &segment, arrival_engine, recipient);
@@ -122,7 +129,8 @@ impl Engine {
             None => return self.handle_unknown_segment(now, packet, segment, arrival_engine),
         };
         if must_dispatch_again {
-            self.handle_forwarded_packet(now, packet, arrival_engine, recipient);
+            let arrival = (arrival_engine, self.get_arrival_time(now));
+            self.handle_forwarded_packet(now, packet, arrival, recipient);
         }
     }
 
@@ -157,7 +165,18 @@ impl Engine {
         }
     }
 
-    pub(crate) fn forward_packet(&mut self, owner: usize, packet: &[u8], arrival_engine: usize) {
+    /// Returns when the device received the packet that is being processed at `now`.
+    fn get_arrival_time(&self, now: Nanos) -> Nanos {
+        now.saturating_sub(self.bulk.link_state.get_arrival().delay_ns)
+    }
+
+    pub(crate) fn forward_packet(
+        &mut self,
+        now: Nanos,
+        owner: usize,
+        packet: &[u8],
+        arrival_engine: usize,
+    ) {
         if self.group.is_queue_full(owner) {
             self.counters.dropped_queue_full += 1;
         } else {
@@ -166,6 +185,7 @@ impl Engine {
             let handoff = Handoff::Packet {
                 length: packet.len(),
                 arrival_engine,
+                arrived_at: self.get_arrival_time(now),
             };
             self.group.post_with_bytes(owner, handoff, packet);
         }
@@ -194,7 +214,7 @@ impl Engine {
         let key = FlowKey::from_segment(segment);
         if let Some(owner) = self.group.find_flow_owner(key) {
             self.sample_forwarded_flow(key, owner);
-            return self.forward_packet(owner, packet, arrival_engine);
+            return self.forward_packet(now, owner, packet, arrival_engine);
         }
         let is_listening_port = key.local_port == self.config.address.port();
         if !is_listening_port && !self.config.dial_ports.contains(&key.local_port) {
