@@ -293,15 +293,17 @@ impl Engine {
                 },
                 kind,
                 data,
-                queued: None,
+                source: super::handler::Source::Packet,
                 origin: super::handler::Origin::Engine(self),
                 now,
             });
         } else {
-            let data = self.data.arena.copy_bytes(data);
             match ticket {
                 Some(ticket) => self.queue_reply(now, (recipient.read_clock)(), id, ticket, data),
-                None => self.queue_message(now, id, None, data),
+                None => {
+                    let data = self.data.arena.copy_bytes(data);
+                    self.queue_message(now, id, None, data)
+                }
             }
         }
     }

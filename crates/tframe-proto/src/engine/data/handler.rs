@@ -138,6 +138,14 @@ pub(crate) enum Origin<'a> {
     Remote(&'a mut (dyn Replier + Send)),
 }
 
+/// What holds the data of a lent message.
+pub(crate) enum Source<'a> {
+    Packet,
+    /// Another engine has received it from this peer.
+    Handoff(&'a PeerIdentity),
+    Queue(&'a Message),
+}
+
 /// A complete, checked message that a [`Handler`] borrows.
 pub struct MessageView<'a> {
     pub(crate) id: MessageId,
@@ -147,8 +155,7 @@ pub struct MessageView<'a> {
     pub data: &'a [u8],
     /// See [`Message::valid_until`].
     pub valid_until: Nanos,
-    /// `None` if `data` is lent from a packet.
-    pub(crate) queued: Option<&'a Message>,
+    pub(crate) source: Source<'a>,
     pub(crate) origin: Origin<'a>,
     pub(crate) now: Nanos,
 }
@@ -167,7 +174,7 @@ impl<'a> MessageView<'a> {
             kind: message.kind,
             data: &message.data,
             valid_until: message.valid_until,
-            queued: Some(message),
+            source: Source::Queue(message),
             origin: Origin::Remote(replier),
             now,
         }
@@ -182,13 +189,15 @@ impl<'a> MessageView<'a> {
     /// Returns the sender's name and incarnation.
     #[inline(always)]
     pub fn get_sender(&self) -> &PeerIdentity {
-        let identity = match (self.queued, &self.origin) {
-            (None, Origin::Engine(engine)) => engine
+        let identity = match (&self.source, &self.origin) {
+            (Source::Handoff(identity), _) => Some(*identity),
+            (Source::Queue(message), _) => Some(&*message.from),
+            (Source::Packet, Origin::Engine(engine)) => engine
                 .data
                 .subflows
                 .get(self.id.subflow.index)
-                .and_then(|subflow| subflow.identity.as_ref()),
-            (message, _) => message.map(|message| &message.from),
+                .and_then(|subflow| subflow.identity.as_deref()),
+            (Source::Packet, Origin::Remote(_)) => None,
         };
         identity.expect("a subflow with a path has an identity")
     }
@@ -196,9 +205,10 @@ impl<'a> MessageView<'a> {
     /// Returns `data` in a form that is sent or kept without a copy if the message is long.
     #[inline(always)]
     pub fn get_payload(&self) -> Payload<'a> {
-        self.queued.map_or(Payload::Slice(self.data), |message| {
-            Payload::Shared(&message.data)
-        })
+        match self.source {
+            Source::Queue(message) => Payload::Shared(&message.data),
+            _ => Payload::Slice(self.data),
+        }
     }
 
     /// Returns the time of the poll that delivers the message.

@@ -6,31 +6,89 @@ use bytes::Bytes;
 
 use crate::Nanos;
 use crate::engine::Engine;
-use crate::engine::group::Command;
+use crate::engine::data::handler::{Handler, MessageView, Origin, Recipient, Source};
+use crate::engine::group::{Command, Handoff, ShortReply};
 use crate::event::{Destination, Event, Message, MessageId, MessageKind, PeerIdentity};
 use crate::session::Ticket;
 
 impl Engine {
     /// Like `queue_message`, for a short reply. `time_bound` is the current time or a later one, and usually
     /// saves a reading of the clock.
-    #[inline(always)]
+    #[inline(never)]
     pub(crate) fn queue_reply(
         &mut self,
         now: Nanos,
         time_bound: Nanos,
         id: MessageId,
         ticket: Ticket,
-        data: Bytes,
+        data: &[u8],
     ) {
-        if let Some(subflow) = self.data.subflows.get(id.subflow.index)
+        if let Some(subflow) = self.data.subflows.get_mut(id.subflow.index)
             && (subflow.check_lease(time_bound, id, Some(ticket)))
                 .is_some_and(|validity| time_bound < validity.valid_until)
-            && let Some(from) = subflow.identity.clone()
+            && let Some(from) = &subflow.identity
         {
-            self.deliver_reply(now, id, ticket, from, data);
+            if self.delivery.events.is_local(ticket) {
+                let (from, data) = (from.clone(), self.data.arena.copy_bytes(data));
+                return self.deliver_reply(now, id, ticket, from, data);
+            }
+            let identities = &mut self.group.sent_identities[ticket.engine as usize];
+            let reply = ShortReply {
+                id,
+                tag: ticket.tag,
+                charge: ticket.charge,
+                length: data.len() as u32,
+                owner: self.index as u32,
+                new_sender: identities.update_entry(id.subflow.index, from),
+            };
+            subflow.confirm_message(now, id);
+            (self.group).post_with_bytes(ticket.engine as usize, Handoff::Reply(reply), data);
         } else {
+            let data = self.data.arena.copy_bytes(data);
             self.queue_message(now, id, Some(ticket), data);
         }
+    }
+
+    /// Lends or queues the reply to a call of this engine that another engine has received.
+    #[inline]
+    pub(crate) fn handle_remote_reply(
+        &mut self,
+        now: Nanos,
+        reply: ShortReply,
+        data: &[u8],
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) {
+        let (id, owner) = (reply.id, reply.owner as usize);
+        let kind = MessageKind::Reply { tag: reply.tag };
+        // The entry is empty while the handler borrows the engine.
+        let known = self.group.received_identities[owner].get_entry(id.subflow.index);
+        let from = (reply.new_sender.or(known.take())).expect("the owner has the same table");
+        if let Some(handler) = &mut recipient.handler
+            && self.delivery.events.can_bypass()
+            && self.delivery.lending.is_open(now, (recipient.read_clock)())
+        {
+            self.delivery.send_budget.release(reply.charge);
+            self.counters.messages_delivered += 1;
+            handler.handle_message(MessageView {
+                id,
+                kind,
+                data,
+                valid_until: Nanos::MAX,
+                source: Source::Handoff(&from),
+                origin: Origin::Engine(self),
+                now,
+            });
+        } else {
+            let message = Message {
+                id,
+                from: from.clone(),
+                kind,
+                data: self.data.arena.copy_bytes(data),
+                valid_until: Nanos::MAX,
+            };
+            (self.delivery.events).push_outcome(Event::Message(message), reply.charge);
+        }
+        *self.group.received_identities[owner].get_entry(id.subflow.index) = Some(from);
     }
 
     /// Confirms a valid reply of a ready subflow, and queues it as its call's outcome.

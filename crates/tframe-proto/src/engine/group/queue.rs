@@ -1,10 +1,15 @@
-//! The queue of one engine's hand-offs, which all engines write.
+//! The queue of one engine's hand-offs: a locked batch that all engines write, and a ring from each.
+//!
+//! A writer uses its ring only while the batch is empty, and the reader empties the rings before the batch,
+//! under its lock. So each writer's hand-offs keep their order, and those in the batch also keep their order
+//! with all that any engine has sent before or posts afterwards.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, TryLockError};
 use std::task::Waker;
 
+use super::ring::{RingReader, RingWriter, create_ring};
 use crate::collections::prefetch_range;
 
 /// Packets are not forwarded to a queue that holds this much. Other hand-offs are bounded by budgets.
@@ -49,6 +54,12 @@ impl<T> Batch<T> {
         self.bytes.extend_from_slice(bytes);
     }
 
+    /// Moves all of `other` behind this batch's hand-offs.
+    fn append(&mut self, other: &mut Self) {
+        self.handoffs.append(&mut other.handoffs);
+        self.bytes.append(&mut other.bytes);
+    }
+
     fn is_enlarged(&self) -> bool {
         self.handoffs.capacity() > SPARE_LENGTH || self.bytes.capacity() > SPARE_BYTES
     }
@@ -80,6 +91,10 @@ pub(super) struct HandoffQueue<T> {
     batch: Mutex<Batch<T>>,
     has_handoffs: AtomicBool,
     is_full: AtomicBool,
+    /// Whether the reader checks its rings before it next waits, so that their writers need not wake it.
+    is_polling: AtomicBool,
+    /// Rings that the reader has not seen. It is locked after `batch`.
+    new_rings: Mutex<Vec<RingReader<T>>>,
     waker: RwLock<Option<Waker>>,
 }
 
@@ -89,6 +104,8 @@ impl<T> Default for HandoffQueue<T> {
             batch: Mutex::default(),
             has_handoffs: false.into(),
             is_full: false.into(),
+            is_polling: false.into(),
+            new_rings: Mutex::default(),
             waker: RwLock::default(),
         }
     }
@@ -134,8 +151,7 @@ impl<T> HandoffQueue<T> {
         if was_empty && !batch.is_enlarged() {
             std::mem::swap(&mut *batch, unsent);
         } else {
-            batch.handoffs.append(&mut unsent.handoffs);
-            batch.bytes.append(&mut unsent.bytes);
+            batch.append(unsent);
         }
         if was_empty {
             self.has_handoffs.store(true, SeqCst);
@@ -148,21 +164,14 @@ impl<T> HandoffQueue<T> {
         true
     }
 
-    /// Exchanges the queue's contents for `empty`, unless it has not waited for the lock.
-    pub(super) fn take_batch(&self, empty: &mut Batch<T>, must_wait: bool) {
-        let Some(mut batch) = self.lock_batch(must_wait) else {
-            return;
-        };
-        std::mem::swap(&mut *batch, empty);
-        self.has_handoffs.store(false, Relaxed);
-        self.is_full.store(false, Relaxed);
+    fn open_ring(&self) -> RingWriter<T> {
+        let (writer, reader) = create_ring();
+        let batch = self.lock_batch(true);
+        super::lock(&self.new_rings).push(reader);
+        self.has_handoffs.store(true, SeqCst);
         drop(batch);
-        let (handoffs, bytes) = (&empty.handoffs[..], &empty.bytes[..]);
-        prefetch_range(
-            handoffs.as_ptr().cast(),
-            size_of_val(handoffs).min(READ_PREFETCH_BYTES),
-        );
-        prefetch_range(bytes.as_ptr(), bytes.len().min(READ_PREFETCH_BYTES));
+        self.wake_engine();
+        writer
     }
 
     pub(super) fn trim_buffers(&self, peak_length: usize) {
@@ -172,24 +181,215 @@ impl<T> HandoffQueue<T> {
     }
 }
 
+/// One engine's end of another's queue.
+pub(super) struct QueueWriter<T> {
+    /// Posted for the locked batch.
+    pub unsent: Batch<T>,
+    ring: Option<RingWriter<T>>,
+    /// Whether the ring has got a hand-off since the last `notify_reader`.
+    is_notification_due: bool,
+}
+
+impl<T> Default for QueueWriter<T> {
+    fn default() -> Self {
+        Self {
+            unsent: Batch::default(),
+            ring: None,
+            is_notification_due: false,
+        }
+    }
+}
+
+impl<T> QueueWriter<T> {
+    /// Writes a hand-off to the ring if possible, and otherwise to `unsent`.
+    #[inline]
+    pub fn post_handoff(&mut self, queue: &HandoffQueue<T>, mut handoff: T, bytes: &[u8]) {
+        let ring = self.ring.get_or_insert_with(|| queue.open_ring());
+        if self.unsent.handoffs.is_empty() && !queue.has_handoffs.load(Acquire) {
+            match ring.try_push(handoff, bytes) {
+                Ok(()) => return self.is_notification_due = true,
+                Err(refused) => handoff = refused,
+            }
+        }
+        self.unsent.push_with_bytes(handoff, bytes);
+    }
+
+    /// Wakes the reader of new hand-offs in the ring, unless it is polling.
+    #[inline]
+    pub fn notify_reader(&mut self, queue: &HandoffQueue<T>) {
+        if std::mem::take(&mut self.is_notification_due) {
+            // It pairs with the fence in `QueueReader::set_polling`.
+            fence(SeqCst);
+            if !queue.is_polling.load(Relaxed) {
+                queue.wake_engine();
+            }
+        }
+    }
+}
+
+/// An engine's end of its own queue.
+pub(super) struct QueueReader<T> {
+    rings: Vec<RingReader<T>>,
+    /// Is exchanged for the locked batch. It is empty between calls.
+    pub spare: Batch<T>,
+}
+
+impl<T> Default for QueueReader<T> {
+    fn default() -> Self {
+        Self {
+            rings: Vec::new(),
+            spare: Batch::default(),
+        }
+    }
+}
+
+impl<T> QueueReader<T> {
+    #[inline(always)]
+    pub fn has_handoffs(&self, queue: &HandoffQueue<T>) -> bool {
+        queue.has_handoffs() || self.rings.iter().any(RingReader::has_handoffs)
+    }
+
+    /// After a change to false, each hand-off shows in `has_handoffs` or wakes the engine.
+    #[inline]
+    pub fn set_polling(&self, queue: &HandoffQueue<T>, is_polling: bool) {
+        if queue.is_polling.load(Relaxed) != is_polling {
+            queue.is_polling.store(is_polling, Relaxed);
+            fence(SeqCst);
+        }
+    }
+
+    /// Moves the queue's contents to `empty`. Unless it `must_wait`, it leaves a locked batch.
+    pub fn take_handoffs(
+        &mut self,
+        queue: &HandoffQueue<T>,
+        empty: &mut Batch<T>,
+        must_wait: bool,
+    ) {
+        let batch = (queue.has_handoffs().then(|| queue.lock_batch(must_wait))).flatten();
+        if batch.is_some() {
+            self.rings.append(&mut super::lock(&queue.new_rings));
+        }
+        for ring in self.rings.iter_mut().filter(|ring| ring.has_handoffs()) {
+            ring.prefetch_bytes();
+        }
+        for ring in self.rings.iter_mut().filter(|ring| ring.has_handoffs()) {
+            ring.take_handoffs(&mut empty.handoffs, &mut empty.bytes);
+        }
+        let Some(mut batch) = batch else { return };
+        std::mem::swap(&mut *batch, &mut self.spare);
+        queue.has_handoffs.store(false, Release);
+        queue.is_full.store(false, Relaxed);
+        drop(batch);
+        if !empty.handoffs.is_empty() {
+            return empty.append(&mut self.spare);
+        }
+        std::mem::swap(empty, &mut self.spare);
+        let (handoffs, bytes) = (&empty.handoffs[..], &empty.bytes[..]);
+        prefetch_range(
+            handoffs.as_ptr().cast(),
+            size_of_val(handoffs).min(READ_PREFETCH_BYTES),
+        );
+        prefetch_range(bytes.as_ptr(), bytes.len().min(READ_PREFETCH_BYTES));
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::task::Wake;
+
     use super::*;
+
+    #[derive(Default)]
+    struct WakeCounter(AtomicUsize);
+
+    impl Wake for WakeCounter {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn ring_wakes_only_a_reader_that_is_not_polling() {
+        let (queue, counter) = (HandoffQueue::default(), Arc::new(WakeCounter::default()));
+        let (mut writer, mut reader) = (QueueWriter::default(), QueueReader::default());
+        writer.ring = Some(queue.open_ring());
+        reader.take_handoffs(&queue, &mut Batch::default(), true);
+        queue.set_waker(counter.clone().into());
+        for (is_polling, expected_count) in [(true, 0), (false, 1)] {
+            reader.set_polling(&queue, is_polling);
+            writer.post_handoff(&queue, (), b"");
+            writer.notify_reader(&queue);
+            assert!(reader.has_handoffs(&queue) && !queue.has_handoffs());
+            assert_eq!(counter.0.load(Relaxed), expected_count);
+        }
+    }
+
+    /// The threads take turns to send consecutive numbers, so each send precedes the next post.
+    #[test]
+    fn no_handoff_overtakes_a_locked_one_or_one_of_its_own_writer() {
+        const HANDOFF_COUNT: usize = 20_000;
+        let get_bytes = |number: usize| vec![number as u8; number * 37 % 1500];
+        let (queue, next_number) = (HandoffQueue::default(), Mutex::new(0));
+        let run_writer = |index: usize| {
+            let mut writer = QueueWriter::default();
+            loop {
+                let mut number = next_number.lock().unwrap();
+                if *number == HANDOFF_COUNT {
+                    return;
+                }
+                let (is_locked, bytes) = (*number % 23 == 0, get_bytes(*number));
+                let handoff = (*number, index, is_locked);
+                match is_locked {
+                    true => writer.unsent.push_with_bytes(handoff, &bytes),
+                    false => writer.post_handoff(&queue, handoff, &bytes),
+                }
+                if !writer.unsent.handoffs.is_empty() {
+                    queue.send_batch(&mut writer.unsent, true);
+                }
+                *number += 1;
+                drop(number);
+                std::thread::yield_now();
+            }
+        };
+        let (mut reader, mut received) = (QueueReader::default(), Batch::default());
+        std::thread::scope(|scope| {
+            for index in 0..3 {
+                scope.spawn(move || run_writer(index));
+            }
+            while received.handoffs.len() < HANDOFF_COUNT {
+                let mut batch = Batch::default();
+                reader.take_handoffs(&queue, &mut batch, false);
+                received.append(&mut batch);
+                std::thread::yield_now();
+            }
+        });
+        let (mut unread, mut last_numbers) = (&received.bytes[..], [None; 3]);
+        for (position, &(number, index, is_locked)) in received.handoffs.iter().enumerate() {
+            let expected = get_bytes(number);
+            assert_eq!(split_bytes(&mut unread, expected.len()), expected);
+            assert!(last_numbers[index].replace(number) < Some(number));
+            let is_latest = last_numbers.iter().max() == Some(&Some(number));
+            assert!(!is_locked || (position == number && is_latest), "{number}");
+        }
+    }
 
     #[test]
     fn locked_queue_delays_a_batch_and_keeps_the_order() {
         let (queue, mut unsent, mut taken) =
             (HandoffQueue::default(), Batch::default(), Batch::default());
+        let mut reader = QueueReader::default();
         unsent.push_with_bytes(1, b"a");
         assert!(queue.send_batch(&mut unsent, false));
         unsent.push_with_bytes(2, b"bc");
         let guard = queue.batch.lock();
         assert!(!queue.send_batch(&mut unsent, false));
-        queue.take_batch(&mut taken, false);
+        reader.take_handoffs(&queue, &mut taken, false);
         assert!(taken.handoffs.is_empty() && queue.has_handoffs());
         drop(guard);
         assert!(queue.send_batch(&mut unsent, false));
-        queue.take_batch(&mut taken, false);
+        reader.take_handoffs(&queue, &mut taken, false);
         assert_eq!(
             (&taken.handoffs[..], &taken.bytes[..]),
             (&[1, 2][..], &b"abc"[..])
